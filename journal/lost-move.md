@@ -17,7 +17,7 @@ The generation is not raised while the map has a lost child in the shard's range
 
 **Cost.** One membership entry per forced shard.
 
-**Not covered.** A replica remembers only in memory that it was forced. If it restarts first or never leads, the earlier race remains.
-`LostMembershipTest.forcedReplicaThatRestartsBeforeLeadingSupersedesALostMove` shows the generation that stays too low, as an expected failure.
+**Second fix.** A replica remembered only in memory that it was forced. Now any first leader [records the recovery](diverged-histories.md), which
+stops the move's voters. If its map already has the move, it raises the generation. `forcedReplicaThatRestartsBeforeLeadingSupersedesALostMove` tests both.
 
 **Test.** `LostMembershipTest.returningMajorityOfALostMoveDiscardsItsReplicas`. The case passes on real processes too.

@@ -11,4 +11,4 @@ A replica refuses a snapshot outside its range. A forced leader republishes its 
 
 **Cost.** A new version of the split entry. The ids of lost splits needed a second fix, in [lost-plans](lost-plans.md).
 
-**Test.** `SalvageTest.nodeWithASplitThatAForcedRecoveryLostRejoins`.
+**Test.** `SalvageTest.nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored`.

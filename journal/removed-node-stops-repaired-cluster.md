@@ -9,8 +9,8 @@ the third. When that removed node started alone with its old disk, 24 of 24 stre
 unknown peer, and a second independent test then kept two histories writable with three removed nodes.
 Ignoring it always would leave two writable histories, because only the root of the later nodes contacts the forced ones.
 
-**Cost.** One field in a control message. A removed node that returns together with one node of its history still stops the forced nodes.
-One that runs alone at replication factor 1 stays writable. A third independent test showed both once on real processes. Neither has a test yet.
+**Second fix.** A third independent test stopped the forced nodes with two removed ones, and kept a removed sole voter writable. The rule for
+[diverged histories](diverged-histories.md) replaced the refusal, so removed nodes now stop instead.
 
-**Test.** `LostMembershipTest.removedNodeAloneDoesNotStopARepairedCluster` and `removedNodeWithLaterNodesStopsARepairedCluster`.
-`removedMajorityOfAnotherHistoryStopsAForcedCluster` covers the second test's case.
+**Test.** `LostMembershipTest.removedNodeAloneDoesNotStopARepairedCluster`, `twoRemovedNodesDoNotStopARepairedCluster`,
+`removedNodeWithLaterNodesStopsBesideARepairedCluster` and `removedMajorityOfAnotherHistoryStopsBesideAForcedCluster`.

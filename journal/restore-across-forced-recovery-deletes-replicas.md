@@ -6,10 +6,9 @@ and three joins. When the later nodes returned, 9 of 18 restored replicas were r
 **Cause.** `ProbeReplies.isReplacedByForcedRecovery` infers a restore only if the restored voters are a majority of the latest ones.
 After two of three have moved, they look like the voters of a [lost move](lost-move.md), which must discard their replicas.
 
-**Open.** No fix was built, because voters, terms and generations do not distinguish the two cases. Left to try: record in the forced
-leader's membership entry which voters and generation it was forced from. A log with those voters, all of which lack the entry, was
-restored. That changes the formats of the entry and the map.
+**Fix.** The [record of a forced recovery](diverged-histories.md) has the generation of the log that it continued. A log at or below that
+generation is no lost move, so its voters were restored if all of them lack the later change.
 
-Emptying the later nodes before the restore avoids the bug.
+**Cost.** One field in that record.
 
-**Test.** `RestoredVotersTest.restoreFromBeforeAForcedRecoveryKeepsAShardWhoseMajorityMoved`, as an expected failure.
+**Test.** `RestoredVotersTest.restoreFromBeforeAForcedRecoveryKeepsAShardWhoseMajorityMoved`. On real processes, 18 of 18 replicas were kept.

@@ -18,11 +18,13 @@ Two earlier versions failed existing tests:
 
 **Cost.** A replica that lags behind a move also waits, if a second voter has an old disk and the third is silent.
 
-**Open.** The wait is kept in memory, and needs a majority. A replica that starts or restarts while a voter is down, or that hears from
-no majority, still takes the later log after 2 s, and merges it if the terms coincide. Left to try: put the index of each change of the
-voters in the probe reply, which proves a divergence if the local log has committed that index, and have a replica whose wait timed out
-install a snapshot instead of a suffix.
+**Second fix.** That wait was kept in memory, and needed a majority. The marker now stores that a majority of the voters was restored,
+which a replica also learns when they start on copied files. Such a replica waits for any silent voter. A replica that may have been restored
+installs a snapshot instead of a suffix, which costs a full copy if it only lagged.
 
-**Test.** `RestoredVotersTest.restoredMajorityWaitsForADeadVoter`. The case passes on real processes too, in 4 of 4 trials.
-`restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter` is an expected failure. It shows that the restart ends the wait, and does
-not arrange equal terms.
+**Open.** After a restore of volume snapshots, a replica that has heard from no majority still takes the later data after 2 s. It cannot tell
+itself from a lagging replica whose former peers are gone, and that one must recover without an operator. Left to try: compare a hash of
+the last committed entry with the source, while the source retains it.
+
+**Test.** `RestoredVotersTest.restoredMajorityWaitsForADeadVoter`, `restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter` and
+`restoredReplicaKeepsItsLogBesideTwoDeadVoters`, whose case of volume snapshots is an expected failure.

@@ -5,12 +5,7 @@ the third returned, 10 of 24 streams stopped. A further `cluster recover` replac
 
 **Cause.** A forced recovery adds a constant to the term, so both recoveries reach the same terms and generation. Release 0.2.0 stops too.
 
-**Open.** The restored disks hold no trace of the first recovery, so only an outside value can order the two. Two designs were rejected
-without being built:
+**Fix.** The terms are still reused, but each recovery has a random id. The two are [diverged histories](diverged-histories.md), so the node with
+the first one stops.
 
-- A random increment lets the first recovery win half of the time, and then deletes the newer records without an operator.
-- An increment from the wall clock changes what node id blocks, a child's first term and relocated versions derive from the term.
-
-Emptying the missing node before it returns avoids the bug.
-
-**Test.** `LostMembershipTest.secondForcedRecoveryFromOneBackupReplacesTheFirst`, as an expected failure.
+**Test.** `LostMembershipTest.secondForcedRecoveryFromOneBackupReplacesTheFirst`. On real processes, 24 of 24 streams kept their record.

@@ -10,4 +10,4 @@ restored voters could have known of its end.
 
 **Cost.** A restore or a move without the suspended voter needs `cluster recover --accept-data-loss`. A restored volume is not seen as a copy.
 
-**Test.** `SalvageTest.nodeWithASplitThatAForcedRecoveryLostRejoins`.
+**Test.** `SalvageTest.nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored`.

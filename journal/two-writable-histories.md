@@ -13,8 +13,7 @@ histories. Each half acknowledged appends to the same streams, and one half's re
 
 **Cost.** One control message. A single later node can stop a forced cluster that shares no voter with it.
 
-**Not covered.** Both halves accept writes until they have made contact. The stop is kept in memory, so that repeats after a restart.
-A [replacement node](replacement-node-bypasses-refusal.md) bypasses the refusal.
+The rule for [diverged histories](diverged-histories.md) has since replaced the refusal.
 
-**Test.** `LostMembershipTest.laterNodesAcceptALostRemovalWithoutTheCommonMember` and
+**Test.** `LostMembershipTest.laterNodesStopWithoutTheCommonMember` and
 `forcedNodesDoNotTakeOverAClusterThatReplacedAllTheirPeers`.

@@ -161,6 +161,17 @@ final class ClusterCommand {
         options.connection.url);
     JsonNode result =
         api.sendRequest("POST", "/v1/cluster/recover?acceptDataLoss=" + acceptDataLoss);
+    if (result.path("historyStopped").asBoolean()) {
+      options.printResult(
+          result,
+          "Node "
+              + result.path("nodeId")
+              + ": stopped, because other nodes continue another history of this cluster. "
+              + (acceptDataLoss
+                  ? "It now continues its own history. The other nodes stop when they reach it."
+                  : "To keep their history, start this node with an empty data directory. To keep this one, stop and empty those nodes, and repeat with --accept-data-loss."));
+      return;
+    }
     String replicas =
         result
             .path("replicas")
@@ -181,16 +192,26 @@ final class ClusterCommand {
   }
 
   private static String describeForcedRecovery(JsonNode replicas) {
-    List<Integer> shardIds =
-        replicas
-            .valueStream()
-            .filter(replica -> replica.path("lacksSource").asBoolean())
-            .map(replica -> replica.path("shardId").asInt())
-            .toList();
-    return shardIds.isEmpty()
-        ? ". They now start without those nodes' data."
-        : ". Shards %s cannot start, because no node that answered has their state; run 'cluster salvage' or restore a backup. Any others now start."
-            .formatted(shardIds);
+    List<Integer> shardIds = listShardIds(replicas, "lacksSource");
+    List<Integer> discardedIds = listShardIds(replicas, "mayHoldLastCopy");
+    String outcome =
+        shardIds.isEmpty()
+            ? ". They no longer wait for those nodes."
+            : ". Shards %s cannot start, because no node that answered has their state; run 'cluster salvage' or restore a backup. Any others now start."
+                .formatted(shardIds);
+    return discardedIds.isEmpty()
+        ? outcome
+        : outcome
+            + " Shards %s discard this node's writes if a running peer has another state."
+                .formatted(discardedIds);
+  }
+
+  private static List<Integer> listShardIds(JsonNode replicas, String flagName) {
+    return replicas
+        .valueStream()
+        .filter(replica -> replica.path(flagName).asBoolean())
+        .map(replica -> replica.path("shardId").asInt())
+        .toList();
   }
 
   private static String describeBlockedReplica(JsonNode replica) {

@@ -249,7 +249,8 @@ final class ControllerLeader {
     if (proposing) {
       return;
     }
-    List<MetadataRecord> records = requireNonNull(planner).collectChanges();
+    List<MetadataRecord> records =
+        requireNonNull(planner).collectChanges().stream().map(this::addRemovalTime).toList();
     if (!records.isEmpty() || !unproposedReplies.isEmpty()) {
       proposing = true;
       proposedReplies.addAll(unproposedReplies);
@@ -259,6 +260,17 @@ final class ControllerLeader {
       logRecords(records);
       group.propose(MetadataCodec.encodeRecords(records));
     }
+  }
+
+  private MetadataRecord addRemovalTime(MetadataRecord record) {
+    if (!(record instanceof NodeRecord node) || node.state() != NodeRecord.State.REMOVED) {
+      return record;
+    }
+    NodeRecord previous = context.map().findNode(node.id());
+    return node.withRemovalTimeMs(
+        previous != null && previous.state() == NodeRecord.State.REMOVED
+            ? previous.removalTimeMs()
+            : context.loop().currentTimeMillis());
   }
 
   private static void logRecords(List<MetadataRecord> records) {

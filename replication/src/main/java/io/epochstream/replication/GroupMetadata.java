@@ -13,13 +13,18 @@ import io.netty.buffer.Unpooled;
  * @param split the group's latest split entry, or the origin if there is none
  * @param divergedNodeId if not 0, the replica waits for an operator; see {@link
  *     Recovery#recordDivergence}
+ * @param restoredGeneration the generation in which a majority of the voters was restored, or
+ *     {@link #NOT_RESTORED}
  */
 record GroupMetadata(
     State state,
     Configuration configuration,
     long commitIndex,
     LogPosition split,
-    int divergedNodeId) {
+    int divergedNodeId,
+    long restoredGeneration) {
+  static final long NOT_RESTORED = -1;
+
   private static final int FORMAT_VERSION = 5;
   private static final int VERSION_WITHOUT_GENERATION = 4;
   private static final int VERSION_WITHOUT_SUSPENSIONS = 3;
@@ -34,7 +39,7 @@ record GroupMetadata(
   }
 
   GroupMetadata(State state, Configuration configuration, long commitIndex, LogPosition split) {
-    this(state, configuration, commitIndex, split, 0);
+    this(state, configuration, commitIndex, split, 0, NOT_RESTORED);
   }
 
   byte[] encode() {
@@ -45,6 +50,7 @@ record GroupMetadata(
     Fields.writeVarLong(output, split.term());
     Fields.writeVarLong(output, split.index());
     Fields.writeVarLong(output, divergedNodeId);
+    Fields.writeVarLong(output, restoredGeneration + 1);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -65,6 +71,7 @@ record GroupMetadata(
         },
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
-        version == FORMAT_VERSION ? Fields.readVarInt(input) : 0);
+        version == FORMAT_VERSION ? Fields.readVarInt(input) : 0,
+        version == FORMAT_VERSION ? Fields.readVarLong(input) - 1 : NOT_RESTORED);
   }
 }

@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
  *
  * @param bootId random for each start of the sender, and after each rollback
  * @param sequence rises with each handshake that this boot sends, from 1
+ * @param historyChecksum identifies the forced recoveries that the sender knows
  */
 record Handshake(
     int wireVersion,
@@ -21,7 +22,8 @@ record Handshake(
     int recipientId,
     long bootId,
     long sequence,
-    FrameCounts frameCounts) {
+    FrameCounts frameCounts,
+    long historyChecksum) {
   /** Marks a heartbeat of the {@link LoopWatchdog}, which starts no session. */
   static final long WATCHDOG_SEQUENCE = 0;
 
@@ -34,9 +36,17 @@ record Handshake(
       int recipientId,
       long bootId,
       long sequence,
-      FrameCounts frameCounts) {
+      FrameCounts frameCounts,
+      long historyChecksum) {
     this(
-        MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence, frameCounts);
+        MessageCodec.WIRE_VERSION,
+        clusterId,
+        senderId,
+        recipientId,
+        bootId,
+        sequence,
+        frameCounts,
+        historyChecksum);
   }
 
   void send(Connection connection) {
@@ -47,6 +57,7 @@ record Handshake(
       Fields.writeVarLong(frame, field);
     }
     frameCounts.write(frame);
+    Fields.writeVarLong(frame, historyChecksum);
     connection.send(frame);
   }
 
@@ -59,7 +70,8 @@ record Handshake(
         Fields.readVarInt(frame),
         Fields.readVarLong(frame),
         Fields.readVarLong(frame),
-        wireVersion == MessageCodec.WIRE_VERSION ? FrameCounts.read(frame) : FrameCounts.ZERO);
+        wireVersion == MessageCodec.WIRE_VERSION ? FrameCounts.read(frame) : FrameCounts.ZERO,
+        wireVersion == MessageCodec.WIRE_VERSION ? Fields.readVarLong(frame) : 0);
   }
 
   /** Names the release of a sender whose wire version differs from this node's. */

@@ -29,7 +29,11 @@ record NodeContext(
   CommittedVoters getLatestVoters(int groupId) {
     CommittedVoters published = publishedVoters.apply(groupId);
     CommittedVoters reported = reportedVotersByGroup.getOrDefault(groupId, CommittedVoters.NONE);
-    CommittedVoters latest = reported.generation() > published.generation() ? reported : published;
+    CommittedVoters latest =
+        reported.generation() > published.generation()
+            ? new CommittedVoters(
+                reported.nodeIds(), reported.generation(), reported.term(), published.recoveries())
+            : published;
     Long ignoredGeneration = ignoredGenerationsByGroup.get(groupId);
     return ignoredGeneration != null && ignoredGeneration == latest.generation()
         ? new CommittedVoters(latest.nodeIds(), 0, latest.term())

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +64,7 @@ final class PeerTransport {
   private final Map<Integer, RollbackDetector> rollbackDetectors = new HashMap<>();
 
   private final TickInterval tickInterval;
+  private LongSupplier historyChecksumSource = () -> 0;
   private long bootId;
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
@@ -104,8 +106,18 @@ final class PeerTransport {
                     peerId,
                     /* bootId= */ 0,
                     Handshake.WATCHDOG_SEQUENCE,
-                    FrameCounts.ZERO));
+                    FrameCounts.ZERO,
+                    /* historyChecksum= */ 0));
     updateWatchdogPeers();
+  }
+
+  void setHistoryChecksumSource(LongSupplier source) {
+    historyChecksumSource = source;
+  }
+
+  /** Closes all sessions, so that each peer must pass the handshake again. */
+  void closeSessions() {
+    peers.values().forEach(peer -> peer.replaceLink(null));
   }
 
   ConnectionHandler accept(Connection connection) {
@@ -279,7 +291,7 @@ final class PeerTransport {
 
   void close() {
     closed = true;
-    peers.values().forEach(peer -> peer.replaceLink(null));
+    closeSessions();
   }
 
   private void deliverMessage(int peerId, Envelope envelope) {
@@ -288,7 +300,7 @@ final class PeerTransport {
           "Node {} remembers a later state of this node, which must have resumed from an old memory image. All replicas recover from their peers",
           peerId);
       bootId = loop.getRandom().nextLong();
-      peers.values().forEach(peer -> peer.replaceLink(null));
+      closeSessions();
       listener.onRollback();
     } else {
       listener.onMessage(peerId, envelope.groupId(), envelope.message());
@@ -354,7 +366,13 @@ final class PeerTransport {
 
     void sendHandshake(Connection connection) {
       new Handshake(
-              clusterId, localId, id, bootId, ++handshakeCount, rollbackDetector.getLocalCounts())
+              clusterId,
+              localId,
+              id,
+              bootId,
+              ++handshakeCount,
+              rollbackDetector.getLocalCounts(),
+              historyChecksumSource.getAsLong())
           .send(connection);
     }
 
@@ -486,6 +504,11 @@ final class PeerTransport {
         if (busyPeer != null) {
           busyPeer.detector.recordWatchdogFrame();
         }
+        return;
+      }
+      if (handshake.historyChecksum() != historyChecksumSource.getAsLong()) {
+        // The cluster maps either converge before a later dial, or their nodes report a conflict.
+        close();
         return;
       }
       Peer sender = usePeer(handshake.senderId());

@@ -91,7 +91,8 @@ record ProbeReplies(
 
   /**
    * Returns whether a forced recovery explains that all the local log's voters lack a change. It
-   * does not if they are a majority of {@code latestVoters}, because one of them then had it.
+   * does not if they are a majority of {@code latestVoters}, because one of them then had it, or if
+   * it continued a log of their generation.
    */
   private boolean isReplacedByForcedRecovery() {
     long term = Math.max(getHighestTerm(), latestVoters.term());
@@ -99,7 +100,9 @@ record ProbeReplies(
         latestVoters.nodeIds().stream().filter(localReply.membership().voters()::contains).count();
     boolean provesRestore =
         latestVoters.supersedes(localReply.latest().generation(), term)
-            && commonVoterCount > latestVoters.nodeIds().size() / 2;
+            && (commonVoterCount > latestVoters.nodeIds().size() / 2
+                || latestVoters.wasForcedFrom(
+                    localReply.latest().generation(), localReply.last().term()));
     return Recovery.isForcedSince(localReply.last().term(), term) && !provesRestore;
   }
 
@@ -185,6 +188,12 @@ record ProbeReplies(
         || isSuperseded(best)
         || lacksOriginalVoter(best.membership())
         || best.membership().voters().stream().anyMatch(this::isGroupUnknownTo);
+  }
+
+  /** Returns whether the local replica and a majority of its voters run on copied files. */
+  boolean isMajorityCopied() {
+    return localReply.loss().cause() == LogLoss.Cause.COPIED
+        && localReply.membership().hasQuorum(id -> getLoss(id).cause() == LogLoss.Cause.COPIED);
   }
 
   /** Returns whether a voter that has answered runs on copied files, and none on original ones. */

@@ -66,7 +66,7 @@ final class Recovery {
   private boolean lossReported;
   private long nonce;
 
-  /** The node that has refused this group's forced recovery, or 0. */
+  /** The node that continues another history of the cluster, or 0. */
   private int conflictingNodeId;
 
   /**
@@ -181,7 +181,7 @@ final class Recovery {
         "Shard {} is forced to recover without nodes {}",
         log.getGroupId(),
         Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
-    if (isMajoritySuperseded) {
+    if (awaitsRestoredVoters(getReplies())) {
       recordDivergence(node.nodeId());
     }
     forced = true;
@@ -215,14 +215,9 @@ final class Recovery {
     }
   }
 
-  /** Keeps the replica stopped until {@link #force}. Must precede the first probe. */
+  /** Unless {@code nodeId} is 0, stops until {@link #force}. Must precede the first probe. */
   void recordConflict(int nodeId) {
     conflictingNodeId = nodeId;
-    LOG.error(
-        "Shard {} stops on this node, because node {} refuses its forced recovery: none of the voters {} is a member of that node's cluster. To keep the later data, stop the forced nodes. To keep the forced data, stop and empty the later nodes, then run 'epochstream cluster recover --accept-data-loss' on each forced node",
-        log.getGroupId(),
-        nodeId,
-        log.getMembership().voters());
   }
 
   private void logDivergence(int nodeId) {
@@ -245,8 +240,13 @@ final class Recovery {
   boolean mayHoldLastCopy() {
     return log.getDivergedNodeId() != 0
         || conflictingNodeId != 0
-        || isMajoritySuperseded
+        || awaitsRestoredVoters(getReplies())
         || (transfer == null && isRestoreSuspected(getReplies()) && !isRoundTimedOut());
+  }
+
+  /** Returns whether only a silent voter can show that the later log continues the restored one. */
+  private boolean awaitsRestoredVoters(ProbeReplies received) {
+    return isMajoritySuperseded || (log.isRestored() && isRestoreSuspected(received));
   }
 
   private boolean isRestoreSuspected(ProbeReplies received) {
@@ -292,7 +292,7 @@ final class Recovery {
       // The term of a peer that was forced first voids these voters, which may still run.
       latest.nodeIds().stream().filter(id -> !received.hasAnswered(id)).forEach(nodeIds::add);
     }
-    if (isMajoritySuperseded) {
+    if (awaitsRestoredVoters(received)) {
       log.getMembership().voters().stream()
           .filter(id -> !received.hasAnswered(id))
           .forEach(nodeIds::add);
@@ -360,6 +360,9 @@ final class Recovery {
     if (conflictingNodeId != 0) {
       return;
     }
+    if (driver.hasState() && getReplies().isMajorityCopied()) {
+      log.recordRestore();
+    }
     if (!forced && log.getDivergedNodeId() == 0 && getReplies().isOnlyForcedGenerationLost()) {
       if (restartOutdatedRound()) {
         return;
@@ -386,6 +389,12 @@ final class Recovery {
         return;
       }
       endDivergence();
+    } else if ((log.isRestored() || isRestoreSuspected(getReplies()))
+        && driver.hasState()
+        && getReplies().isSuperseded(getReplies().localReply())
+        && hasCurrentSource()) {
+      // A copy of only the suffix could append the later log to entries from after the restore.
+      discardReplica();
     }
     ProbeReplies received = getReplies();
     int bestId = received.findBestNodeId();
@@ -454,8 +463,11 @@ final class Recovery {
           && log.getDivergedNodeId() == 0
           && log.getMembership().hasQuorum(received::hasAnswered)) {
         isMajoritySuperseded |= !restartOutdatedRound();
+        if (isMajoritySuperseded) {
+          log.recordRestore();
+        }
         return true;
-      } else if (!isRoundTimedOut()) {
+      } else if (log.isRestored() || !isRoundTimedOut()) {
         return true;
       }
     }
@@ -505,13 +517,17 @@ final class Recovery {
 
   /** Discards a diverged replica only if a peer has a state that can replace it. */
   private void endDivergence() {
-    ProbeReplies received = getReplies();
-    if (replies.values().stream()
-        .anyMatch(reply -> reply.hasState() && !received.isSuperseded(reply))) {
+    if (hasCurrentSource()) {
       discardReplica();
     } else {
       log.saveDivergedNodeId(0);
     }
+  }
+
+  private boolean hasCurrentSource() {
+    ProbeReplies received = getReplies();
+    return replies.values().stream()
+        .anyMatch(reply -> reply.hasState() && !received.isSuperseded(reply));
   }
 
   private void reportLoss() {

@@ -44,6 +44,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private Membership publishedMembership = Membership.NONE;
   private Pressure followerPressure = Pressure.NONE;
   private boolean membershipInDoubt;
+  private int conflictingNodeId;
   private boolean wasForced;
   private boolean rolledBack;
   private boolean retired;
@@ -211,9 +212,22 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   @Override
   public void supersedeLostMoves() {
     Leadership leadership = getLeadership();
-    if (wasForced && leadership != null) {
+    if (leadership != null && (wasForced || isForcedBelowPublishedVoters())) {
       wasForced = !leadership.supersedeLostMoves();
     }
+  }
+
+  /** Returns whether the map shows that this log was forced, beside a move that it lacks. */
+  private boolean isForcedBelowPublishedVoters() {
+    CommittedVoters latest = node.getLatestVoters(log.getGroupId());
+    long generation = log.getConfiguration().generation();
+    return latest.generation() > generation
+        && latest.recoveries().stream()
+            .anyMatch(
+                recovery ->
+                    !recovery.isRepeated()
+                        && recovery.logGeneration() == generation
+                        && Recovery.isForcedSince(latest.term(), recovery.term()));
   }
 
   void handleMessage(int peerId, PeerMessage message) {
@@ -264,7 +278,10 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         || node.getLatestVoters(log.getGroupId()).supersedes(append.generation(), append.term())) {
       return;
     }
-    if (getLeadership() != null
+    if (log.isRestored() && node.isSuperseded(log)) {
+      // Raft's consistency check cannot tell this log from one of before the restore.
+      onTransferRequired(peerId);
+    } else if (getLeadership() != null
         && append.term() == log.getCurrentTerm()
         && append.generation() != log.getConfiguration().generation()) {
       if (append.generation() > log.getConfiguration().generation()) {
@@ -374,16 +391,14 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
-  /** Ignores a recovering replica, which may be copying the history of {@code peerId}. */
+  /** Stops the replica until {@link #forceRecovery}, even if it has yet to start. */
   void recordConflict(int peerId) {
-    if (consensus != null) {
-      leaveConsensus();
-      recovery = new Recovery(node, log, driver, List.of(), true, this::joinConsensus);
-      recovery.recordConflict(peerId);
-    }
+    conflictingNodeId = peerId;
+    restartRecovery();
   }
 
   boolean forceRecovery() {
+    conflictingNodeId = 0;
     if (recovery != null) {
       recovery.force();
       wasForced = true;
@@ -517,6 +532,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   private void startRecovery(List<Integer> seedNodeIds, boolean mayHaveLostState) {
     recovery = new Recovery(node, log, driver, seedNodeIds, mayHaveLostState, this::joinConsensus);
+    recovery.recordConflict(conflictingNodeId);
     recovery.sendProbes();
   }
 

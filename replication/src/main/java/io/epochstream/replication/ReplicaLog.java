@@ -45,6 +45,7 @@ final class ReplicaLog {
 
   private LogPosition splitPosition;
   private int divergedNodeId;
+  private long restoredGeneration;
   private long writePosition;
 
   /** The last released entry, whose term the write-ahead log forgets. It starts at the marker. */
@@ -58,6 +59,7 @@ final class ReplicaLog {
     state = metadata.state();
     splitPosition = metadata.split();
     divergedNodeId = metadata.divergedNodeId();
+    restoredGeneration = metadata.restoredGeneration();
     releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
     savedCommitIndex = commitIndex;
@@ -312,6 +314,22 @@ final class ReplicaLog {
     saveCommitIndex();
   }
 
+  /**
+   * Returns whether a majority of the current voters was restored. A log of a later generation may
+   * then be from before the restore, with other entries at equal positions.
+   */
+  boolean isRestored() {
+    return restoredGeneration == getConfiguration().generation();
+  }
+
+  /** Makes {@link #isRestored} true until the voters change, also across restarts. */
+  void recordRestore() {
+    if (!isRestored()) {
+      restoredGeneration = getConfiguration().generation();
+      saveCommitIndex();
+    }
+  }
+
   CommittedVoters getCommittedVoters() {
     Configuration committed = getCommittedConfiguration();
     return new CommittedVoters(
@@ -368,7 +386,13 @@ final class ReplicaLog {
     return new SnapshotMarker(
         position.index(),
         position.term(),
-        new GroupMetadata(state, configuration, commitIndex, splitPosition, divergedNodeId)
+        new GroupMetadata(
+                state,
+                configuration,
+                commitIndex,
+                splitPosition,
+                divergedNodeId,
+                restoredGeneration)
             .encode());
   }
 

@@ -25,12 +25,15 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs all Raft groups of one node over one write-ahead log and one connection per peer. It is
  * constructed on the shard loop, and all calls and callbacks are on that loop.
  */
 public final class ReplicationService {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
   private static final int TICKS_PER_MAINTENANCE = 10;
 
   /** The shortest silence after which a leader with the default settings suspends a voter. */
@@ -61,6 +64,12 @@ public final class ReplicationService {
 
   private Cancellable tickTimer;
   private long tickCount;
+  private Runnable forcedLeaderListener = () -> {};
+  private Runnable historyStopListener = () -> {};
+
+  /** The node whose history has stopped this one, or 0. */
+  private int conflictingNodeId;
+
   private boolean shuttingDown;
   private volatile boolean isolated;
   private volatile boolean starvedUnlikePeers;
@@ -239,6 +248,9 @@ public final class ReplicationService {
                   .withGeneration(inherited.generation()),
               State.COMPLETE);
       child.getLog().saveTerm(term, node.nodeId());
+      if (parent.getLog().isRestored()) {
+        child.getLog().recordRestore();
+      }
     }
     if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
       node.loop().execute(() -> child.start(membership.voters()));
@@ -434,16 +446,57 @@ public final class ReplicationService {
     return term / Recovery.FORCED_TERM_INCREMENT;
   }
 
+  /** Sets the source of a value that two nodes must share to start a session. */
+  public void setHistoryChecksumSource(LongSupplier source) {
+    node.transport().setHistoryChecksumSource(source);
+  }
+
+  /** Sets a task that runs whenever a local replica starts to lead in a forced term. */
+  public void setForcedLeaderListener(Runnable listener) {
+    forcedLeaderListener = listener;
+  }
+
   /**
-   * Stops each replica with a forced term until {@link #forceRecovery} or a restart, because node
-   * {@code peerId} continues another history.
+   * Returns the last entry before the current term of the started {@code shardId}, or the base of
+   * the log if that entry was released.
    */
-  public void stopForcedReplicas(int peerId) {
-    for (Replica replica : List.copyOf(replicas.values())) {
-      if (isForcedSince(0, replica.getLog().getCurrentTerm())) {
-        replica.recordConflict(peerId);
-      }
+  public LogPosition findPreviousTermEnd(int shardId) {
+    ReplicaLog log = getStartedLog(shardId);
+    LogPosition position =
+        log.findPossibleMatch(new LogPosition(log.getCurrentTerm() - 1, log.getLastIndex()));
+    return position == null ? log.getPosition(log.getBaseIndex()) : position;
+  }
+
+  /**
+   * Stops all replicas until {@link #forceRecovery}, because node {@code peerId} continues another
+   * history of the cluster.
+   */
+  public void stopHistory(int peerId) {
+    LOG.error(
+        "All replicas stop and keep their data, because node {} continues another history of this cluster after a restore or a forced recovery. To keep that history, start this node with an empty data directory. To keep this node's history, stop and empty the nodes of the other one, then run 'epochstream cluster recover --accept-data-loss' on each stopped node",
+        peerId);
+    conflictingNodeId = peerId;
+    forEachReplica(replica -> replica.recordConflict(peerId));
+    node.transport().closeSessions();
+    historyStopListener.run();
+  }
+
+  /** Sets a task that runs after each change of {@link #isHistoryStopped}. */
+  public void setHistoryStopListener(Runnable listener) {
+    historyStopListener = listener;
+  }
+
+  /** Ends {@link #stopHistory} for the node. Each replica still needs {@link #forceRecovery}. */
+  public void resumeHistory() {
+    if (isHistoryStopped()) {
+      conflictingNodeId = 0;
+      historyStopListener.run();
     }
+  }
+
+  /** Returns whether {@link #stopHistory} is in effect. */
+  public boolean isHistoryStopped() {
+    return conflictingNodeId != 0;
   }
 
   /** Stops a replica, whose commits {@code leaderId} has lost, until {@link #forceRecovery}. */
@@ -509,6 +562,7 @@ public final class ReplicationService {
    * @return false if this node has no recovering or waiting replica of {@code shardId}
    */
   public boolean forceRecovery(int shardId) {
+    resumeHistory();
     Replica replica = replicas.get(shardId);
     return replica != null && replica.forceRecovery();
   }
@@ -563,10 +617,20 @@ public final class ReplicationService {
             new ReplicaLog(node.wal(), shardId),
             stateMachine,
             historyWriter,
-            leaderListener,
+            this::publishLeader,
             membership -> membershipListener.accept(shardId, membership));
     replicas.put(shardId, replica);
+    if (isHistoryStopped()) {
+      replica.recordConflict(conflictingNodeId);
+    }
     return replica;
+  }
+
+  private void publishLeader(ShardLeader leader) {
+    leaderListener.accept(leader);
+    if (leader.nodeId() == node.nodeId() && isForcedSince(0, leader.term())) {
+      forcedLeaderListener.run();
+    }
   }
 
   private void runTick() {

@@ -43,6 +43,7 @@ public final class ClusterMap {
   private final long[] digest = new long[DIGEST_BUCKET_COUNT];
   private final Set<Consumer<MetadataRecord>> listeners = new LinkedHashSet<>();
   private byte @Nullable [] encodedRecords;
+  private long historyChecksum;
 
   /**
    * The ids that a plan or a descriptor has had at each start hash. Null until one of them follows
@@ -145,7 +146,9 @@ public final class ClusterMap {
             .putLong(record instanceof ShardDescriptor shard ? shard.generation() : 0)
             .hash()
             .asLong();
-    digest[getBucket(record)] += sign * hash;
+    long recoveryIdSum = record instanceof ShardDescriptor group ? group.sumRecoveryIds() : 0;
+    digest[getBucket(record)] += sign * (hash + recoveryIdSum);
+    historyChecksum += sign * recoveryIdSum;
   }
 
   private static int getBucket(MetadataRecord record) {
@@ -269,6 +272,20 @@ public final class ClusterMap {
   /** Returns a hash of all keys and versions. */
   public long computeChecksum() {
     return Arrays.stream(digest).sum();
+  }
+
+  /** Returns a hash of the forced recoveries of all groups, which is 0 if there are none. */
+  public long getHistoryChecksum() {
+    return historyChecksum;
+  }
+
+  /** Returns whether {@code record} is from another history, whose map must not be merged. */
+  public boolean hasDivergedFrom(MetadataRecord record) {
+    if (!(record instanceof ShardDescriptor shard)) {
+      return false;
+    }
+    ShardDescriptor known = findShard(shard.id());
+    return known != null && known.hasDivergedFrom(shard);
   }
 
   /** Returns the records of the buckets in which {@code otherDigest} differs. */

@@ -1,5 +1,7 @@
 package io.epochstream.controller.metadata;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.epochstream.protocol.NodeInfo;
 
 /**
@@ -8,9 +10,17 @@ import io.epochstream.protocol.NodeInfo;
  * @param ringSlot numbers the node's machine within its zone, which fixes its placement neighbors
  * @param down whether the controller has found the node unreachable
  * @param recovering whether the node is up, but one of its voting replicas is still recovering
+ * @param removalTimeMs the controller's wall clock at the removal. It is 0 for a member, and for a
+ *     removal by release 0.2.0 or earlier
  */
 public record NodeRecord(
-    Version version, NodeInfo info, int ringSlot, State state, boolean down, boolean recovering)
+    Version version,
+    NodeInfo info,
+    int ringSlot,
+    State state,
+    boolean down,
+    boolean recovering,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long removalTimeMs)
     implements MetadataRecord {
   /** What the operator has requested for a node. */
   public enum State {
@@ -21,6 +31,15 @@ public record NodeRecord(
     REMOVING,
     /** The node is no member. It becomes one again only by joining with an empty disk. */
     REMOVED
+  }
+
+  public NodeRecord(
+      Version version, NodeInfo info, int ringSlot, State state, boolean down, boolean recovering) {
+    this(version, info, ringSlot, state, down, recovering, 0);
+  }
+
+  public NodeRecord withRemovalTimeMs(long timeMs) {
+    return new NodeRecord(version, info, ringSlot, state, down, recovering, timeMs);
   }
 
   @Override

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.CommittedVoters;
+import io.epochstream.replication.ForcedRecovery;
 import io.epochstream.replication.Membership;
+import java.util.List;
 
 /**
  * The committed range and members of a shard. Written by the shard's own leader.
@@ -13,6 +15,7 @@ import io.epochstream.replication.Membership;
  * @param rangeIndex the log index of the split that set the range, or 0
  * @param generation that of the {@link CommittedVoters}. It orders descriptors before {@code
  *     version}, because voters that were restored from before a move can reach any term
+ * @param recoveries the group's forced recoveries, oldest first
  */
 public record ShardDescriptor(
     Version version,
@@ -21,8 +24,21 @@ public record ShardDescriptor(
     long endHash,
     long rangeIndex,
     Membership membership,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) long generation)
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long generation,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ForcedRecovery> recoveries)
     implements MetadataRecord {
+  /** Describes a shard without a forced recovery. */
+  public ShardDescriptor(
+      Version version,
+      int id,
+      long startHash,
+      long endHash,
+      long rangeIndex,
+      Membership membership,
+      long generation) {
+    this(version, id, startHash, endHash, rangeIndex, membership, generation, List.of());
+  }
+
   /** Describes a shard whose voters have never changed. */
   public ShardDescriptor(
       Version version,
@@ -36,13 +52,61 @@ public record ShardDescriptor(
 
   @Override
   public boolean isAfter(MetadataRecord previous) {
-    return (previous instanceof ShardDescriptor shard && shard.generation != generation)
-        ? generation > shard.generation
-        : version.isAfter(previous.version());
+    ShardDescriptor other = (ShardDescriptor) previous;
+    if (generation != other.generation) {
+      return generation > other.generation;
+    } else if (recoveries.size() != other.recoveries.size()) {
+      return recoveries.size() > other.recoveries.size();
+    }
+    return version.equals(other.version)
+        ? sumRecoveryIds() > other.sumRecoveryIds()
+        : version.isAfter(other.version);
+  }
+
+  public ShardDescriptor withRecoveries(List<ForcedRecovery> values) {
+    return new ShardDescriptor(
+        version, id, startHash, endHash, rangeIndex, membership, generation, List.copyOf(values));
+  }
+
+  /**
+   * Returns whether one descriptor has a move, a split or a forced recovery that a forced recovery
+   * of the other one has lost.
+   */
+  boolean hasDivergedFrom(ShardDescriptor other) {
+    boolean hasSameRecoveries =
+        listRecoveriesMissingFrom(other).isEmpty()
+            && other.listRecoveriesMissingFrom(this).isEmpty();
+    return !hasSameRecoveries && !isAncestorOf(other) && !other.isAncestorOf(this);
+  }
+
+  /** Returns whether the first recovery that only {@code later} has knew all of this descriptor. */
+  private boolean isAncestorOf(ShardDescriptor later) {
+    List<ForcedRecovery> missing = later.listRecoveriesMissingFrom(this);
+    if (missing.isEmpty()) {
+      return false;
+    }
+    ForcedRecovery first = missing.get(0);
+    // The leader may have recorded the recovery while a logged split was still queued.
+    boolean isLoggedSplit =
+        rangeIndex == later.rangeIndex && rangeIndex <= first.previous().index();
+    return generation <= first.generation()
+        && (rangeIndex <= first.rangeIndex() || isLoggedSplit)
+        && listRecoveriesMissingFrom(later).stream()
+            .allMatch(recovery -> recovery.term() <= first.previous().term());
+  }
+
+  private List<ForcedRecovery> listRecoveriesMissingFrom(ShardDescriptor other) {
+    return recoveries.stream()
+        .filter(recovery -> other.recoveries.stream().noneMatch(recovery::isEquivalentTo))
+        .toList();
+  }
+
+  long sumRecoveryIds() {
+    return recoveries.stream().mapToLong(ForcedRecovery::id).sum();
   }
 
   public CommittedVoters toCommittedVoters() {
-    return new CommittedVoters(membership.voters(), generation, version.term());
+    return new CommittedVoters(membership.voters(), generation, version.term(), recoveries);
   }
 
   /** Returns whether this describes a split's child that has not had a leader yet. */

@@ -40,7 +40,8 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.Join.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
-  @JsonSubTypes.Type(ControlMessage.RecoveryRefused.class),
+  @JsonSubTypes.Type(ControlMessage.HistoryConflict.class),
+  @JsonSubTypes.Type(ControlMessage.HistoryStopped.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
@@ -64,8 +65,10 @@ public sealed interface ControlMessage {
    *
    * @param removalVersion the removal after which node {@code nodeId} joined with an empty disk, or
    *     {@link Version#INITIAL}
+   * @param historyChecksum the sender's {@link ClusterMap#getHistoryChecksum}
    */
-  record Synchronize(long checksum, int nodeId, Version removalVersion) implements ControlMessage {}
+  record Synchronize(long checksum, int nodeId, Version removalVersion, long historyChecksum)
+      implements ControlMessage {}
 
   /** Sent on a relay link whose checksums differ. Answered by {@link Digest}. */
   record GetDigest() implements ControlMessage {}
@@ -112,13 +115,15 @@ public sealed interface ControlMessage {
    */
   record ConfirmLearner(int nodeId, int leaderId) implements ControlMessage {}
 
+  /** Ends a relay link between diverged histories. Each end sends it once. */
+  record HistoryConflict(HistorySummary history) implements ControlMessage {}
+
   /**
-   * Tells a removed relay peer that the sender ignores its forced recovery, because no forced voter
-   * is a member. The peer stops its forced replicas, so that only one history accepts writes.
-   *
-   * @param linkedNodeIds the sender's relay peers that are not removed
+   * Tells a relay peer that the history with {@code stoppedChecksum} has stopped, because {@code
+   * node} continues the one with {@code continuedChecksum}.
    */
-  record RecoveryRefused(List<Integer> linkedNodeIds) implements ControlMessage {}
+  record HistoryStopped(long stoppedChecksum, long continuedChecksum, NodeInfo node)
+      implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.
@@ -126,8 +131,10 @@ public sealed interface ControlMessage {
    * @param committed the last commit of the replica that would be deleted
    * @param minGeneration the generation that the group has reached if it removed the node after
    *     that commit
+   * @param historyChecksum must equal the leader's {@link ClusterMap#getHistoryChecksum}
    */
-  record ConfirmRemoval(int groupId, int nodeId, LogPosition committed, long minGeneration)
+  record ConfirmRemoval(
+      int groupId, int nodeId, LogPosition committed, long minGeneration, long historyChecksum)
       implements ControlMessage {}
 
   /** Answers a {@link ConfirmRemoval} whose commit the group has lost. */

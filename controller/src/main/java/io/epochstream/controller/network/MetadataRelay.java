@@ -7,6 +7,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.EventLoop;
@@ -17,8 +18,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Spreads each change of the {@link ClusterMap} to all nodes, from whichever node made it.
@@ -29,16 +31,19 @@ import org.jspecify.annotations.Nullable;
  * the tree. Owned by the shard loop.
  */
 public final class MetadataRelay {
+  private static final Logger LOG = LoggerFactory.getLogger(MetadataRelay.class);
   private static final int FAN_OUT = 8;
   private static final int RANDOM_CANDIDATE_COUNT = 3;
   private static final long TICK_NANOS = 1_000_000_000;
   private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
   private static final int TICKS_PER_UPSTREAM_SEARCH = 5;
+  private static final int TICKS_PER_CONFLICT_LOG = 60;
 
   final ClusterMap map;
   final String clusterId;
   private final EventLoop loop;
   private final Network network;
+  private final ReplicationService replication;
   private final NodeInfo localNode;
   private final Version removalVersion;
   private final List<HostAndPort> seeds;
@@ -51,7 +56,11 @@ public final class MetadataRelay {
   private @Nullable Upstream attempt;
   private @Nullable RelayLink mergingLink;
   private @Nullable RelayLink removedNodeLink;
-  private IntConsumer recoveryRefusalListener = peerId -> {};
+
+  /** The cause of this node's latest stop. It outlasts the stop, so that no peer repeats it. */
+  private ControlMessage.@Nullable HistoryStopped latestStop;
+
+  private int nextConflictLogTick;
   private long nextFlushNanos;
   private int tickCount;
   private boolean flushScheduled;
@@ -64,6 +73,7 @@ public final class MetadataRelay {
       EventLoop loop,
       Network network,
       ClusterMap map,
+      ReplicationService replication,
       String clusterId,
       NodeInfo localNode,
       Version removalVersion,
@@ -71,6 +81,7 @@ public final class MetadataRelay {
     this.loop = loop;
     this.network = network;
     this.map = map;
+    this.replication = replication;
     this.clusterId = clusterId;
     this.localNode = localNode;
     this.removalVersion = removalVersion;
@@ -94,7 +105,8 @@ public final class MetadataRelay {
   }
 
   ControlMessage.Synchronize createSynchronize() {
-    return new ControlMessage.Synchronize(map.computeChecksum(), localNode.id(), removalVersion);
+    return new ControlMessage.Synchronize(
+        map.computeChecksum(), localNode.id(), removalVersion, map.getHistoryChecksum());
   }
 
   /**
@@ -124,18 +136,66 @@ public final class MetadataRelay {
         || map.streamMembers().anyMatch(member -> voterIds.contains(member.id()));
   }
 
-  /** Sets the receiver of the id of each peer that sends {@link ControlMessage.RecoveryRefused}. */
-  public void setRecoveryRefusalListener(IntConsumer listener) {
-    recoveryRefusalListener = listener;
+  /** Returns whether {@code record} removes this node, which is a member in its own map. */
+  boolean isUnknownLocalRemoval(MetadataRecord record) {
+    return record instanceof NodeRecord node
+        && node.id() == localNode.id()
+        && node.state() == NodeRecord.State.REMOVED
+        && node.version().isAfter(removalVersion)
+        && map.streamMembers().anyMatch(member -> member.id() == localNode.id());
   }
 
-  /** Returns the peers of all established links, except removed nodes. */
-  List<Integer> listLinkedNodeIds() {
-    return links.stream().map(RelayLink::getAcceptedPeerId).filter(id -> id != 0).toList();
+  HistorySummary summarizeHistory() {
+    List<GroupStatus> statuses = replication.getGroupStatuses();
+    // A drained root has no replica, but is the only node that contacts the removed ones.
+    boolean hasLeader =
+        statuses.isEmpty()
+            ? links.stream().anyMatch(RelayLink::isPeerAccepted)
+            : statuses.stream().anyMatch(status -> status.leaderId() != 0);
+    return HistorySummary.fromMap(map, localNode, hasLeader && !replication.isHistoryStopped());
   }
 
-  void onRecoveryRefused(int peerId) {
-    recoveryRefusalListener.accept(peerId);
+  /** Stops this node if the history {@code peer} overrides {@code local}. */
+  void resolveConflict(HistorySummary local, HistorySummary peer) {
+    if (peer.overrides(local)) {
+      stopHistory(
+          new ControlMessage.HistoryStopped(local.checksum(), peer.checksum(), peer.sender()));
+    } else if (tickCount >= nextConflictLogTick && !replication.isHistoryStopped()) {
+      nextConflictLogTick = tickCount + TICKS_PER_CONFLICT_LOG;
+      LOG.warn(
+          "Node {} has another history of this cluster, after a restore or a forced recovery, so this node exchanges no data with it. Stop the nodes of the unwanted history, and start them with empty data directories",
+          peer.sender().id());
+    }
+  }
+
+  void handleStop(ControlMessage.HistoryStopped stop) {
+    if (stop.stoppedChecksum() == map.getHistoryChecksum()
+        && (latestStop == null || latestStop.stoppedChecksum() != stop.stoppedChecksum())) {
+      stopHistory(stop);
+    }
+  }
+
+  /**
+   * Returns the stop that the relay peers must follow, or null. Histories with equal checksums
+   * differ only in removals, so a peer could not tell to which one it belongs.
+   */
+  ControlMessage.@Nullable HistoryStopped findForwardedStop() {
+    ControlMessage.HistoryStopped stop = findStop();
+    return stop != null && stop.stoppedChecksum() != stop.continuedChecksum() ? stop : null;
+  }
+
+  /** Returns why this node is stopped, or null if it is not. */
+  public ControlMessage.@Nullable HistoryStopped findStop() {
+    return replication.isHistoryStopped() ? latestStop : null;
+  }
+
+  /** Stops this node and the relay peers of its history. */
+  public void stopHistory(ControlMessage.HistoryStopped stop) {
+    if (!replication.isHistoryStopped()) {
+      latestStop = stop;
+      replication.stopHistory(stop.node().id());
+      List.copyOf(links).forEach(RelayLink::forwardStop);
+    }
   }
 
   void mergeDelta(RelayLink source, List<MetadataRecord> records) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One edge of the relay tree. Both ends first send the buckets in which their maps differ, and then
  * every change. Equal maps cost one checksum, which matters because the root keeps reconnecting.
+ *
+ * <p>Maps of diverged histories are never merged. Their nodes exchange a {@link HistorySummary} and
+ * close the link.
  */
 final class RelayLink implements ConnectionHandler {
   private static final int MAX_SILENT_TICKS = 4;
@@ -33,6 +36,20 @@ final class RelayLink implements ConnectionHandler {
   private @Nullable Connection connection;
   private ControlMessage.@Nullable Synchronize peer;
   private boolean established;
+  private long sentHistoryChecksum;
+
+  /**
+   * Whether changes are withheld until the peer's digest arrives. The first delta between maps with
+   * different forced recoveries is then complete, and so reveals any divergence.
+   */
+  private boolean awaitsDigest;
+
+  /** Whether the maps had the same forced recoveries, or a complete delta showed no divergence. */
+  private boolean isHistoryVerified;
+
+  /** Not null once the histories are known to have diverged. */
+  private @Nullable HistorySummary sentSummary;
+
   private boolean ignoredRecords;
   private boolean isRemovalLost;
   private boolean isPeerForced;
@@ -46,11 +63,13 @@ final class RelayLink implements ConnectionHandler {
 
   void start(Connection newConnection) {
     connection = newConnection;
-    sendMessage(relay.createSynchronize());
+    ControlMessage.Synchronize synchronize = relay.createSynchronize();
+    sentHistoryChecksum = synchronize.historyChecksum();
+    sendMessage(synchronize);
   }
 
   void enqueueRecord(MetadataRecord record) {
-    if (established) {
+    if (established && !awaitsDigest) {
       outbox.add(record);
     }
   }
@@ -63,6 +82,15 @@ final class RelayLink implements ConnectionHandler {
     }
   }
 
+  /** Follows the map, so that it stops no peer that could still join the other history. */
+  void forwardStop() {
+    ControlMessage.HistoryStopped stop = relay.findForwardedStop();
+    if (stop != null && established && !awaitsDigest) {
+      flushRecords();
+      sendMessage(stop);
+    }
+  }
+
   /** Counts ticks and not time, so that a pause of this node is no evidence against the other. */
   void runTick() {
     if (++silentTicks > (established ? MAX_SILENT_TICKS : MAX_HANDSHAKE_TICKS)) {
@@ -71,7 +99,7 @@ final class RelayLink implements ConnectionHandler {
       // The peer has rejoined. The next link compares the maps again.
       onClose();
     } else if (isPeerForced && isPeerRemoved() && ++conflictTicks >= REFUSAL_DELAY_TICKS) {
-      sendMessage(new ControlMessage.RecoveryRefused(relay.listLinkedNodeIds()));
+      reportConflict();
     } else if (established && !sentSinceTick) {
       sendKeepalive();
     }
@@ -90,28 +118,26 @@ final class RelayLink implements ConnectionHandler {
   void handleMessage(ControlMessage message) {
     silentTicks = 0;
     if (!established && message instanceof ControlMessage.Synchronize synchronize) {
-      established = true;
-      peer = synchronize;
-      relay.onEstablished(this);
-      if (synchronize.checksum() != relay.map.computeChecksum()) {
-        sendMessage(new ControlMessage.GetDigest());
-      }
+      handleSynchronize(synchronize);
     } else if (established && message instanceof ControlMessage.GetDigest) {
       sendMessage(new ControlMessage.Digest(relay.map.getDigest()));
     } else if (established && message instanceof ControlMessage.Digest digest) {
       outbox.addAll(relay.map.listDifferences(digest.digest()));
-      flushRecords();
-    } else if (established && message instanceof ControlMessage.Delta delta) {
-      detectLostRemoval(delta.records());
-      if (isPeerRemoved()) {
-        ignoredRecords = true;
-      } else {
-        relay.mergeDelta(this, delta.records());
+      if (awaitsDigest && outbox.isEmpty()) {
+        sendMessage(new ControlMessage.Delta(List.of()));
       }
-    } else if (established && message instanceof ControlMessage.RecoveryRefused refusal) {
-      // A removed peer may be the root of later nodes, which contact no forced node themselves.
-      if (!isPeerRemoved() || !refusal.linkedNodeIds().isEmpty()) {
-        relay.onRecoveryRefused(requireNonNull(peer).nodeId());
+      awaitsDigest = false;
+      flushRecords();
+      forwardStop();
+    } else if (established && message instanceof ControlMessage.Delta delta) {
+      handleDelta(delta.records());
+    } else if (established && message instanceof ControlMessage.HistoryConflict conflict) {
+      reportConflict();
+      relay.resolveConflict(requireNonNull(sentSummary), conflict.history());
+      onClose();
+    } else if (established && message instanceof ControlMessage.HistoryStopped stop) {
+      if (isPeerAccepted()) {
+        relay.handleStop(stop);
       }
     } else {
       onClose();
@@ -127,13 +153,59 @@ final class RelayLink implements ConnectionHandler {
     }
   }
 
-  /** Returns 0 before the handshake, or if the peer is removed. */
-  int getAcceptedPeerId() {
-    return peer == null || isPeerRemoved() ? 0 : peer.nodeId();
+  /** Returns whether the peer is a member of this node's history. */
+  boolean isPeerAccepted() {
+    return isHistoryVerified && sentSummary == null && !isPeerRemoved();
   }
 
   boolean hasIgnoredRecords() {
     return ignoredRecords;
+  }
+
+  private void handleSynchronize(ControlMessage.Synchronize synchronize) {
+    established = true;
+    peer = synchronize;
+    boolean hasSameRecoveries = synchronize.historyChecksum() == sentHistoryChecksum;
+    awaitsDigest = !hasSameRecoveries || relay.findForwardedStop() != null;
+    if (hasSameRecoveries) {
+      acceptHistory();
+    }
+    if (awaitsDigest || synchronize.checksum() != relay.map.computeChecksum()) {
+      sendMessage(new ControlMessage.GetDigest());
+    }
+  }
+
+  private void handleDelta(List<MetadataRecord> records) {
+    if (sentSummary != null || records.stream().anyMatch(relay.map::hasDivergedFrom)) {
+      reportConflict();
+      return;
+    }
+    acceptHistory();
+    detectLostRemoval(records);
+    if (!isPeerRemoved()) {
+      relay.mergeDelta(this, records);
+      return;
+    }
+    ignoredRecords = true;
+    if (records.stream().anyMatch(relay::isUnknownLocalRemoval)) {
+      // Each node has removed the other, so neither would ever merge the other's map.
+      reportConflict();
+    }
+  }
+
+  /** A link to another history must not become the upstream, because that divides the tree. */
+  private void acceptHistory() {
+    if (!isHistoryVerified) {
+      isHistoryVerified = true;
+      relay.onEstablished(this);
+    }
+  }
+
+  private void reportConflict() {
+    if (sentSummary == null) {
+      sentSummary = relay.summarizeHistory();
+      sendMessage(new ControlMessage.HistoryConflict(sentSummary));
+    }
   }
 
   /** Accepts a removed peer if {@code records} prove that a forced recovery lost its removal. */

@@ -259,8 +259,11 @@ public final class Planner {
       return shard == null || shard.issuedPlan == null || plan.isAfter(shard.issuedPlan);
     } else if (record instanceof NodeRecord nodeRecord) {
       PlacedNode node = placement.nodes.get(nodeRecord.id());
+      NodeRecord removed = removedNodes.get(nodeRecord.info().address());
+      // The controller's leader adds the removal time after the planner has issued the record.
       return node == null
-          ? !nodeRecord.equals(removedNodes.get(nodeRecord.info().address()))
+          ? removed == null
+              || !nodeRecord.equals(removed.withRemovalTimeMs(nodeRecord.removalTimeMs()))
           : nodeRecord.version().isAfter(node.version);
     }
     return false;

@@ -8,6 +8,7 @@ import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpExchange;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
@@ -30,9 +31,14 @@ final class ClusterEndpoints {
   record StateChange(int nodeId, NodeRecord.State state) {}
 
   record BlockedReplica(
-      int shardId, List<Integer> awaitedNodeIds, List<Integer> lostNodeIds, boolean lacksSource) {}
+      int shardId,
+      List<Integer> awaitedNodeIds,
+      List<Integer> lostNodeIds,
+      boolean lacksSource,
+      boolean mayHoldLastCopy) {}
 
-  record RecoveryResult(int nodeId, boolean forced, List<BlockedReplica> replicas) {}
+  record RecoveryResult(
+      int nodeId, boolean forced, boolean historyStopped, List<BlockedReplica> replicas) {}
 
   void addRoutes(HttpGateway gateway) {
     gateway.addRoute(
@@ -112,22 +118,47 @@ final class ClusterEndpoints {
     executeUnlessStale(
         exchange,
         () -> {
-          List<BlockedReplica> replicas =
-              node.getControlPlane().listBlockedReplicas().stream()
-                  .map(
-                      status ->
-                          new BlockedReplica(
-                              status.shardId(),
-                              status.awaitedNodeIds(),
-                              status.lostNodeIds(),
-                              node.getReplication().lacksSource(status.shardId())))
-                  .toList();
           if (forced) {
-            replicas.forEach(replica -> node.getReplication().forceRecovery(replica.shardId()));
+            node.getControlPlane()
+                .findRunningConflict(peer -> forceUnlessConflicting(exchange, peer));
+          } else {
+            runRecovery(exchange, /* forced= */ false);
           }
-          sendResult(
-              exchange, new RecoveryResult(node.getDirectory().getLocalNodeId(), forced, replicas));
         });
+  }
+
+  /** A forced recovery of each unready node would otherwise stop the history that serves. */
+  private void forceUnlessConflicting(HttpExchange exchange, @Nullable NodeInfo peer) {
+    if (peer == null) {
+      runRecovery(exchange, /* forced= */ true);
+    } else {
+      sendRefusal(
+          exchange,
+          ErrorCode.INVALID_REQUEST,
+          "node %d at %s runs another history of this cluster. To keep that history, start this node with an empty data directory. To keep this node's history, stop and empty the nodes of the other one first"
+              .formatted(peer.id(), peer.address()));
+    }
+  }
+
+  private void runRecovery(HttpExchange exchange, boolean forced) {
+    List<BlockedReplica> replicas =
+        node.getControlPlane().listBlockedReplicas().stream()
+            .map(
+                status ->
+                    new BlockedReplica(
+                        status.shardId(),
+                        status.awaitedNodeIds(),
+                        status.lostNodeIds(),
+                        node.getReplication().lacksSource(status.shardId()),
+                        node.getReplication().mayHoldLastCopy(status.shardId())))
+            .toList();
+    boolean historyStopped = node.getReplication().isHistoryStopped();
+    if (forced) {
+      node.getControlPlane().forceBlockedReplicas();
+    }
+    sendResult(
+        exchange,
+        new RecoveryResult(node.getDirectory().getLocalNodeId(), forced, historyStopped, replicas));
   }
 
   /** Runs {@code change} on the shard loop, once the connection's close would have been read. */

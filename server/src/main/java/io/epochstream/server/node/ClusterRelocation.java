@@ -119,7 +119,8 @@ public final class ClusterRelocation {
               node.ringSlot(),
               node.state(),
               node.down(),
-              node.recovering()));
+              node.recovering(),
+              node.removalTimeMs()));
     }
     List<HostAndPort> addresses = listAddresses(map);
     checkArgument(

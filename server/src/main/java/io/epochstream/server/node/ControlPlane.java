@@ -35,6 +35,7 @@ import io.epochstream.shard.ShardContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -74,11 +75,15 @@ public final class ControlPlane {
             context.loop(),
             environment.network(),
             context.map(),
+            context.replication(),
             clusterId,
             identity.node(),
             requireNonNullElse(identity.removalVersion(), Version.INITIAL),
             context.settings().seeds());
-    relay.setRecoveryRefusalListener(context.replication()::stopForcedReplicas);
+    StoppedHistoryFile stopFile =
+        new StoppedHistoryFile(environment.disk(), environment.storeFlushExecutor());
+    Optional.ofNullable(stopFile.readStop()).ifPresent(relay::stopHistory);
+    context.replication().setHistoryStopListener(() -> stopFile.saveStop(relay.findStop()));
     mapFile =
         new ClusterMapFile(
             clusterId,
@@ -171,18 +176,37 @@ public final class ControlPlane {
    * has lost its state.
    */
   public List<GroupStatus> listBlockedReplicas() {
-    return context.replication().getGroupStatuses().stream()
-        .filter(
-            status ->
-                !status.lostNodeIds().isEmpty()
-                    || status.awaitedNodeIds().stream()
-                        .anyMatch(nodeId -> !context.replication().isPeerAlive(nodeId)))
-        .toList();
+    return context.replication().getGroupStatuses().stream().filter(reconciler::isBlocked).toList();
+  }
+
+  /** Passes the node that has stopped this node's history if it still runs, and otherwise null. */
+  void findRunningConflict(Consumer<@Nullable NodeInfo> callback) {
+    ControlMessage.HistoryStopped stop = relay.findStop();
+    if (stop == null) {
+      callback.accept(null);
+      return;
+    }
+    context
+        .client()
+        .sendRequest(
+            stop.node().address(),
+            new ControlMessage.Ping(stop.node().id()),
+            reply -> callback.accept(reply instanceof ControlMessage.Pong ? stop.node() : null));
+  }
+
+  /** Forces each blocked replica, and each one that has yet to start in a blocked one's range. */
+  public void forceBlockedReplicas() {
+    // A stopped node may have no replica.
+    context.replication().resumeHistory();
+    List<GroupStatus> blocked = listBlockedReplicas();
+    blocked.forEach(status -> context.replication().forceRecovery(status.shardId()));
+    blocked.forEach(status -> reconciler.forceMissingChildren(status.shardId()));
   }
 
   boolean isReady() {
     return requireNonNull(context.map().findNode(context.nodeId())).state()
             != NodeRecord.State.REMOVED
+        && !context.replication().isHistoryStopped()
         && reconciler.isReady();
   }
 
@@ -225,7 +249,10 @@ public final class ControlPlane {
 
   private void handleRequest(ControlMessage request, Consumer<ControlMessage> callback) {
     ControllerReplica controller = replicas.getController();
-    if (request instanceof ControlMessage.Join join) {
+    if (context.replication().isHistoryStopped()) {
+      callback.accept(
+          new Unavailable("node " + context.nodeId() + " has a stopped history of the cluster"));
+    } else if (request instanceof ControlMessage.Join join) {
       callback.accept(answerJoin(join.node()));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
       callback.accept(
@@ -312,7 +339,9 @@ public final class ControlPlane {
   private void confirmRemoval(
       ControlMessage.ConfirmRemoval request, Consumer<ControlMessage> callback) {
     GroupStatus status = context.replication().getGroupStatus(request.groupId());
-    if (status == null || status.leaderId() != context.nodeId()) {
+    if (status == null
+        || status.leaderId() != context.nodeId()
+        || request.historyChecksum() != context.map().getHistoryChecksum()) {
       callback.accept(
           new Unavailable(
               "node " + context.nodeId() + " does not lead shard " + request.groupId()));

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -21,6 +22,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routing table, replicas and known leaders of one node. Owned by the shard loop. */
@@ -38,6 +40,7 @@ final class LocalShardDirectory implements ShardDirectory {
 
   private RoutingTable routingTable;
   private boolean refreshScheduled;
+  private BooleanSupplier isHistoryStopped = () -> false;
 
   LocalShardDirectory(NodeIdentity identity, EventLoop loop, ClusterMap map) {
     this.identity = identity;
@@ -45,6 +48,11 @@ final class LocalShardDirectory implements ShardDirectory {
     this.map = map;
     routingTable = map.createRoutingTable(identity.clusterId(), List.of());
     map.addListener(this::onRecordChanged);
+  }
+
+  /** Withholds all routes while {@code check} is true, because they lead to stopped replicas. */
+  void setStoppedHistoryCheck(BooleanSupplier check) {
+    isHistoryStopped = check;
   }
 
   void addReplica(ShardReplica replica) {
@@ -87,12 +95,12 @@ final class LocalShardDirectory implements ShardDirectory {
 
   @Override
   public RoutingTable getRoutingTable() {
-    return routingTable;
+    return isHistoryStopped.getAsBoolean() ? createTable(List.of()) : routingTable;
   }
 
   @Override
   public RoutingTable findRoutes(int region) {
-    return map.createRoutingTable(identity.clusterId(), map.listShardsInRegion(region));
+    return createTable(map.listShardsInRegion(region));
   }
 
   /** Uses the replicas' own ranges, because the routing table may be ahead of them or behind. */
@@ -112,6 +120,11 @@ final class LocalShardDirectory implements ShardDirectory {
   public Cancellable addListener(Listener listener) {
     listeners.add(listener);
     return () -> listeners.remove(listener);
+  }
+
+  private RoutingTable createTable(List<ShardDescriptor> shards) {
+    return map.createRoutingTable(
+        identity.clusterId(), isHistoryStopped.getAsBoolean() ? List.of() : shards);
   }
 
   private void copyReplicas() {
@@ -137,8 +150,7 @@ final class LocalShardDirectory implements ShardDirectory {
   private void refreshTable() {
     refreshScheduled = false;
     RoutingTable table =
-        map.createRoutingTable(
-            identity.clusterId(),
+        createTable(
             Arrays.stream(replicas)
                 .map(replica -> map.findShard(replica.getRoute().id()))
                 .filter(Objects::nonNull)

@@ -81,6 +81,8 @@ public final class Node {
                 environment.storeWriteExecutor(),
                 () -> environment.store().write(List.of(mutation)),
                 () -> {}));
+    replication.setHistoryChecksumSource(map::getHistoryChecksum);
+    directory.setStoppedHistoryCheck(replication::isHistoryStopped);
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);

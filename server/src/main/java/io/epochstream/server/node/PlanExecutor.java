@@ -9,12 +9,16 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
+import io.epochstream.replication.CommittedVoters;
+import io.epochstream.replication.ForcedRecovery;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.shard.ShardReplica;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -26,10 +30,12 @@ final class PlanExecutor {
   private final LocalReplicas replicas;
   private final LearnerAdmission admission;
   private final ChangePacer pacer;
+  private final ClusterMapFile mapFile;
 
   PlanExecutor(ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile) {
     this.context = context;
     this.replicas = replicas;
+    this.mapFile = mapFile;
     admission = new LearnerAdmission(context, mapFile);
     pacer =
         new ChangePacer(
@@ -44,6 +50,7 @@ final class PlanExecutor {
    */
   boolean advanceGroup(GroupStatus status) {
     ShardReplica shard = replicas.findShard(status.shardId());
+    publishForcedRecovery(status);
     ShardDescriptor actual = publishDescriptor(status);
     // A repeated child would inherit the raised generation, and replace one that may be intact.
     if (ReplicationService.isForcedSince(0, status.term()) && !hasLostChild(actual)) {
@@ -111,6 +118,38 @@ final class PlanExecutor {
                     < Math.min(status.lastIndex(), ReplicaGroup.MAX_UNAPPLIED_PROPOSALS));
   }
 
+  /** Adds a record to the group's descriptor if no earlier leader of the forced term has. */
+  private void publishForcedRecovery(GroupStatus status) {
+    ShardDescriptor known = context.map().findShard(status.shardId());
+    // A new child inherits the forced term of its parent.
+    if (known == null || known.hasProvisionalVersion()) {
+      return;
+    }
+    long publishedTerm =
+        known.recoveries().stream()
+            .mapToLong(ForcedRecovery::term)
+            .reduce(known.version().term(), Math::max);
+    if (!ReplicationService.isForcedSince(publishedTerm, status.term())) {
+      return;
+    }
+    ShardReplica shard = replicas.findShard(status.shardId());
+    CommittedVoters voters = context.replication().getCommittedVoters(status.shardId());
+    List<ForcedRecovery> recoveries = new ArrayList<>(known.recoveries());
+    recoveries.add(
+        new ForcedRecovery(
+            context.loop().getRandom().nextLong(),
+            context.loop().currentTimeMillis(),
+            status.term(),
+            context.replication().findPreviousTermEnd(status.shardId()),
+            voters.nodeIds(),
+            voters.generation(),
+            Math.max(known.generation(), voters.generation()),
+            Math.max(known.rangeIndex(), shard == null ? 0 : shard.getRangeIndex())));
+    context.map().mergeRecord(known.withRecoveries(recoveries));
+    // In a later task, so that one write covers all groups of this pass.
+    context.loop().execute(() -> mapFile.saveChanges(() -> {}));
+  }
+
   /**
    * Returns the group's actual descriptor, and puts it in the map unless the map has it or a later
    * one.
@@ -119,8 +158,11 @@ final class PlanExecutor {
     ShardDescriptor known = context.map().findShard(status.shardId());
     Version version = known == null ? Version.INITIAL : known.version();
     long generation = context.replication().getCommittedVoters(status.shardId()).generation();
+    List<ForcedRecovery> recoveries = known == null ? List.of() : known.recoveries();
     ShardDescriptor actual =
-        replicas.createDescriptor(version, status.shardId(), status.membership(), generation);
+        replicas
+            .createDescriptor(version, status.shardId(), status.membership(), generation)
+            .withRecoveries(recoveries);
     boolean superseded =
         known != null
             && ((version.term() > status.term() && known.generation() >= generation)
@@ -130,11 +172,13 @@ final class PlanExecutor {
       context
           .map()
           .mergeRecord(
-              replicas.createDescriptor(
-                  version.createSuccessor(status.term()),
-                  status.shardId(),
-                  status.membership(),
-                  generation));
+              replicas
+                  .createDescriptor(
+                      version.createSuccessor(status.term()),
+                      status.shardId(),
+                      status.membership(),
+                      generation)
+                  .withRecoveries(recoveries));
     }
     return actual;
   }

@@ -11,12 +11,14 @@ import io.epochstream.replication.CommittedVoters;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -45,6 +47,10 @@ final class ReplicaReconciler {
 
   private final Map<Integer, Long> copyStartNanos = new HashMap<>();
   private final Set<Integer> confirmingGroupIds = new HashSet<>();
+
+  /** The groups whose replicas an operator has forced before they could start. */
+  private final Set<Integer> forcedChildIds = new TreeSet<>();
+
   private Cancellable timer = () -> {};
   private boolean passRequested;
   private boolean closed;
@@ -60,6 +66,7 @@ final class ReplicaReconciler {
     context.map().addListener(this::onRecordChanged);
     context.replication().setPublishedVoterSource(this::getPublishedVoters);
     context.replication().setMembershipListener((groupId, membership) -> requestPass());
+    context.replication().setForcedLeaderListener(this::requestPass);
     requestPass();
   }
 
@@ -109,6 +116,39 @@ final class ReplicaReconciler {
         });
   }
 
+  boolean isBlocked(GroupStatus status) {
+    return !status.lostNodeIds().isEmpty()
+        || status.awaitedNodeIds().stream()
+            .anyMatch(nodeId -> !context.replication().isPeerAlive(nodeId));
+  }
+
+  /**
+   * Extends the forced recovery of {@code parentId} to the children that the map assigns to this
+   * node. They start only once the parent has recovered, and would then wait for the same nodes.
+   */
+  void forceMissingChildren(int parentId) {
+    ShardReplica parent = replicas.findShard(parentId);
+    for (ShardDescriptor group : assignedGroups.values()) {
+      if (parent != null
+          && group.startHash() > parent.getRoute().startHash()
+          && group.startHash() < parent.getRoute().endHash()) {
+        forcedChildIds.add(group.id());
+      }
+    }
+  }
+
+  /** Returns false while the replica of {@code groupId} may still become blocked. */
+  private boolean forceChildIfBlocked(int groupId) {
+    GroupStatus status = context.replication().getGroupStatus(groupId);
+    if (!assignedGroups.containsKey(groupId) || context.replication().isHistoryStopped()) {
+      return true;
+    }
+    return status != null
+        && (status.role() != GroupStatus.Role.RECOVERING
+            || context.replication().mayHoldLastCopy(groupId)
+            || (isBlocked(status) && context.replication().forceRecovery(groupId)));
+  }
+
   void close() {
     closed = true;
     timer.cancel();
@@ -153,6 +193,7 @@ final class ReplicaReconciler {
     replicas.publishMissingDescriptors();
     lostLog.deleteIfComplete();
     boolean busy = startMissingReplicas();
+    forcedChildIds.removeIf(this::forceChildIfBlocked);
     for (int groupId : context.replication().getStoredGroupIds()) {
       deleteIfRemoved(groupId);
     }
@@ -250,7 +291,8 @@ final class ReplicaReconciler {
                 groupId,
                 context.nodeId(),
                 context.replication().getCommittedPosition(groupId),
-                context.replication().getMinRemovalGeneration(groupId)),
+                context.replication().getMinRemovalGeneration(groupId),
+                context.map().getHistoryChecksum()),
             reply -> {
               if (!closed) {
                 callback.accept(reply);

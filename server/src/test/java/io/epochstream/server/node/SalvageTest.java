@@ -177,7 +177,7 @@ class SalvageTest {
 
   /** The backups have the first node suspended, because it stopped before the others. */
   @Test
-  void nodeWithASplitThatAForcedRecoveryLostRejoins() throws IOException {
+  void nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored() throws IOException {
     List<Path> nodes = copyCluster(threeNodes);
     List<Path> backups = copyDirectories(nodes, directory.resolve("backup"));
     try (EmbeddedCluster cluster = startNodes(nodes, "--shards-per-node=4")) {
@@ -187,7 +187,7 @@ class SalvageTest {
         sendRequest(url, "POST", "/v1/stream/s" + i % DirectoryFixtures.STREAM_COUNT, "lost");
       }
       IntStream.range(0, 3).forEach(cluster::stopNode);
-      for (int i = 1; i < 3; i++) {
+      for (int i = 0; i < 2; i++) {
         replacePath(backups.get(i), nodes.get(i));
         cluster.startNode(i);
       }
@@ -199,14 +199,30 @@ class SalvageTest {
           .until(
               () -> {
                 forceRecovery(url);
-                forceRecovery(cluster.getUrls().get(2));
-                return isReady(url) && isReady(cluster.getUrls().get(2));
+                forceRecovery(cluster.getUrls().get(0));
+                return isReady(url) && isReady(cluster.getUrls().get(0));
               });
       createLateStream(url);
 
-      cluster.startNode(0);
+      cluster.startNode(2);
 
-      waitUntilReady(cluster.getUrls().get(0));
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> Files.exists(nodes.get(2).resolve(StoppedHistoryFile.FILE_NAME)));
+      assertThat(isReady(cluster.getUrls().get(2))).isFalse();
+      assertThat(
+              sendRequest(
+                      cluster.getUrls().get(2),
+                      "POST",
+                      "/v1/cluster/recover?acceptDataLoss=true",
+                      "")
+                  .body())
+          .contains("runs another history");
+      assertLateStreamIsServed(url);
+      cluster.stopNode(2);
+      replacePath(backups.get(2), nodes.get(2));
+      cluster.startNode(2);
+      waitUntilReady(cluster.getUrls().get(2));
       waitForShards(url, 12);
       cluster.waitUntilReady();
       cluster.getUrls().forEach(SalvageTest::assertLateStreamIsServed);

@@ -1,12 +1,19 @@
 package io.epochstream.testkit.simulation;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.storage.Disk;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -88,6 +95,27 @@ final class ClusterFixture {
             replication
                 .getGroupStatuses()
                 .forEach(status -> replication.forceRecovery(status.shardId())));
+  }
+
+  /**
+   * Merges {@code map} into the map file of the stopped {@code node}. Only its logs then show that
+   * it has another history, as after the loss of that file.
+   */
+  static void mergeStoredMap(SimulatedNode node, ClusterMap map) {
+    Disk disk = node.getStorage().disk();
+    ClusterMap stored = ClusterMapFile.readMap(disk);
+    map.listRecords().forEach(stored::mergeRecord);
+    requireNonNull(NodeIdentity.readFrom(disk)).initializeDisk(disk, stored.listRecords());
+  }
+
+  /** Asserts that {@code nodes} have stopped all their replicas, and have discarded no log. */
+  static void assertHistoryStopped(SimulatedCluster cluster, List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      assertThat(node.isReady()).as(cluster.describeReplicas()).isFalse();
+      assertThat(node.getGroupStatuses())
+          .as(cluster.describeReplicas())
+          .allMatch(status -> !status.lostNodeIds().isEmpty() && status.lastIndex() > 0);
+    }
   }
 
   static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {

@@ -50,16 +50,16 @@ class LostMembershipTest {
     cluster.close();
   }
 
-  @Test
-  void replacementDoesNotGetTheIdOfALostJoin() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacementDoesNotGetTheIdOfALostJoin(boolean hasForcedMap) {
     SimulatedNode lostNode = addNode();
     restoreBackups();
     forceRestoredNodes();
     SimulatedNode replacement = addNode();
 
     assertThat(readNodeId(replacement)).isNotEqualTo(readNodeId(lostNode));
-    staleNode.start();
-    lostNode.start();
+    rejoinLostNodes(List.of(staleNode, lostNode), hasForcedMap);
     assertRunningNodesAreMembers();
   }
 
@@ -71,7 +71,7 @@ class LostMembershipTest {
     restartWithEmptyDisk(node);
     int nodeId = readNodeId(node);
 
-    staleNode.start();
+    rejoinLostNodes(List.of(staleNode), /* hasForcedMap= */ true);
 
     assertRunningNodesAreMembers();
     assertThat(cluster.fetchStatus().settled()).isTrue();
@@ -85,24 +85,26 @@ class LostMembershipTest {
     assertThat(node.isReady()).isTrue();
   }
 
-  @Test
-  void returningNodeDoesNotRepeatALostRemoval() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningNodeDoesNotRepeatALostRemoval(boolean hasForcedMap) {
     replaceRestoredNodes();
     restoreBackups();
     forceRestoredNodes();
 
-    staleNode.start();
+    rejoinLostNodes(List.of(staleNode), hasForcedMap);
 
     assertRunningNodesAreMembers();
   }
 
-  @Test
-  void returningMajorityOfALostMoveDiscardsItsReplicas() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningMajorityOfALostMoveDiscardsItsReplicas(boolean hasForcedMap) {
     replaceRestoredNodes();
     restoreBackups();
     forceRestoredNodes();
 
-    cluster.nodes.forEach(SimulatedNode::start);
+    rejoinLostNodes(listLaterMembers(), hasForcedMap);
 
     assertRunningNodesAreMembers();
   }
@@ -121,8 +123,9 @@ class LostMembershipTest {
     assertRunningNodesAreMembers();
   }
 
-  @Test
-  void returningNodeWithoutAControllerReplicaAcceptsTheRecoveredNodes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returningNodeWithoutAControllerReplicaAcceptsTheRecoveredNodes(boolean hasForcedMap) {
     replaceRestoredNodes();
     addNode();
     staleNode.runOnControlPlane(
@@ -132,7 +135,7 @@ class LostMembershipTest {
     restoreBackups();
     forceRestoredNodes();
 
-    staleNode.start();
+    rejoinLostNodes(List.of(staleNode), hasForcedMap);
 
     assertRunningNodesAreMembers();
   }
@@ -166,7 +169,7 @@ class LostMembershipTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void laterNodesAcceptALostRemovalWithoutTheCommonMember(boolean isSuspended) {
+  void laterNodesStopWithoutTheCommonMember(boolean isSuspended) {
     replaceRestoredNodes();
     if (isSuspended) {
       staleNode.kill();
@@ -175,7 +178,7 @@ class LostMembershipTest {
     restoreBackups();
     forceRestoredNodes();
 
-    cluster.nodes.subList(3, 5).forEach(SimulatedNode::start);
+    rejoinLostNodes(cluster.nodes.subList(3, 5), /* hasForcedMap= */ false);
 
     assertRunningNodesAreMembers();
   }
@@ -193,36 +196,105 @@ class LostMembershipTest {
   }
 
   @Test
-  void removedNodeWithLaterNodesStopsARepairedCluster() {
+  void removedNodeWithLaterNodesStopsBesideARepairedCluster() {
     replaceRestoredNodes();
     repairForcedCluster();
 
-    cluster.nodes.forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(30));
+    rejoinLostNodes(listLaterMembers(), /* hasForcedMap= */ false);
 
-    assertThat(restoredNodes).as(cluster.describeReplicas()).noneMatch(SimulatedNode::isReady);
+    assertRunningNodesAreMembers();
   }
 
   @Test
-  void replacementNodeDoesNotTakeOverAClusterThatReplacedAllFounders() throws Exception {
+  void twoRemovedNodesDoNotStopARepairedCluster() {
+    SimulatedNode drainedNode = addNode();
+    setNodeStates(staleNode, List.of(drainedNode), NodeRecord.State.DRAINING);
+    backups = restoredNodes.stream().map(node -> node.getStorage().copy()).toList();
+    replaceRestoredNodes();
+    repairForcedCluster();
+    setNodeStates(restoredNodes.get(0), List.of(drainedNode), NodeRecord.State.REMOVING);
+
+    startLostNodes(List.of(staleNode, drainedNode));
+  }
+
+  @Test
+  void forcingTheStoppedNodesSelectsTheirHistory() {
+    replaceRestoredNodes();
+    client.commitRecord(2);
+    client.commitRecord(3);
+    restoreBackups();
+    forceRestoredNodes();
+    startLostNodes(listLaterMembers());
+
+    restoredNodes.forEach(SimulatedNode::kill);
+    for (SimulatedNode node : listLaterMembers()) {
+      ClusterFixture.forceRecovery(node);
+      cluster.runFor(Duration.ofSeconds(12));
+    }
+    restoredNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    ClusterFixture.assertHistoryStopped(cluster, restoredNodes);
+    assertThat(listLaterMembers()).allMatch(SimulatedNode::isReady);
+    assertThat(client.readTailOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void lostMajorityDoesNotLeadWhileTheForcedNodesAreDown() throws Exception {
+    replaceRestoredNodes();
+    restoreBackups();
+    forceRestoredNodes();
+    restoredNodes.forEach(SimulatedNode::kill);
+
+    listLaterMembers().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    KnownIssues.expectFailure(
+        "A lost history accepts writes until it reaches a forced node",
+        () ->
+            assertThat(listLaterMembers())
+                .noneMatch(node -> node.hasRole(GroupStatus.Role.LEADER)));
+  }
+
+  @Test
+  void stoppedHistoryStaysStoppedAfterARestart() {
+    replaceRestoredNodes();
+    restoreBackups();
+    forceRestoredNodes();
+    startLostNodes(listLaterMembers());
+
+    cluster.nodes.forEach(SimulatedNode::cutPower);
+    listLaterMembers().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    ClusterFixture.assertHistoryStopped(cluster, listLaterMembers());
+  }
+
+  @Test
+  void replacementNodeDoesNotTakeOverAClusterThatReplacedAllFounders() {
     List<SimulatedNode> laterNodes = replaceAllFounders();
     repairForcedCluster();
+    List<SimulatedNode> forcedNodes =
+        cluster.nodes.stream().filter(node -> node.getProcess().isAlive()).toList();
 
+    laterNodes.get(0).start();
+    cluster.runFor(Duration.ofSeconds(30));
+    assertThat(forcedNodes).as("beside a node without a quorum").allMatch(SimulatedNode::isReady);
     laterNodes.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(30));
 
-    KnownIssues.expectFailure(
-        "A forced cluster with a new node takes over later nodes",
-        () ->
-            assertThat(laterNodes)
-                .flatExtracting(SimulatedNode::getGroupStatuses)
-                .noneMatch(status -> ReplicationService.isForcedSince(0, status.term())));
+    assertThat(laterNodes)
+        .allMatch(SimulatedNode::isReady)
+        .flatExtracting(SimulatedNode::getGroupStatuses)
+        .noneMatch(status -> ReplicationService.isForcedSince(0, status.term()));
+    ClusterFixture.assertHistoryStopped(cluster, forcedNodes);
   }
 
   @Test
-  void childOfALostSplitServesNoRequestAtAForcedNode() throws Exception {
+  void childOfALostSplitServesNoRequestAtAForcedNode() {
     int initialGroupCount = staleNode.getGroupStatuses().size();
-    List<SimulatedNode> laterNodes = replaceAllFounders();
+    replaceRestoredNodes();
+    List<SimulatedNode> laterNodes = listLaterMembers();
     List<String> streams =
         requireNonNull(laterNodes.get(0).findMap()).getShards().stream()
             .filter(shard -> shard.id() >= initialGroupCount)
@@ -254,13 +326,12 @@ class LostMembershipTest {
       channel.close();
     }
 
-    KnownIssues.expectFailure(
-        "A returning child of a lost split serves requests before it is replaced",
-        () -> assertThat(errorCodes).doesNotContain(ErrorCode.STREAM_NOT_FOUND));
+    assertThat(errorCodes).doesNotContain(ErrorCode.STREAM_NOT_FOUND);
+    ClusterFixture.assertHistoryStopped(cluster, laterNodes);
   }
 
   @Test
-  void removedMajorityOfAnotherHistoryStopsAForcedCluster() {
+  void removedMajorityOfAnotherHistoryStopsBesideAForcedCluster() {
     List<SimulatedNode> laterNodes = List.of(addNode(), addNode(), addNode());
     setNodeStates(staleNode, laterNodes, NodeRecord.State.DRAINING);
     backups = restoredNodes.stream().map(node -> node.getStorage().copy()).toList();
@@ -275,14 +346,11 @@ class LostMembershipTest {
     cluster.runFor(Duration.ofSeconds(20));
     setNodeStates(restoredNodes.get(0), laterNodes, NodeRecord.State.REMOVING);
 
-    laterNodes.forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(30));
-
-    assertThat(restoredNodes).as(cluster.describeReplicas()).noneMatch(SimulatedNode::isReady);
+    startLostNodes(laterNodes);
   }
 
   @Test
-  void secondForcedRecoveryFromOneBackupReplacesTheFirst() throws Exception {
+  void secondForcedRecoveryFromOneBackupReplacesTheFirst() {
     List<NodeStorage> copies = backups.stream().map(NodeStorage::copy).toList();
     restoreBackups();
     forceRestoredNodes();
@@ -293,18 +361,21 @@ class LostMembershipTest {
     restoreBackups();
     forceRestoredNodes();
 
-    staleNode.start();
+    rejoinLostNodes(List.of(staleNode), /* hasForcedMap= */ false);
 
-    KnownIssues.expectFailure(
-        "A second forced recovery from one backup reuses the terms of the first",
-        this::assertRunningNodesAreMembers);
+    assertRunningNodesAreMembers();
   }
 
-  @Test
-  void forcedReplicaThatRestartsBeforeLeadingSupersedesALostMove() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forcedReplicaThatRestartsBeforeLeadingSupersedesALostMove(boolean hasLaterMap) {
     replaceRestoredNodes();
-    List<ShardDescriptor> lostGroups = List.copyOf(requireNonNull(staleNode.findMap()).getShards());
+    ShardDescriptor lostGroup =
+        requireNonNull(staleNode.findMap()).findShard(ClusterMap.CONTROLLER_GROUP_ID);
     restoreBackups();
+    if (hasLaterMap) {
+      restoredNodes.get(0).runOnControlPlane(control -> control.getMap().mergeRecord(lostGroup));
+    }
     SimulatedNode forcedNode = restoredNodes.get(0);
     ClusterFixture.forceRecovery(forcedNode);
     cluster.runFor(Duration.ofSeconds(5));
@@ -314,15 +385,41 @@ class LostMembershipTest {
     client.commitRecord(2);
     assertThat(forcedNode.getGroupStatuses())
         .allMatch(status -> ReplicationService.isForcedSince(0, status.term()));
-    ClusterMap map = requireNonNull(forcedNode.findMap());
 
-    // A lost generation that is higher replaces the forced log if its voters elect a leader first.
-    KnownIssues.expectFailure(
-        "A lost move can replace a forced log if no forced replica has led",
-        () ->
-            assertThat(lostGroups)
-                .filteredOn(group -> map.findShard(group.id()) != null)
-                .allMatch(group -> group.generation() < map.findShard(group.id()).generation()));
+    if (hasLaterMap) {
+      // A lost generation that is higher replaces the forced log if its voters elect a leader
+      // first.
+      assertThat(requireNonNull(forcedNode.findMap()).findShard(lostGroup.id()).generation())
+          .isGreaterThan(lostGroup.generation());
+    } else {
+      startLostNodes(cluster.nodes.subList(3, 5));
+    }
+  }
+
+  /** Returns nodes 2, 4 and 5, which remain after {@link #replaceRestoredNodes}. */
+  private List<SimulatedNode> listLaterMembers() {
+    return List.of(staleNode, cluster.nodes.get(3), cluster.nodes.get(4));
+  }
+
+  /** Starts {@code nodes}, and asserts that they stop while the forced nodes continue. */
+  private void startLostNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(20));
+    ClusterFixture.assertHistoryStopped(cluster, nodes);
+    assertThat(restoredNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+    assertThat(client.readTailOffset()).isEqualTo(2);
+  }
+
+  /** Unless {@code hasForcedMap}, the nodes stop first, and then start with empty disks. */
+  private void rejoinLostNodes(List<SimulatedNode> nodes, boolean hasForcedMap) {
+    if (hasForcedMap) {
+      ClusterMap map = requireNonNull(restoredNodes.get(0).findMap());
+      nodes.forEach(node -> ClusterFixture.mergeStoredMap(node, map));
+    } else {
+      startLostNodes(nodes);
+      nodes.forEach(node -> node.replaceStorage(NodeStorage.createEmpty()));
+    }
+    nodes.forEach(SimulatedNode::start);
   }
 
   private SimulatedNode addNode() {
@@ -418,7 +515,7 @@ class LostMembershipTest {
       assertThat(requireNonNull(node.findMap()).getNodes())
           .filteredOn(record -> record.state() == NodeRecord.State.ACTIVE && !record.down())
           .extracting(NodeRecord::id)
-          .containsExactlyElementsOf(
+          .containsExactlyInAnyOrderElementsOf(
               runningNodes.stream().map(LostMembershipTest::readNodeId).toList());
     }
     assertThat(client.readTailOffset()).isEqualTo(2);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
@@ -82,6 +83,43 @@ class LostSplitTest {
   }
 
   @Test
+  void nodeWithALostSplitStopsUntilItIsEmptied() {
+    splitShards(1);
+    restoreBackups();
+
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    ClusterFixture.assertHistoryStopped(cluster, List.of(staleNode));
+    assertThat(staleNode.findStatus(4)).isPresent();
+    assertStreamsExist();
+    staleNode.replaceStorage(NodeStorage.createEmpty());
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertSettledWithShards(1, 2, 3);
+  }
+
+  @Test
+  void nodeRejoinsIfOnlyTheForcedMapsLackedItsSplit() {
+    splitShards(1);
+    for (int i = 0; i < restoredNodes.size(); i++) {
+      SimulatedNode node = restoredNodes.get(i);
+      node.kill();
+      node.getStorage()
+          .disk()
+          .replaceFile(
+              ClusterMapFile.FILE_NAME, backups.get(i).disk().readFile(ClusterMapFile.FILE_NAME));
+    }
+    backups = restoredNodes.stream().map(node -> node.getStorage().copy()).toList();
+    restoreBackups();
+
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertSettledWithShards(1, 4, 2, 3);
+  }
+
+  @Test
   void splitAfterTheReturnGetsAnUnusedId() {
     splitShards(1);
     restoreBackups();
@@ -136,6 +174,7 @@ class LostSplitTest {
     splitShards(2);
 
     startStaleNode();
+    ClusterFixture.mergeStoredMap(cluster.getNode(4), getMap());
     cluster.getNode(4).start();
     cluster.runFor(Duration.ofSeconds(25));
 
@@ -256,7 +295,9 @@ class LostSplitTest {
     cluster.runFor(Duration.ofSeconds(10));
   }
 
+  /** Starts node 2 with the forced map, so that it does not stop and spreads its records. */
   private void startStaleNode() {
+    ClusterFixture.mergeStoredMap(staleNode, getMap());
     staleNode.start();
     cluster.runFor(Duration.ofSeconds(15));
   }

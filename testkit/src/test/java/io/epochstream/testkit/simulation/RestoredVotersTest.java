@@ -3,15 +3,19 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,6 +204,24 @@ class RestoredVotersTest {
   }
 
   @Test
+  void oneForcedRecoveryStartsTheChildrenOfARestoredShard() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      List<NodeStorage> backups = takeBackup(cluster);
+      addNodes(cluster, 1);
+      cluster.runFor(Duration.ofSeconds(30));
+      restoreWithDeadVoter(cluster, backups);
+
+      cluster.nodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(cluster.nodes)
+          .as(cluster.describeReplicas())
+          .flatExtracting(SimulatedNode::getGroupStatuses)
+          .allMatch(status -> status.leaderId() != 0);
+    }
+  }
+
+  @Test
   void oneForcedRecoveryVoidsTheGenerationOfALostOne() {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
@@ -218,7 +240,7 @@ class RestoredVotersTest {
   }
 
   @Test
-  void restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter() throws Exception {
+  void restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter() {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -233,14 +255,12 @@ class RestoredVotersTest {
       runningNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
-      KnownIssues.expectFailure(
-          "A restored replica can merge a later log while a voter is down",
-          () -> assertThat(runningNodes).allMatch(RestoredVotersTest::hasRestoredLog));
+      assertThat(runningNodes).allMatch(RestoredVotersTest::hasRestoredLog);
     }
   }
 
   @Test
-  void restoreFromBeforeAForcedRecoveryKeepsAShardWhoseMajorityMoved() throws Exception {
+  void restoreFromBeforeAForcedRecoveryKeepsAShardWhoseMajorityMoved() {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -263,10 +283,109 @@ class RestoredVotersTest {
       laterNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
-      KnownIssues.expectFailure(
-          "Later nodes replace a restore from before a forced recovery",
-          () -> assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog));
+      assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isVolumeSnapshot) throws Exception {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      if (!isVolumeSnapshot) {
+        backups.forEach(RestoredVotersTest::recordCopy);
+      }
+      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 4, 5));
+      client.commitRecord(2);
+      shutDownNodes(cluster, cluster.nodes);
+      restoreBackup(cluster, backups);
+      client.commitRecord(2);
+      cluster.nodes.forEach(SimulatedNode::kill);
+
+      cluster.getNode(1).start();
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      boolean keepsLog = hasRestoredLog(cluster.getNode(1));
+      if (isVolumeSnapshot) {
+        // A merged log would apply record 2 twice, which stops the node.
+        assertThat(cluster.getNode(1).getProcess().isAlive()).isTrue();
+        KnownIssues.expectFailure(
+            "A replica from a volume snapshot takes the later data while a voter is down",
+            () -> assertThat(keepsLog).isTrue());
+      } else {
+        assertThat(keepsLog).as(cluster.describeReplicas()).isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void restoredReplicaFollowsAMoveThatItMissed(int addedNodeCount) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      backups.forEach(RestoredVotersTest::recordCopy);
+      restoreBackup(cluster, backups);
+      addNodes(cluster, addedNodeCount);
+      cluster.getNode(3).kill();
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(4, addedNodeCount == 1 ? 2 : 5, 3));
+      client.commitRecord(2);
+
+      cluster.getNode(3).start();
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+      assertThat(client.readTailOffset()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void soleVoterStopsAfterARestoredNodeHasRemovedIt() {
+    try (SimulatedCluster cluster = startCluster(1, ControllerSettings.DEFAULTS)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      SimulatedNode restoredNode = cluster.getNode(1);
+      SimulatedNode laterNode = addNodes(cluster, 1).get(0);
+      setNodeState(cluster, restoredNode, 2, NodeRecord.State.DRAINING);
+      List<NodeStorage> backups = takeBackup(cluster);
+      setNodeState(cluster, laterNode, 2, NodeRecord.State.ACTIVE);
+      setNodeState(cluster, laterNode, 1, NodeRecord.State.REMOVING);
+      shutDownNodes(cluster, cluster.nodes);
+      restoreBackup(cluster, backups.subList(0, 1));
+      setNodeState(cluster, restoredNode, 2, NodeRecord.State.REMOVING);
+
+      laterNode.start();
+      cluster.runFor(Duration.ofSeconds(10));
+
+      assertThat(laterNode.getGroupStatuses()).isNotEmpty();
+      ClusterFixture.assertHistoryStopped(cluster, List.of(laterNode));
+      assertThat(restoredNode.isReady()).isTrue();
+      client.commitRecord(2);
+    }
+  }
+
+  private static void setNodeState(
+      SimulatedCluster cluster, SimulatedNode caller, int nodeId, NodeRecord.State state) {
+    caller.runOnControlPlane(control -> control.setNodeState(nodeId, state, reply -> {}));
+    cluster.runFor(Duration.ofSeconds(20));
+  }
+
+  /** Writes the file with which a real node records that it was extracted from an archive. */
+  private static void recordCopy(NodeStorage backup) {
+    Map<String, Object> contents =
+        Map.of(
+            "cause",
+            LogLoss.Cause.COPIED,
+            "provenCommits",
+            Map.of(),
+            "recoveredGroupIds",
+            List.of());
+    backup.disk().replaceFile("wal.lost", MetadataCodec.encodeValue(contents));
   }
 
   private static boolean hasRestoredLog(SimulatedNode node) {
