@@ -98,7 +98,7 @@ final class TailCommand implements Callable<Integer> {
 
   private void printResponse(ClusterApi api) throws IOException, InterruptedException {
     String path =
-        "/v1/events?caughtUp=true&keepAliveMs=%s&stream=%s&view=%s&offset=%s&lastEventId=%s"
+        "/v1/events?caughtUp=true&contentType=true&keepAliveMs=%s&stream=%s&view=%s&offset=%s&lastEventId=%s"
             .formatted(
                 EventStreamReader.KEEP_ALIVE_MS,
                 ClusterApi.encodeText(stream),
@@ -116,7 +116,9 @@ final class TailCommand implements Callable<Integer> {
               problem.path("status").asInt(), ClusterApi.formatProblem(problem));
         }
         boolean isCaughtUp = event.type().equals("caught-up");
-        if (!isCaughtUp && !event.data().isEmpty()) {
+        if (event.type().equals("content-type")) {
+          contentKind = parseContentKind(OutputOptions.MAPPER.readTree(event.data()));
+        } else if (!isCaughtUp && !event.data().isEmpty()) {
           printEvent(api, event.type(), event.data(), OutputOptions.MAPPER.createObjectNode());
         }
         if (event.type().equals("end") || (isCaughtUp && stopsAtTail)) {
@@ -222,9 +224,14 @@ final class TailCommand implements Callable<Integer> {
     options.printResult(fields, "");
   }
 
+  private static ContentKind parseContentKind(JsonNode fields) {
+    return ContentKind.of(fields.path("contentType").asText());
+  }
+
+  /** Describes the stream only if no event has named its content type. */
   private ContentKind getContentKind(ClusterApi api) throws IOException, InterruptedException {
     if (contentKind == null) {
-      contentKind = ContentKind.of(api.describeStream(stream).path("contentType").asText());
+      contentKind = parseContentKind(api.describeStream(stream));
     }
     return contentKind;
   }

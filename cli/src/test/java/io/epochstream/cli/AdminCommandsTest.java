@@ -179,6 +179,35 @@ class AdminCommandsTest {
     }
   }
 
+  @Test
+  void tailPrintsReceivedRecordsOfDeletedStream() throws IOException {
+    String writerId = prepareAttempt("deleted", 1, List.of("\"text\""));
+    runCommand(0, "attempt commit deleted --epoch=0,1,1 --writer=" + writerId);
+    runCommand(0, "stream close deleted");
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/v1/events",
+        exchange -> {
+          URI target = cluster.getUrls().get(0).resolve(exchange.getRequestURI());
+          try (exchange;
+              InputStream response = target.toURL().openStream()) {
+            byte[] events = response.readAllBytes();
+            runCommand(0, "stream delete deleted");
+            exchange.sendResponseHeaders(200, events.length);
+            exchange.getResponseBody().write(events);
+          }
+        });
+    proxy.start();
+    try {
+      // The proxy answers a description with 404, as the node would after the delete.
+      String url = "http://localhost:" + proxy.getAddress().getPort();
+      assertThat(runCommand(0, "tail deleted", url).lines()).containsExactly("\"text\"");
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"text/plain, café", "application/octet-stream, Y2Fmw6k="})
   void tailEncodesOnlyBinaryRecords(String contentType, String expectedLine) {

@@ -46,6 +46,7 @@ final class EventsResponse {
   private final EventId eventId;
   private final TailView view;
   private final boolean reportsCaughtUp;
+  private final boolean reportsContentType;
   private final List<TailCursor> cursors = new ArrayList<>(1);
   private @Nullable String lastEventId;
   private int readyCount;
@@ -63,6 +64,8 @@ final class EventsResponse {
             ? TailView.PROVISIONAL
             : TailView.COMMITTED;
     this.reportsCaughtUp = request.getChoiceParameter("caughtUp", "true", "false").equals("true");
+    this.reportsContentType =
+        request.getChoiceParameter("contentType", "true", "false").equals("true");
   }
 
   private static List<String> parseStreams(HttpExchange exchange) {
@@ -192,6 +195,7 @@ final class EventsResponse {
     private final byte[] quotedName;
     private final TextEventAligner textAligner = new TextEventAligner();
     private ContentKind kind = ContentKind.JSON;
+    private @Nullable String unreportedContentType;
     private int chargedBlockCount;
 
     StreamListener(int streamIndex, int cursorIndex, TailPosition startPosition) {
@@ -226,6 +230,7 @@ final class EventsResponse {
     @Override
     public void onCreated(StreamInfo stream) {
       kind = ContentKind.of(stream.contentType());
+      unreportedContentType = reportsContentType ? stream.contentType() : null;
       updateEventId(/* ended= */ false);
     }
 
@@ -255,6 +260,10 @@ final class EventsResponse {
         sendFailure(streams.get(streamIndex), refusal);
         return;
       }
+      if (unreportedContentType != null && event instanceof TailEvent.AttemptEvent) {
+        writeContentType(unreportedContentType);
+        unreportedContentType = null;
+      }
       encoder.writeEvent(
           writer,
           kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event,
@@ -273,6 +282,15 @@ final class EventsResponse {
       if (ended && ++endedCount == cursors.size()) {
         writer.finish();
       }
+    }
+
+    private void writeContentType(String contentType) {
+      writer.writeText("event: content-type\ndata: {\"stream\":");
+      writer.writeBytes(quotedName);
+      writer.writeText(",\"contentType\":");
+      writer.writeBytes(JsonReplies.serialize(contentType));
+      writer.writeText("}\n");
+      writeId();
     }
 
     private boolean tryChargeAttempts() {
