@@ -85,7 +85,8 @@ final class Leader {
     }
     state.clock.setLeading(true);
     ShardState speculativeShard = state.shard.copy();
-    ShardSettings settings = context.settings.shardSettings();
+    ShardSettings settings =
+        context.settings.shardSettings().withNameLimitCovering(speculativeShard);
     if (!settings.equals(speculativeShard.getSettings())) {
       speculativeShard.setSettings(settings);
       proposer.changeSettings(settings);
