@@ -90,9 +90,6 @@ final class Quarantine {
         path.resolve(
             String.format(Locale.ROOT, "%s%04d%s", kind.getPrefix(), number, INCOMPLETE_SUFFIX));
     new FileDisk(entry).replaceFile("reason.txt", (reason + "\n").getBytes(UTF_8));
-    // The identity names the stamps that the files may have, and a later start drops them.
-    Files.copy(
-        dataDirectory.resolve(NodeIdentity.FILE_NAME), entry.resolve(NodeIdentity.FILE_NAME));
     return completeEntry(entry);
   }
 
@@ -126,6 +123,11 @@ final class Quarantine {
   }
 
   private Path completeEntry(Path entry) throws IOException {
+    // The identity names the stamps that the files may have, and a later start drops them.
+    byte[] identity = new FileDisk(dataDirectory).readFile(NodeIdentity.FILE_NAME);
+    if (identity != null) {
+      new FileDisk(entry).replaceFile(NodeIdentity.FILE_NAME, identity);
+    }
     DataDirectory.moveLogAndStore(dataDirectory, entry);
     return renameEntry(entry, MoreFiles.getNameWithoutExtension(entry));
   }
