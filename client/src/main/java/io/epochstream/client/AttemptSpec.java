@@ -10,6 +10,7 @@ import io.epochstream.protocol.Epoch;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +51,7 @@ public record AttemptSpec(
         new AttemptId(stream, producer, epoch, writerId),
         startedAtMs,
         concurrentTasks,
-        timeout.toMillis(),
+        TimeUnit.MILLISECONDS.convert(timeout),
         contentType,
         reference);
   }

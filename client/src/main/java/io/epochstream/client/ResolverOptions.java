@@ -2,6 +2,7 @@ package io.epochstream.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstream.client.cluster.DurationLimit;
 import java.time.Duration;
 
 /**
@@ -35,9 +36,12 @@ public record ResolverOptions(
   public ResolverOptions {
     checkArgument(
         !idleThreshold.isNegative(), "idleThreshold must not be negative: %s", idleThreshold);
-    checkArgument(pollInterval.toNanos() > 0, "pollInterval must be positive: %s", pollInterval);
     checkArgument(
-        sweepIdleThreshold.toNanos() > 0,
+        pollInterval.compareTo(Duration.ZERO) > 0,
+        "pollInterval must be positive: %s",
+        pollInterval);
+    checkArgument(
+        sweepIdleThreshold.compareTo(Duration.ZERO) > 0,
         "sweepIdleThreshold must be positive: %s",
         sweepIdleThreshold);
     checkArgument(
@@ -48,6 +52,9 @@ public record ResolverOptions(
         maxRequestsPerSecond > 0,
         "maxRequestsPerSecond must be positive: %s",
         maxRequestsPerSecond);
+    idleThreshold = DurationLimit.clampDuration(idleThreshold);
+    pollInterval = DurationLimit.clampDuration(pollInterval);
+    sweepIdleThreshold = DurationLimit.clampDuration(sweepIdleThreshold);
   }
 
   public ResolverOptions(

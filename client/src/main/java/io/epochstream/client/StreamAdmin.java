@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -97,7 +98,8 @@ public final class StreamAdmin {
   /** Returns one page of the open and prepared attempts that have been idle for {@code minIdle}. */
   public CompletableFuture<Response.AttemptPage> listAttempts(Duration minIdle, ScanCursor cursor) {
     return sendRequest(
-        new Query.ListAttempts(cursor, true, true, minIdle.toMillis(), PAGE_SIZE),
+        new Query.ListAttempts(
+            cursor, true, true, TimeUnit.MILLISECONDS.convert(minIdle), PAGE_SIZE),
         Response.AttemptPage.class);
   }
 

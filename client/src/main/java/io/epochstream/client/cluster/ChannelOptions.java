@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
@@ -36,20 +37,23 @@ public record ChannelOptions(
 
   public ChannelOptions {
     checkArgument(
-        !linger.isNegative() && linger.toMillis() <= 1000,
+        !linger.isNegative() && TimeUnit.MILLISECONDS.convert(linger) <= 1000,
         "linger must be between 0 and 1 s: %s",
         linger);
     checkArgument(
-        requestTimeout.toNanos() > 0, "requestTimeout must be positive: %s", requestTimeout);
+        requestTimeout.compareTo(Duration.ZERO) > 0,
+        "requestTimeout must be positive: %s",
+        requestTimeout);
     checkArgument(
-        overloadTimeout.toNanos() >= 0,
-        "overloadTimeout must not be negative: %s",
-        overloadTimeout);
+        !overloadTimeout.isNegative(), "overloadTimeout must not be negative: %s", overloadTimeout);
     checkArgument(
-        subscriptionTimeout.toNanos() > 0,
+        subscriptionTimeout.compareTo(Duration.ZERO) > 0,
         "subscriptionTimeout must be positive: %s",
         subscriptionTimeout);
     requireNonNull(token, "token");
+    requestTimeout = DurationLimit.clampDuration(requestTimeout);
+    overloadTimeout = DurationLimit.clampDuration(overloadTimeout);
+    subscriptionTimeout = DurationLimit.clampDuration(subscriptionTimeout);
   }
 
   public ChannelOptions withLinger(Duration value) {

@@ -2,6 +2,7 @@ package io.epochstream.controller.placement;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 
 /**
@@ -27,6 +28,7 @@ public record PlannerSettings(int shardsPerNode, Duration repairDelay, Duration 
         MAX_SHARDS_PER_NODE);
     checkArgument(!repairDelay.isNegative(), "repairDelay %s is negative", repairDelay);
     checkArgument(!batchDelay.isNegative(), "batchDelay %s is negative", batchDelay);
+    repairDelay = Comparators.min(repairDelay, Duration.ofNanos(Long.MAX_VALUE));
   }
 
   /** Returns the mean time between the starts of two planned changes on one machine. */

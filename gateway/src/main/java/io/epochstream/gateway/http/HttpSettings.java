@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Limits;
 import java.time.Duration;
 
@@ -32,16 +33,17 @@ public record HttpSettings(
 
   /** Returns a size that fits the most streams with the longest names, fully percent-encoded. */
   int getMaxRequestLineBytes() {
-    return 8192 + limits.maxStreamsPerEventsConnection() * (3 * limits.maxNameBytes() + 8);
+    long parameterBytes = Ints.saturatedCast(3L * limits.maxNameBytes() + 8);
+    return Ints.saturatedCast(8192 + limits.maxStreamsPerEventsConnection() * parameterBytes);
   }
 
   /** Returns a count that fits the most streams and all other parameters. */
   int getMaxParameterCount() {
-    return 1024 + limits.maxStreamsPerEventsConnection();
+    return Ints.saturatedCast(1024L + limits.maxStreamsPerEventsConnection());
   }
 
   /** Returns a size that fits ordinary headers and the longest event id. */
   int getMaxHeaderBytes() {
-    return 16_384 + limits.maxStreamsPerEventsConnection() * 32;
+    return Ints.saturatedCast(16_384 + limits.maxStreamsPerEventsConnection() * 32L);
   }
 }

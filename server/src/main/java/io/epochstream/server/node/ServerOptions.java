@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
 
+import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.NodeUrl;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Option;
 /** The settings of one node, as they are named on the command line. */
 public final class ServerOptions {
   private static final int STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE = 32;
+
+  /** The option also bounds a log segment, which must be larger than its header. */
+  private static final int MIN_CHECKPOINT_BYTES = 29;
 
   @Option(names = "--data-dir", description = "Directory for the node's data.")
   Path dataDirectory = Path.of("epochstream-data");
@@ -113,7 +117,7 @@ public final class ServerOptions {
     checkAtLeast(
         "--stream-memory-bytes", streamMemoryBytes, STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE);
     checkAtLeast("--store-memory-bytes", storeMemoryBytes, RocksDbStore.Settings.MIN_MEMORY_BYTES);
-    checkAtLeast("--checkpoint-bytes", checkpointBytes, 1);
+    checkAtLeast("--checkpoint-bytes", checkpointBytes, MIN_CHECKPOINT_BYTES);
     cluster.checkValues();
     streams.checkValues();
   }
@@ -153,6 +157,7 @@ public final class ServerOptions {
 
   NodeSettings createNodeSettings() {
     ReplicationSettings defaults = ReplicationSettings.DEFAULTS;
+    long retainedLogBytes = LongMath.saturatedMultiply(4, checkpointBytes);
     return new NodeSettings(
         ReplicaSettings.DEFAULT
             .withMemoryBudgetBytes(streamMemoryBytes)
@@ -160,8 +165,8 @@ public final class ServerOptions {
             .withShardSettings(streams.createShardSettings()),
         defaults.withLogLimits(
             checkpointBytes,
-            4 * checkpointBytes,
-            Math.max(4 * checkpointBytes, outageLogBytes),
+            retainedLogBytes,
+            Math.max(retainedLogBytes, outageLogBytes),
             Longs.min(
                 checkpointBytes,
                 defaults.logCacheBytes(),

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import com.google.common.math.LongMath;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
@@ -26,7 +27,10 @@ final class SoftHeapLimit {
       long limitBytes =
           Math.min(
               Runtime.getRuntime().maxMemory(),
-              Math.max(MIN_LIMIT_BYTES, HEAP_BYTES_PER_STREAM_MEMORY_BYTE * streamMemoryBytes));
+              Math.max(
+                  MIN_LIMIT_BYTES,
+                  LongMath.saturatedMultiply(
+                      HEAP_BYTES_PER_STREAM_MEMORY_BYTE, streamMemoryBytes)));
       vm.setVMOption(OPTION_NAME, Long.toString(limitBytes));
     }
   }

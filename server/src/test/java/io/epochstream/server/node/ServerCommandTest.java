@@ -74,6 +74,7 @@ class ServerCommandTest {
     "--stream-memory-bytes, 31",
     "--store-memory-bytes, 1",
     "--checkpoint-bytes, 0",
+    "--checkpoint-bytes, 28",
     "--repair-delay-seconds, -1",
     "--shards-per-node, 17",
     "--split-bytes, 0",
