@@ -1,6 +1,6 @@
 # A lowered name limit made streams inaccessible
 
-Fixed. Found by an independent model-run test of the operator's tools, from reading the code.
+Fixed, except on a new node. Found by an independent model-run test of the operator's tools, from reading the code.
 
 **Symptom.** After `--max-name-bytes` was lowered, a stream with a longer name could not be read or deleted, and its prepared attempts could not be decided.
 
@@ -16,3 +16,4 @@ A limit that an earlier release lowered is not recorded: raise it for one rollin
 An abort can still create an empty stream whose name is within the earlier limit.
 
 **Test.** `LoweredLimitTest`, which also lowers the limits on records, requests, staged bytes and producers.
+Its case for a rebuilt node is expected to fail.

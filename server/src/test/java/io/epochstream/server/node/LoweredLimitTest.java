@@ -10,6 +10,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -56,6 +57,24 @@ class LoweredLimitTest {
       assertThat(sendRequest(url, "DELETE", target, "").statusCode()).isEqualTo(204);
       assertThat(sendRequest(url, "PUT", target, "").body()).contains("above the limit of 64");
       assertThat(sendRequest(url, "GET", target + "n", "").body()).contains("LIMIT_EXCEEDED");
+    }
+  }
+
+  @Test
+  void rebuiltNodeReadsStreamAboveLoweredLimit(@TempDir Path directory) throws Exception {
+    String target = "/v1/stream/" + LONG_NAME;
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--max-name-bytes=3000")) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "PUT", target, "x").statusCode())
+          .isEqualTo(201);
+    }
+    List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 3);
+    new Quarantine(nodes.get(0)).addEntry(Quarantine.Kind.DAMAGED, "test");
+
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, LOWERED_LIMITS)) {
+      String body = sendRequest(cluster.getUrls().get(0), "GET", target, "").body();
+      KnownIssues.expectFailure(
+          "A new node refuses names above a lowered limit until its next start",
+          () -> assertThat(body).doesNotContain("LIMIT_EXCEEDED"));
     }
   }
 
