@@ -52,6 +52,10 @@ public final class GroupSalvage {
     public boolean acceptsState() {
       return GroupMetadata.decode(start.metadata()).state() == GroupMetadata.State.COMPLETE;
     }
+
+    public boolean isDeleted() {
+      return GroupMetadata.decode(start.metadata()).state() == GroupMetadata.State.DELETED;
+    }
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.epochstream.storage;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -24,11 +23,21 @@ public record StorageOwner(long stamp, long previousStamp) {
     return storedStamp == stamp || storedStamp == previousStamp;
   }
 
-  /** Throws {@link IllegalStateException} if {@code partName} has another owner's stamp. */
+  /** Throws {@link ForeignStampException} if {@code partName} has another owner's stamp. */
   public void checkStamp(String partName, long storedStamp) {
-    checkState(
-        acceptsStamp(storedStamp),
-        "%s was not written by the cluster and node that node.json names. Restore the whole data directory from one backup of this node, or start the node with an empty --data-dir and --join",
-        partName);
+    if (!acceptsStamp(storedStamp)) {
+      throw new ForeignStampException(partName);
+    }
+  }
+
+  /** A file has a stamp that its owner does not accept. */
+  public static final class ForeignStampException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    private ForeignStampException(String partName) {
+      super(
+          partName
+              + " was not written by the cluster and node that node.json names. Restore the whole data directory from one backup of this node, or start the node with an empty --data-dir and --join");
+    }
   }
 }

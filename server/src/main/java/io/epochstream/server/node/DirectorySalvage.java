@@ -235,13 +235,16 @@ public final class DirectorySalvage {
       report.accept("Reading " + directory);
       SalvageSource source =
           resources.register(
-              new SalvageSource(
+              openSource(
                   directory,
-                  readOwner(identity, directory),
-                  identity.toStorageOwner().stamp(),
-                  ClusterRelocation.isRelocated(identity.clusterId()),
-                  outputDirectory.resolve("store-" + sources.size()),
-                  report));
+                  () ->
+                      new SalvageSource(
+                          directory,
+                          readOwner(identity, directory),
+                          identity.toStorageOwner().stamp(),
+                          ClusterRelocation.isRelocated(identity.clusterId()),
+                          outputDirectory.resolve("store-" + sources.size()),
+                          report)));
       sources.add(source);
       addLog(localLogs, request.dataDirectory(), directory, source.log);
       report.accept("Damaged or missing ranges in the log: " + source.log.getGapCount());
@@ -265,8 +268,32 @@ public final class DirectorySalvage {
       peerLogs.add(logs);
       for (Path directory : listSourceDirectories(peerDirectory)) {
         addLog(
-            logs, peerDirectory, directory, resources.register(scanLog(peerIdentity, directory)));
+            logs,
+            peerDirectory,
+            directory,
+            resources.register(openSource(directory, () -> scanLog(peerIdentity, directory))));
       }
+    }
+  }
+
+  private interface SourceOpener<T> {
+    T openSource() throws IOException;
+  }
+
+  /** Replaces the error of an unknown stamp, whose advice would discard the current files. */
+  private static <T> T openSource(Path directory, SourceOpener<T> opener) throws IOException {
+    try {
+      return opener.openSource();
+    } catch (StorageOwner.ForeignStampException e) {
+      if (NodeIdentity.readFrom(new FileDisk(directory)) != null) {
+        throw e;
+      }
+      var failure =
+          new IllegalStateException(
+              directory
+                  + " has no valid node.json, and its files are from before a relocation or from another node. Move it out of the data directory, and repeat the salvage without it");
+      failure.addSuppressed(e);
+      throw failure;
     }
   }
 
@@ -534,6 +561,14 @@ public final class DirectorySalvage {
         shard == null ? 0 : shard.generation());
   }
 
+  /** A damaged log may have lost the replica's return, so the map must then confirm the delete. */
+  private boolean isDeleted(Candidate selection) {
+    ShardDescriptor shard = map.findShard(selection.groupId());
+    return selection.plan().isDeleted()
+        && (sources.stream().allMatch(source -> source.log.getGapCount() == 0)
+            || (shard != null && !shard.membership().contains(identity.node().id())));
+  }
+
   private void reportGroup(int groupId) {
     Candidate selection = selections.get(groupId);
     if (selection == null) {
@@ -541,6 +576,11 @@ public final class DirectorySalvage {
           movedShardIds.contains(groupId)
               ? "Shard %d has moved to other nodes, and is left out".formatted(groupId)
               : "Shard %d has lost the start of its log, and is left out".formatted(groupId));
+      return;
+    }
+    if (isDeleted(selection)) {
+      report.accept(
+          "Shard %d has moved to other nodes, and needs no state here".formatted(groupId));
       return;
     }
     for (String name : selection.listDamagedStreams()) {
