@@ -1,15 +1,15 @@
-# The child of a missed split needs a second `cluster recover`
+# The child of a missed split needed a second `cluster recover`
 
-Open. Found by an independent model-run test of the operator's tools. No fix was attempted. Release 0.2.0 has the bug too.
+Fixed. Found by an independent model-run test of the operator's tools. Release 0.2.0 has the bug too.
 
-**Trigger.** A voter misses a split, the cluster stops, and another voter never returns. After one `cluster recover --accept-data-loss`
-on each survivor, the child stays unavailable. A second round starts it, and no data is lost.
+**Symptom.** A voter missed a split, the cluster stopped, and another voter never returned. After one `cluster recover --accept-data-loss`
+on each survivor, the child stayed unavailable. A second round started it, and no data was lost.
 
-**Cause.** The command forces only the replicas that exist then. The lagging survivor creates the child later, when its forced parent
-applies the split. `ReplicationService.startChildGroup` starts an unforced recovery, which waits for the dead voter.
+**Cause.** The command forced only the replicas that existed then. The lagging survivor creates the child later, when its forced parent
+applies the split, and the child's unforced recovery waited for the dead voter.
 
-**Fix left to try.** Force a child whose split lies within the log that its parent's forced recovery copied, or let the command repeat
-its request until no further replica appears. The first misses a child that follows its parent's snapshot.
-Neither may carry the operator's consent to data loss into a later outage.
+**Fix.** `ControlPlane.forceBlockedReplicas` also covers the children that the node's map assigns to it in a forced replica's range.
+A child that the map lacks at the time of the command is not covered, so start all survivors first.
 
-**Test.** `MissedSplitTest`, expected to fail.
+**Test.** `MissedSplitTest`, which fails if only the existing replicas are forced. Three runs on real processes, each with six missed splits,
+were ready after one command per survivor.

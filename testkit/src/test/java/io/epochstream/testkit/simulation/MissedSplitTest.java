@@ -12,9 +12,9 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -39,7 +39,7 @@ class MissedSplitTest {
           64 << 10);
 
   @Test
-  void oneForcedRecoveryStartsTheChild() throws Exception {
+  void oneForcedRecoveryStartsTheChild() {
     try (SimulatedCluster cluster =
         ClusterFixture.startCluster(
             1, new SimulationSettings(3, 1, 3, 3, 250_000, 2_000_000, NODE_SETTINGS))) {
@@ -54,14 +54,9 @@ class MissedSplitTest {
       survivors.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(3));
 
-      survivors.forEach(ClusterFixture::forceRecovery);
+      survivors.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
       cluster.runFor(Duration.ofSeconds(20));
 
-      KnownIssues.expectFailure(
-          "The child of a missed split needs a second `cluster recover`",
-          () -> assertThat(survivors).allMatch(SimulatedNode::isReady));
-      survivors.forEach(ClusterFixture::forceRecovery);
-      cluster.runFor(Duration.ofSeconds(20));
       assertThat(survivors).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
       assertThat(STREAMS)
           .allMatch(
