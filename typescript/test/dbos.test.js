@@ -1,11 +1,13 @@
 // Runs the fault table of docs/adapting-an-engine.md against the DBOS example.
 import { execFile } from "node:child_process";
 import { join } from "node:path";
+import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { DBOSClient } from "@dbos-inc/dbos-sdk";
 import { afterAll, inject, test } from "vitest";
 import { createWorkflowStream, DbosOutcomeSource } from "../examples/dbos/adapter.js";
 import { EpochStreamClient } from "../src/index.js";
+import { expectFailure } from "./support/known-issues.js";
 import { startPostgres } from "./support/postgres.js";
 import { requireProgram } from "./support/programs.js";
 import { followStream } from "./support/transcript.js";
@@ -166,4 +168,85 @@ test.concurrent("a workflow that exceeds maxRecoveryAttempts gets an end marker"
   await context.expect.poll(isDeadLetter).toBe(true);
   startResolver();
   await reader.expectTranscript("end:failed");
+});
+
+test.concurrent("a nested step writes and closes in its caller's attempt", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "nested");
+  startWorker();
+  await reader.expectTranscript("question", "tool 2", "answer", "end:completed");
+});
+
+test.concurrent("a recovery that skips a nested step is not fenced", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "nestedInPlainStep");
+  context.expect(await startWorker("killed", "kill between steps").exited).toBe("SIGKILL");
+  startWorker("recovered");
+  await reader.expectTranscript("tool 1", "recovered 2", "end:completed");
+});
+
+test.concurrent("a zombie's finally block does not fence its successor", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "finallyBlock");
+  const zombie = startWorker("zombie");
+  await reader.waitForRecord("zombie 1");
+  zombie.kill("SIGSTOP");
+  const worker = startWorker("recovered");
+  await reader.waitForRecord("recovered 1");
+  zombie.kill("SIGCONT");
+  zombie.send("resume");
+  await zombie.waitForMessage("returned");
+  worker.send("resume");
+  await reader.expectTranscript("recovered 1", "recovered 2", "end:completed");
+});
+
+test.concurrent("the next step withdraws a step whose result is not serializable", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "unserializableResult");
+  startWorker();
+  await reader.expectTranscript("caught", "end:completed");
+});
+
+test.concurrent("a step outlasts the cluster's default attempt timeout", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "blocking");
+  const worker = startWorker("step", "short default timeout");
+  await reader.waitForRecord("step 2");
+  await setTimeout(2000);
+  worker.send("resume");
+  await reader.expectTranscript("step 1", "step 2", "end:completed");
+});
+
+test.concurrent("only its own database's resolver ends a deleted workflow's stream", async (context) => {
+  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "blocking");
+  const otherApplication = await createFixture(context, "serial");
+  const worker = startWorker("step");
+  await otherApplication.startWorker("step").waitForMessage("returned");
+  await reader.waitForRecord("step 2");
+  await dbos.deleteWorkflow(stream);
+  worker.send("resume");
+  await worker.waitForMessage("returned");
+  const { reference } = await client.admin.describeStream(stream);
+  const otherSource = new DbosOutcomeSource(otherApplication.dbos);
+  context.expect(await otherSource.getEndReason(stream, reference)).toBeUndefined();
+  startResolver({ sweepIdleThresholdMs: 100 });
+  await reader.expectTranscript("step 1", "end:unknown");
+});
+
+test.concurrent(
+  "a recovery withdraws a prepared attempt before its retry's first record",
+  async (context) => {
+    const { reader, startWorker } = await createFixture(context, "finallyBlock");
+    const killedWorker = startWorker("killed", "kill before checkpoint");
+    await reader.waitForRecord("killed 1");
+    killedWorker.send("resume");
+    await killedWorker.exited;
+    startWorker("recovered");
+    await reader.waitForRecord("recovered 1");
+    context.expect(reader.log.slice(-3)).toEqual(["killed 1", "withdraw", "recovered 1"]);
+  },
+);
+
+test.concurrent("a step inside a plain DBOS step commits only with its caller", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "nestedInPlainStep");
+  startWorker("step", "fail first attempt");
+  const transcript = await reader.transcript;
+  await expectFailure("A DBOS step that writes inside a plain step commits once per attempt", () =>
+    context.expect(transcript).toEqual(["tool 2", "step 2", "end:completed"]),
+  );
 });

@@ -2,10 +2,11 @@
 /** @import { DBOSClient, StepConfig } from "@dbos-inc/dbos-sdk" */
 /** @import { EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
 import { DBOS } from "@dbos-inc/dbos-sdk";
+import { assertStillOwnsWorkflow } from "@dbos-inc/dbos-sdk/datasource";
 import { EpochStreamError } from "epochstream";
 
-/** The attempt numbers that one execution of a workflow has for each step. */
-const MAX_STEP_ATTEMPTS = 1000;
+/** DBOS applies a step's `timeoutMS` itself, and a step without one has no time limit. */
+const ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000;
 /** @type {Record<string, string | undefined>} */
 const END_REASONS = {
   SUCCESS: "completed",
@@ -15,6 +16,10 @@ const END_REASONS = {
 };
 const CREATION_RETRY_DELAY_MS = 1000;
 const CONCURRENT_OPEN_CODES = ["FENCED", "STREAM_CLOSED", "WRITER_CONFLICT"];
+/** A step id that never has a checkpoint. */
+const UNUSED_STEP_ID = Number.MAX_SAFE_INTEGER;
+/** @type {WeakMap<DBOSClient, string>} */
+const databaseIds = new WeakMap();
 
 /** Decides attempts from the checkpoints in DBOS's system database. */
 export class DbosOutcomeSource {
@@ -55,18 +60,45 @@ export class DbosOutcomeSource {
    * @param {string} reference
    */
   async getEndReason(stream, reference) {
-    const { workflow } = await this.#findWorkflow(reference);
-    return workflow && END_REASONS[workflow.status];
+    const { workflow, databaseId } = await this.#findWorkflow(reference);
+    if (workflow) {
+      return END_REASONS[workflow.status];
+    }
+    // An absent workflow was deleted only if the reference names this database.
+    const versions = databaseId ? await this.#dbos.listApplicationVersions() : [];
+    return versions.some(({ versionId }) => versionId === databaseId) ? "unknown" : undefined;
   }
 
   /** @param {string} reference */
   async #findWorkflow(reference) {
-    const [, stepId, workflowId] = /^dbos1\/(\d+)\/(.+)$/s.exec(reference) ?? [];
+    const { databaseId, stepId, workflowId } = parseReference(reference);
     return {
       workflow: workflowId ? await this.#dbos.getWorkflow(workflowId) : undefined,
-      stepId: Number(stepId),
+      databaseId,
+      stepId,
     };
   }
+}
+
+/** @param {string} reference `dbos2/DATABASE_ID/STEP_ID/WORKFLOW_ID` or `dbos1/STEP_ID/WORKFLOW_ID`. */
+function parseReference(reference) {
+  const [, databaseId, stepId, workflowId] = /^dbos(?:1|2\/([^/]*))\/(\d+)\/(.+)$/s.exec(reference) ?? [];
+  return { databaseId, stepId: Number(stepId), workflowId };
+}
+
+/**
+ * Identifies the system database by the random id of an application version, or by "" if none is available.
+ *
+ * @param {DBOSClient} dbos
+ * @param {number} stepId
+ * @param {string} workflowId
+ */
+async function createReference(dbos, stepId, workflowId) {
+  // DBOS does not retry this query, and its failure must not fail a step.
+  const databaseId =
+    databaseIds.get(dbos) || ((await dbos.listApplicationVersions().catch(() => []))[0]?.versionId ?? "");
+  databaseIds.set(dbos, databaseId);
+  return `dbos2/${databaseId}/${stepId}/${workflowId}`;
 }
 
 /**
@@ -91,7 +123,7 @@ export async function createWorkflowStream(client, dbos, stream, workflowId) {
       stream,
       epoch: [0, 0, 0],
       startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
-      reference: `dbos1/0/${workflowId}`,
+      reference: await createReference(dbos, 0, workflowId),
     });
     await writer.abort();
   } catch (error) {
@@ -125,40 +157,103 @@ export async function openWorkflowStream(client, dbos, stream) {
     });
   await createStream();
   const source = new DbosOutcomeSource(dbos);
-  // currentAttempt restarts at each recovery, and recoveryAttempts restarts at resumeWorkflow, which
-  // dequeues the workflow again. Both are read only once, so a zombie keeps its own number.
+  // recoveryAttempts restarts at resumeWorkflow, which dequeues the workflow again.
+  // Both are read only once, so a zombie keeps its own number.
   const executionNumber = (workflow.recoveryAttempts ?? 0) + (workflow.dequeuedAt ?? 0);
   /** @type {Set<number>} */
   const pendingTasks = new Set();
   let taskCount = 0;
+  /**
+   * The key is `DBOS.stepStatus`, which is a new object for each attempt of a step.
+   *
+   * @type {WeakMap<object, { write: (record: unknown) => Promise<void>, close: boolean }>}
+   */
+  const attemptsByStepStatus = new WeakMap();
+
+  /**
+   * While this execution owns the workflow, only its pending tasks can add a checkpoint.
+   *
+   * @param {PreparedAttempt} attempt
+   * @returns {Promise<Outcome>}
+   */
+  const getPredecessorOutcome = async (attempt) => {
+    await assertStillOwnsWorkflow(workflow.workflowID);
+    const [run, task] = attempt.epoch;
+    const hasTaskEnded =
+      parseReference(attempt.reference).workflowId === workflow.workflowID &&
+      !(run === executionNumber && pendingTasks.has(task));
+    const outcome = await source.getOutcome(attempt);
+    return outcome === "running" && hasTaskEnded ? "failed" : outcome;
+  };
+
+  /**
+   * @param {number} task
+   * @param {number} attemptNumber
+   * @param {number} stepId
+   * @param {number[]} concurrentTasks
+   */
+  const openAttempt = async (task, attemptNumber, stepId, concurrentTasks) =>
+    client.openAttempt({
+      stream,
+      epoch: [executionNumber, task, attemptNumber],
+      concurrentTasks,
+      startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
+      timeoutMs: ATTEMPT_TIMEOUT_MS,
+      reference: await createReference(dbos, stepId, workflow.workflowID),
+      getOutcome: getPredecessorOutcome,
+    });
+
+  /** @type {Promise<void> | undefined} */
+  let earlierRunResolution = executionNumber > 1 ? undefined : Promise.resolve();
+  let resolutionAttemptCount = 0;
+  // Provisional readers see a prepared attempt of an earlier run until it has an outcome.
+  // The prepare of an empty task 0 delivers those outcomes before this run's first record.
+  const resolveEarlierRuns = async () => {
+    try {
+      const writer = await openAttempt(0, ++resolutionAttemptCount, UNUSED_STEP_ID, []);
+      await writer.prepare().finally(() => writer.abort().catch(logLostOutcome));
+    } catch (error) {
+      earlierRunResolution = undefined;
+      throw error;
+    }
+  };
 
   return {
     /**
      * Like `DBOS.runStep`. The records that `step` writes commit if and only if DBOS checkpoints its result.
+     * Inside another `runStep` of this stream, the records and `close` belong to the caller's attempt.
+     * Inside any other step, the records commit when `step` returns, once per attempt of the caller.
      *
      * @template Result
      * @param {(write: (record: unknown) => Promise<void>) => Promise<Result>} step
      * @param {StepConfig & { name: string, close?: boolean }} config With `close`, the commit ends the stream.
      * @returns {Promise<Result>}
      */
-    async runStep(step, { close, ...config }) {
-      if ((config.maxAttempts ?? 0) > MAX_STEP_ATTEMPTS) {
-        throw new RangeError(`maxAttempts must be at most ${MAX_STEP_ATTEMPTS}: ${config.maxAttempts}`);
+    async runStep(step, { close = false, ...config }) {
+      // DBOS calls a nested step as a function, without a checkpoint, retries or a timeout.
+      const callerAttempt = DBOS.stepStatus && attemptsByStepStatus.get(DBOS.stepStatus);
+      if (callerAttempt) {
+        const result = await step(callerAttempt.write);
+        callerAttempt.close ||= close;
+        return result;
       }
       const task = ++taskCount;
       const concurrentTasks = [...pendingTasks];
       const runAttempt = async () => {
-        const writer = await client.openAttempt({
-          stream,
-          epoch: [0, task, executionNumber * MAX_STEP_ATTEMPTS + (DBOS.stepStatus?.currentAttempt ?? 1)],
-          concurrentTasks,
-          startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
-          reference: `dbos1/${DBOS.stepID}/${workflow.workflowID}`,
-          getOutcome: (attempt) => source.getOutcome(attempt),
-        });
+        // DBOS checks ownership only at the checkpoint, so it lets a zombie start further steps.
+        await assertStillOwnsWorkflow(workflow.workflowID);
+        await (earlierRunResolution ??= resolveEarlierRuns());
+        const { currentAttempt = 1, stepID = UNUSED_STEP_ID } = DBOS.stepStatus ?? {};
+        const writer = await openAttempt(task, currentAttempt, stepID, concurrentTasks);
+        const attempt = { write: writer.append.bind(writer), close };
+        if (DBOS.stepStatus) {
+          attemptsByStepStatus.set(DBOS.stepStatus, attempt);
+        }
         try {
-          const result = await step((record) => writer.append(record));
-          await writer.prepare({ close });
+          const result = await step(attempt.write);
+          // A prepared attempt of a deleted workflow has no outcome, and would block the end marker.
+          await assertStillOwnsWorkflow(workflow.workflowID);
+          await writer.prepare({ close: attempt.close });
           return { result, writerId: writer.id };
         } catch (error) {
           await writer.abort().catch(logLostOutcome);
@@ -170,8 +265,9 @@ export async function openWorkflowStream(client, dbos, stream) {
       const { result, writerId } = await DBOS.runStep(runAttempt, config).finally(() =>
         pendingTasks.delete(task),
       );
-      // Replay repeats the commit, which delivers one that a crash lost.
-      await client.admin.deliverOutcome(writerId, "completed").catch(logLostOutcome);
+      // Replay repeats the commit, which delivers one that a crash lost. A nested step has no checkpoint for that.
+      const commit = client.admin.deliverOutcome(writerId, "completed");
+      await (DBOS.isInStep() ? commit : commit.catch(logLostOutcome));
       return result;
     },
   };

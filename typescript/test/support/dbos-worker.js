@@ -17,7 +17,9 @@ client.openAttempt = async (options) => {
   if (failureCount-- > 0) {
     throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
   }
-  const writer = await openAttempt(options);
+  // Has the effect of the server option --attempt-timeout-ms=1.
+  const defaults = fault === "short default timeout" ? { timeoutMs: 1 } : {};
+  const writer = await openAttempt({ ...defaults, ...options });
   const prepare = writer.prepare.bind(writer);
   writer.prepare = async (options) => {
     await prepare(options);
@@ -66,6 +68,56 @@ const scenarios = {
     const late = output.runStep(writeLate, { name: "late", close: true, ...RETRIES });
     const fast = output.runStep((write) => write("fast"), { name: "fast" });
     await late;
+  },
+  async nested(output) {
+    const callModel = async (write) => {
+      const { currentAttempt } = DBOS.stepStatus;
+      await write("question");
+      await output.runStep((write) => write(`tool ${currentAttempt}`), { name: "tool", close: true });
+      if (currentAttempt === 1) {
+        throw new Error("injected failure");
+      }
+      await write("answer");
+    };
+    await output.runStep(callModel, { name: "first", ...RETRIES });
+  },
+  async nestedInPlainStep(output) {
+    const callModel = async () => {
+      const { currentAttempt } = DBOS.stepStatus;
+      await output.runStep((write) => write(`tool ${currentAttempt}`), { name: "tool" });
+      if (fault === "fail first attempt" && currentAttempt === 1) {
+        throw new Error("injected failure");
+      }
+    };
+    await DBOS.runStep(callModel, { name: "first", ...RETRIES });
+    if (fault === "kill between steps") {
+      process.kill(process.pid, "SIGKILL");
+    }
+    await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+  },
+  async finallyBlock(output) {
+    const writeAndBlock = async (write) => {
+      await write(`${label} 1`);
+      await once(process, "message");
+    };
+    try {
+      await output.runStep(writeAndBlock, { name: "first" });
+    } finally {
+      await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+    }
+  },
+  async unserializableResult(output) {
+    const returnUnserializable = async (write) => {
+      await write("failed");
+      return {
+        get value() {
+          throw new Error("injected failure");
+        },
+      };
+    };
+    await output
+      .runStep(returnUnserializable, { name: "first" })
+      .catch(() => output.runStep((write) => write("caught"), { name: "second", close: true }));
   },
   async blocking(output) {
     await output.runStep((write) => write(`${label} 1`), { name: "first" });

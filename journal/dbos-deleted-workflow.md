@@ -1,0 +1,13 @@
+# A deleted DBOS workflow got no end marker
+
+An independent model-run test of the DBOS adapter called `deleteWorkflow` before the resolver's sweep. The stream stayed open.
+
+**Cause.** The resolver could not tell a deleted workflow from another database's.
+
+**Fix.** The reference, now `dbos2`, holds the random id of an application version, which DBOS never deletes. A resolver whose database
+has that id but not the workflow ends the stream as `unknown`. A step checks its ownership before `prepare`, and aborts after a delete.
+
+**Limits.** A `dbos1` reference names no database, so its stream stays open. A delete between `prepare` and the outcome destroys the
+checkpoint, so an operator must decide that attempt.
+
+**Test.** `dbos.test.js`.
