@@ -1,5 +1,6 @@
 // Kills and pauses real worker processes. The namespace `resolved` also has a real `epochstream resolver`.
 import { Context } from "@temporalio/activity";
+import { join } from "node:path";
 import { test } from "vitest";
 import { write } from "../dist/temporal/index.js";
 import { HistoryReader } from "../src/temporal/history-reader.js";
@@ -9,6 +10,7 @@ import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/
 
 /** Long enough for a loaded worker to reach its fault, since the retry waits for this timeout. */
 const FAULTY_ACTIVITY_TIMEOUT = "8s";
+const FAILURE_CONVERTER_PATH = join(import.meta.dirname, "support/failure-converter.cjs");
 
 async function startOnFaultyWorker(fixture, fault, laterSteps) {
   const worker = fixture.startFaultyWorker(fault);
@@ -227,30 +229,42 @@ test.concurrent("neither language decides a completion whose result has lost its
 
 test.concurrent.for([
   ["is unserializable", () => 1n],
+  ["is unserializable, with encoded failures,", () => 1n, FAILURE_CONVERTER_PATH],
   ["is too large", () => "x".repeat(3 << 20)],
   ["is returned after the timeout", (retryStarted) => retryStarted],
-])("a retry whose result %s is withdrawn while its activity is pending", async ([, getResult], context) => {
-  const { expect, scripts, startWorkflow, createLatch, listAttemptStates } = await createFixture(context);
-  const [retryStarted, withdrawn] = [createLatch(), createLatch()];
-  scripts.model = async (attempt) => {
-    if (attempt === 1) {
-      throw new Error("injected failure");
+])(
+  "a retry whose result %s is withdrawn while its activity is pending",
+  async ([, getResult, failureConverterPath], context) => {
+    const { expect, testId, scripts, startWorker, startWorkflow, createLatch, listAttemptStates } =
+      await createFixture(context);
+    if (failureConverterPath) {
+      await startWorker({ dataConverter: { failureConverterPath } });
     }
-    if (attempt === 2) {
-      await write("not completed");
-      return getResult(retryStarted);
-    }
-    retryStarted.release();
-    return withdrawn;
-  };
-  const { reader } = await startWorkflow([
-    ["activity", "model", { heartbeatTimeout: FAULTY_ACTIVITY_TIMEOUT }],
-  ]);
-  await reader.waitForRecord("not completed");
-  await expect.poll(listAttemptStates, { timeout: 30_000 }).toEqual([]);
-  withdrawn.release();
-  await reader.expectTranscript("end:completed");
-});
+    const [retryStarted, withdrawn] = [createLatch(), createLatch()];
+    scripts.model = async (attempt) => {
+      if (attempt === 1) {
+        throw new Error("injected failure");
+      }
+      if (attempt === 2) {
+        await write("not completed");
+        return getResult(retryStarted);
+      }
+      retryStarted.release();
+      return withdrawn;
+    };
+    const { reader } = await startWorkflow([
+      [
+        "activity",
+        "model",
+        { heartbeatTimeout: FAULTY_ACTIVITY_TIMEOUT, taskQueue: failureConverterPath && testId },
+      ],
+    ]);
+    await reader.waitForRecord("not completed");
+    await expect.poll(listAttemptStates, { timeout: 30_000 }).toEqual([]);
+    withdrawn.release();
+    await reader.expectTranscript("end:completed");
+  },
+);
 
 function extendTimeout(temporalClient, seconds) {
   const { namespace, workflowExecution: execution, activityId: id } = Context.current().info;

@@ -15,7 +15,7 @@ import type { ClientOptions } from "../node-pool.js";
 import { ActivityOutput, findStamp } from "./activity-output.js";
 import { HistoryReader } from "./history-reader.js";
 import { type Logger, OutcomeDelivery } from "./outcome-delivery.js";
-import { IDENTITY_SUFFIX, StampCodec } from "./stamp.js";
+import { IDENTITY_SUFFIX, StampCodec, wrapFailureConverter } from "./stamp.js";
 import { type NamingOptions, WorkflowStreams } from "./workflow-streams.js";
 import type { EpochStreamSinks } from "./workflow.js";
 
@@ -136,6 +136,8 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
       );
     }
     state.worker = worker;
+    const converter = worker.options.loadedDataConverter;
+    converter.failureConverter = wrapFailureConverter(converter.failureConverter, findStamp);
     try {
       await next(worker);
     } finally {

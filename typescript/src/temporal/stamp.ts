@@ -1,5 +1,5 @@
 // The proof of which writer completed a task. docs/temporal-formats.md specifies it.
-import type { Payload, PayloadCodec, SerializationContext } from "@temporalio/common";
+import type { FailureConverter, Payload, PayloadCodec, SerializationContext } from "@temporalio/common";
 import type { HistoryEvent } from "./history-reader.js";
 
 const METADATA_KEY = "epochstream-writer";
@@ -28,6 +28,7 @@ export class ResultStamp {
   readonly #writer: string;
   #resultBytes: number | undefined;
   #isRevoked = false;
+  #hasFailed = false;
 
   constructor(writer: string) {
     this.#writer = writer;
@@ -40,13 +41,18 @@ export class ResultStamp {
 
   /** After a revocation, the first call throws. The SDK then encodes a failure, which must succeed. */
   issue(payloads: Payload[]): string {
-    if (this.#resultBytes === undefined) {
+    if (this.#resultBytes === undefined && !this.#hasFailed) {
       this.#resultBytes = payloads[0]?.data?.length ?? 0;
       if (this.#isRevoked) {
         throw new Error(`the records of writer ${this.#writer} were withdrawn after its attempt timed out`);
       }
     }
     return this.#writer;
+  }
+
+  /** Records that the SDK reports a failure instead of the result, so that its payloads do not issue the stamp. */
+  markFailed(): void {
+    this.#hasFailed = true;
   }
 
   /** Returns false if the stamp has been issued. */
@@ -76,6 +82,20 @@ export class StampCodec implements PayloadCodec {
   decode(payloads: Payload[]): Promise<Payload[]> {
     return Promise.resolve(payloads.map(removeStamp));
   }
+}
+
+/** Returns a `converter` that tells the attempt's stamp when the SDK converts the error of an unencodable result. */
+export function wrapFailureConverter(
+  converter: FailureConverter,
+  findStamp: (context?: SerializationContext) => ResultStamp | undefined,
+): FailureConverter {
+  return {
+    errorToFailure: (error, payloadConverter, context) => {
+      findStamp(context)?.markFailed();
+      return converter.errorToFailure(error, payloadConverter, context);
+    },
+    failureToError: (...args) => converter.failureToError(...args),
+  };
 }
 
 function removeStamp(payload: Payload): Payload {

@@ -60,10 +60,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     Map<String, Payload> header = input.getHeader().getValues();
     if (info.isLocal()) {
       // Displaces the output of a timed-out attempt, even if this attempt throws.
-      outputs.addLocalAttempt(getRun(info).runId(), header, info.getAttempt(), new RecordBuffer());
+      outputs.addLocalAttempt(getRun(info).runId(), header, info, new RecordBuffer());
       RecordBuffer buffer = new RecordBuffer();
       ActivityOutput output = executeWithSink(input, buffer::addRecord);
-      outputs.addLocalAttempt(getRun(info).runId(), header, info.getAttempt(), buffer);
+      outputs.addLocalAttempt(getRun(info).runId(), header, info, buffer);
       return output;
     }
     try {

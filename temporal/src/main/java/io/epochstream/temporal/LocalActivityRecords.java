@@ -8,14 +8,20 @@ package io.epochstream.temporal;
  */
 final class LocalActivityRecords {
   private int highestAttemptNumber;
+  private String activityId = "";
   private RecordBuffer buffer = new RecordBuffer();
 
   /** Ignores an attempt that returns after its retry has started. */
-  synchronized void addAttempt(int attemptNumber, RecordBuffer output) {
+  synchronized void addAttempt(int attemptNumber, String activityId, RecordBuffer output) {
     if (attemptNumber >= highestAttemptNumber) {
       highestAttemptNumber = attemptNumber;
+      this.activityId = activityId;
       buffer = output;
     }
+  }
+
+  synchronized String getLastActivityId() {
+    return activityId;
   }
 
   synchronized RecordBuffer getLastAttemptOutput() {

@@ -4,8 +4,11 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
+import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
+import io.temporal.common.interceptors.Header;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -53,14 +56,15 @@ final class OutputRegistry {
   }
 
   /**
-   * Adds the entry to {@code header} with which the local activity finds {@code records}. It never
-   * enters the history.
+   * Returns a copy of {@code header}, which may be shared or immutable, with the entry by which the
+   * local activity finds {@code records}. That entry never enters the history.
    */
-  void registerLocalActivity(
-      String runId, Map<String, Payload> header, LocalActivityRecords records) {
+  Header registerLocalActivity(String runId, Header header, LocalActivityRecords records) {
     String key = runId + "/" + UUID.randomUUID();
     localActivities.put(key, records);
-    header.put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
+    Map<String, Payload> values = new HashMap<>(header.getValues());
+    values.put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
+    return new Header(values);
   }
 
   /**
@@ -68,7 +72,7 @@ final class OutputRegistry {
    * discarded too.
    */
   void addLocalAttempt(
-      String runId, Map<String, Payload> header, int attemptNumber, RecordBuffer output) {
+      String runId, Map<String, Payload> header, ActivityInfo attempt, RecordBuffer output) {
     String key =
         Optional.ofNullable(header.get(LOCAL_HEADER_NAME))
             .flatMap(HeaderValues::decodeValue)
@@ -79,6 +83,7 @@ final class OutputRegistry {
             + " exclude that header in each context propagator and interceptor",
         LOCAL_HEADER_NAME);
     Optional.ofNullable(localActivities.get(key))
-        .ifPresent(records -> records.addAttempt(attemptNumber, output));
+        .ifPresent(
+            records -> records.addAttempt(attempt.getAttempt(), attempt.getActivityId(), output));
   }
 }

@@ -3,11 +3,16 @@ package io.epochstream.temporal;
 import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.AttemptWriter;
 import io.temporal.api.command.v1.Command;
+import io.temporal.api.command.v1.RecordMarkerCommandAttributes;
+import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
+import io.temporal.common.converter.DefaultDataConverter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +21,14 @@ import org.jspecify.annotations.Nullable;
  * pages.
  */
 final class PolledWorkflowTask {
+  private static final String MARKER_ACTIVITY_ID_KEY = "activityId";
+
   private final WorkflowExecution execution;
   private final long previousStartedEventId;
   private final long startedEventId;
   private final long startedAtMicros;
   private final boolean hasMessages;
+  private final Set<Payloads> failedLocalActivityIds = new HashSet<>();
   private @Nullable WorkflowTaskOutput output;
   private @Nullable AttemptWriter writer;
   private boolean hasCommands;
@@ -96,7 +104,7 @@ final class PolledWorkflowTask {
       WorkflowStreams streams) {
     if (writer == null) {
       // When an exception outside the workflow method fails the run, the SDK drops all markers.
-      List<byte[]> records = output.getRecords(recordsMarkers);
+      List<byte[]> records = output.getRecords(recordsMarkers, this::hasFailureMarker);
       if (records.isEmpty()) {
         return;
       }
@@ -120,13 +128,26 @@ final class PolledWorkflowTask {
   private void inspectCommand(Command command) {
     hasCommands = true;
     switch (command.getCommandType()) {
-      case COMMAND_TYPE_RECORD_MARKER -> recordsMarkers = true;
+      case COMMAND_TYPE_RECORD_MARKER -> inspectMarker(command.getRecordMarkerCommandAttributes());
       case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION,
           COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION,
           COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION ->
           closesRun = true;
       default -> {}
     }
+  }
+
+  private void inspectMarker(RecordMarkerCommandAttributes marker) {
+    recordsMarkers = true;
+    if (marker.hasFailure() && marker.containsDetails(MARKER_ACTIVITY_ID_KEY)) {
+      failedLocalActivityIds.add(marker.getDetailsOrThrow(MARKER_ACTIVITY_ID_KEY));
+    }
+  }
+
+  private boolean hasFailureMarker(String activityId) {
+    // The SDK encodes the id without the application's converter and codecs.
+    return failedLocalActivityIds.contains(
+        DefaultDataConverter.STANDARD_INSTANCE.toPayloads(activityId).orElseThrow());
   }
 
   /**

@@ -15,6 +15,7 @@ import io.temporal.failure.CanceledFailure;
 import io.temporal.failure.TemporalFailure;
 import io.temporal.internal.sync.DestroyWorkflowThreadError;
 import io.temporal.internal.sync.ReadOnlyException;
+import io.temporal.workflow.CancellationScope;
 import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.Workflow;
 import io.temporal.workflow.WorkflowInfo;
@@ -190,17 +191,23 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
       activityCount = activityNumber;
       Range<Long> activity = Range.closedOpen(activityNumber, activityNumber + 1);
       pendingActivities.add(activity);
+      CancellationScope scope = CancellationScope.current();
       output
           .getResult()
           .handle(
               (result, failure) -> {
+                // A custom FailureConverter can return any exception for a cancellation.
+                boolean mayBeCanceled =
+                    failure != null
+                        && (failure.getCause() instanceof CanceledFailure
+                            || (isCompleted(failure) && scope.isCancelRequested()));
                 updateTaskOutput(
                     receivingTask -> {
-                      if (isCompleted(failure)) {
+                      if (isCompleted(failure) && !mayBeCanceled) {
                         receivingTask.addPredecessor(activity);
                       }
                     });
-                if (isAbandoned(input.getOptions(), failure)) {
+                if (isAbandoned(input.getOptions(), mayBeCanceled)) {
                   abandonedActivities.add(activity);
                 } else {
                   pendingActivities.remove(activity);
@@ -216,19 +223,24 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     }
 
     /** An abandoned activity continues and is retried after its promise has failed. */
-    private static boolean isAbandoned(
-        ActivityOptions options, @Nullable RuntimeException failure) {
-      return options.getCancellationType() == ActivityCancellationType.ABANDON
-          && failure != null
-          && failure.getCause() instanceof CanceledFailure;
+    private static boolean isAbandoned(ActivityOptions options, boolean mayBeCanceled) {
+      return options.getCancellationType() == ActivityCancellationType.ABANDON && mayBeCanceled;
     }
 
     @Override
     public <R> LocalActivityOutput<R> executeLocalActivity(LocalActivityInput<R> input) {
       LocalActivityRecords records = new LocalActivityRecords();
-      outputs.registerLocalActivity(
-          requireNonNull(info).getRunId(), input.getHeader().getValues(), records);
-      LocalActivityOutput<R> output = super.executeLocalActivity(input);
+      LocalActivityOutput<R> output =
+          super.executeLocalActivity(
+              new LocalActivityInput<>(
+                  input.getActivityName(),
+                  input.getActivityId(),
+                  input.getResultClass(),
+                  input.getResultType(),
+                  input.getArgs(),
+                  input.getOptions(),
+                  outputs.registerLocalActivity(
+                      requireNonNull(info).getRunId(), input.getHeader(), records)));
       // The promise completes in the workflow task that records the marker.
       output
           .getResult()
@@ -237,7 +249,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                 if (isCompleted(failure)) {
                   updateTaskOutput(
                       receivingTask ->
-                          receivingTask.addLocalActivity(records.getLastAttemptOutput()));
+                          receivingTask.addLocalActivity(
+                              records, /* isConfirmed= */ failure == null));
                 }
                 return result;
               });

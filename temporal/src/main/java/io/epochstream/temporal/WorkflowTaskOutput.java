@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class WorkflowTaskOutput {
-  private record Segment(RecordBuffer buffer, boolean isLocalActivity) {}
+  private record Segment(
+      RecordBuffer buffer, boolean isLocalActivity, @Nullable String unconfirmedActivityId) {}
 
   /** The newest WorkflowTaskStarted event that the workflow instance had handled. */
   private final long lastStartedEventId;
@@ -63,13 +65,18 @@ final class WorkflowTaskOutput {
   synchronized void addRecord(byte[] record) {
     if (lastBuffer == null) {
       lastBuffer = new RecordBuffer();
-      segments.add(new Segment(lastBuffer, false));
+      segments.add(new Segment(lastBuffer, false, null));
     }
     lastBuffer.addRecord(record);
   }
 
-  synchronized void addLocalActivity(RecordBuffer buffer) {
-    segments.add(new Segment(buffer, true));
+  /** Unless {@code isConfirmed}, only the activity's marker shows whether it has completed. */
+  synchronized void addLocalActivity(LocalActivityRecords records, boolean isConfirmed) {
+    segments.add(
+        new Segment(
+            records.getLastAttemptOutput(),
+            true,
+            isConfirmed ? null : records.getLastActivityId()));
     lastBuffer = null;
   }
 
@@ -89,9 +96,14 @@ final class WorkflowTaskOutput {
     positionsByActivityId.putAll(later.positionsByActivityId);
   }
 
-  synchronized List<byte[]> getRecords(boolean includeLocalActivities) {
+  synchronized List<byte[]> getRecords(
+      boolean includeLocalActivities, Predicate<String> hasFailureMarker) {
     return segments.stream()
         .filter(segment -> includeLocalActivities || !segment.isLocalActivity())
+        .filter(
+            segment ->
+                segment.unconfirmedActivityId() == null
+                    || !hasFailureMarker.test(segment.unconfirmedActivityId()))
         .flatMap(segment -> segment.buffer().getRecords().stream())
         .toList();
   }
