@@ -58,9 +58,10 @@ final class AttemptMemoryLimit {
       if (producerBytes > MAX_PRODUCER_BYTES) {
         return new Response.Refused(
             ErrorCode.OVERLOADED,
-            "the undecided attempts of producer '%s' in stream '%s' use %d bytes; the limit is %d"
-                .formatted(
-                    open.attempt().producer(), stream.name, producerBytes, MAX_PRODUCER_BYTES));
+            Response.Refused.STREAM_OVERLOAD_PREFIX
+                + "of producer '%s' in stream '%s' use %d bytes; the limit is %d"
+                    .formatted(
+                        open.attempt().producer(), stream.name, producerBytes, MAX_PRODUCER_BYTES));
       }
       percent = speculative.hasAttemptOfTask(open.attempt()) ? RETRY_PERCENT : NEW_TASK_PERCENT;
     } else if (command instanceof Command.Abort abort
@@ -79,7 +80,8 @@ final class AttemptMemoryLimit {
         ? null
         : new Response.Refused(
             ErrorCode.OVERLOADED,
-            "undecided attempts use %d bytes on the leader's node, %d of them in stream '%s'; the limit for this request is %d, which is %d%% of --stream-memory-bytes"
-                .formatted(nodeBytes, streamBytes, stream.name, limitBytes, percent));
+            Response.Refused.STREAM_OVERLOAD_PREFIX
+                + "use %d bytes on the leader's node, %d of them in stream '%s'; the limit for this request is %d, which is %d%% of --stream-memory-bytes"
+                    .formatted(nodeBytes, streamBytes, stream.name, limitBytes, percent));
   }
 }

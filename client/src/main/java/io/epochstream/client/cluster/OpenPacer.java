@@ -13,7 +13,9 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The queue is LIFO while its head has waited for {@link #MAX_FIFO_WAIT_NANOS} and it is too
  * long to drain within {@link #MAX_DRAIN_NANOS}, and otherwise FIFO. A long FIFO queue would send
- * only attempts that their engine has already timed out, and their retries would keep it long.
+ * only attempts that their engine has already timed out, and their retries would keep it long. A
+ * head whose own stream is overloaded makes a short queue LIFO too, because its refusals may not
+ * end.
  */
 final class OpenPacer {
   private static final long MAX_FIFO_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -74,7 +76,8 @@ final class OpenPacer {
       Entry head = waitingEntries.firstEntry().getValue();
       Entry next =
           nowNanos - head.startNanos < MAX_FIFO_WAIT_NANOS
-                  || waitingEntries.size() <= dequeueTimesNanos.size()
+                  || (waitingEntries.size() <= dequeueTimesNanos.size()
+                      && !head.scheduler.isStreamOverloaded())
               ? head
               : waitingEntries.lastEntry().getValue();
       waitingEntries.remove(next.queueIndex);

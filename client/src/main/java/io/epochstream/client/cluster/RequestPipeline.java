@@ -221,7 +221,7 @@ final class RequestPipeline {
             : null;
     if (pacer != null) {
       pacer.onOpenRefused();
-      resendScheduler.onOpenRefused();
+      resendScheduler.onOpenRefused(requireNonNull(request.lastOverload));
       if (!resendScheduler.isPaced()
           && Iterables.all(requests, other -> other.dependsOn(request))) {
         startPacing(pacer);

@@ -1,5 +1,6 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class ResendScheduler {
   private final RequestPipeline pipeline;
   private @Nullable Cancellable backoffTimer;
   private boolean overloaded;
+  private boolean streamOverloaded;
   private int failureCount;
   private OpenPacer.@Nullable Entry pacerEntry;
 
@@ -51,7 +53,13 @@ final class ResendScheduler {
     overloaded = true;
   }
 
-  void onOpenRefused() {
+  /** Returns whether the latest refusal of an open applied only to this pipeline's stream. */
+  boolean isStreamOverloaded() {
+    return streamOverloaded;
+  }
+
+  void onOpenRefused(Response.Refused refusal) {
+    streamOverloaded = refusal.detail().startsWith(Response.Refused.STREAM_OVERLOAD_PREFIX);
     failureCount = Math.max(failureCount, SKIPPED_OPEN_BACKOFF_STEPS);
   }
 

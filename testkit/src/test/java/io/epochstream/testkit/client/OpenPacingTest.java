@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardRoute;
@@ -19,6 +20,9 @@ import org.junit.jupiter.api.Test;
 class OpenPacingTest extends ChannelFixture {
   private static final long TASK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MIDDLE_HASH = StreamHash.END / 2;
+  private static final Response STREAM_OVERLOADED =
+      new Response.Refused(
+          ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted");
 
   private int streamCount;
   private int pendingTaskCount;
@@ -48,6 +52,47 @@ class OpenPacingTest extends ChannelFixture {
     openAttempt();
 
     assertThat(measureOpenDelaysMs("stream-0"::equals)).allMatch(delayMs -> delayMs < 1500);
+  }
+
+  @Test
+  void overloadedStreamDoesNotBlockAShortQueue() {
+    openAttempt();
+    cluster.script =
+        request ->
+            request instanceof Command.Open open && open.stream().equals("stream-0")
+                ? STREAM_OVERLOADED
+                : null;
+    openNewStream(response -> {});
+    cluster.runForMillis(100);
+    List<Response> responses = new ArrayList<>();
+
+    for (int index = 0; index < 3; index++) {
+      openNewStream(responses::add);
+    }
+    cluster.runForMillis(1500);
+
+    assertThat(responses).containsExactly(OPENED, OPENED, OPENED);
+  }
+
+  @Test
+  void overloadedStreamsDoNotBlockAShortQueueThatProgresses() {
+    openAttempt();
+    cluster.script =
+        request ->
+            request instanceof Command.Open open && open.stream().matches("stream-[01]")
+                ? STREAM_OVERLOADED
+                : null;
+    openNewStream(response -> {});
+    openNewStream(response -> {});
+
+    for (int round = 0; round < 15; round++) {
+      List<Response> responses = new ArrayList<>();
+      for (int index = 0; index < 3; index++) {
+        openNewStream(responses::add);
+      }
+      cluster.runForMillis(1500);
+      assertThat(responses).as("round %d", round).containsExactly(OPENED, OPENED, OPENED);
+    }
   }
 
   /** The load is 100 tasks per second, and the capacity after the outage is 200 opens. */
