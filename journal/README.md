@@ -212,9 +212,15 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [continued-child-records](continued-child-records.md) | A closed run of a continued child got a stream without its records |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
+| [custom-failure-converter](custom-failure-converter.md) | A custom failure converter committed a failed local activity |
 | [damage-in-different-shards](damage-in-different-shards.md) | One damaged record on each of two nodes stops other shards |
+| [dbos-deleted-workflow](dbos-deleted-workflow.md) | A deleted DBOS workflow got no end marker |
+| [dbos-long-step](dbos-long-step.md) | A DBOS step could not run for over an hour |
+| [dbos-nested-step](dbos-nested-step.md) | A nested DBOS step duplicated its records and fenced the recovery |
 | [dbos-recovery-limit](dbos-recovery-limit.md) | A DBOS workflow past its recovery limit got no end marker |
+| [dbos-unserializable-result](dbos-unserializable-result.md) | An unserializable DBOS result blocked the next step |
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
+| [dbos-zombie-step](dbos-zombie-step.md) | A DBOS zombie's next step fenced its successor |
 | [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
 | [delayed-proxy-requests](delayed-proxy-requests.md) | A request that a proxy delays changes the next stream |
 | [delete-before-end-and-reset](delete-before-end-and-reset.md) | A run whose stream was deleted while it ran got a later reset's records |
@@ -222,6 +228,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [deposed-leader-write](deposed-leader-write.md) | A deposed leader logs a superseded write |
 | [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
+| [diverged-histories](diverged-histories.md) | Nodes could not tell to which history a peer belongs |
 | [dot-segment-names](dot-segment-names.md) | The names `.` and `..` gave unrelated errors in TypeScript |
 | [downgrade-refusal](downgrade-refusal.md) | Release 0.2.0 took a newer directory for damaged |
 | [drain-without-target](drain-without-target.md) | A drain was accepted although only dead machines could take its replicas |
@@ -236,6 +243,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [first-append-uploaded-twice](first-append-uploaded-twice.md) | A Java client's first plain append to a stream was uploaded twice |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
+| [forced-children](forced-children.md) | Streams timed out after `cluster recover` beside a dead voter |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
 | [foreign-seed-rejection](foreign-seed-rejection.md) | One node's rejection failed all of a client's work |
 | [foreign-segment-before-upgrade](foreign-segment-before-upgrade.md) | A salvage of a store of 0.2.0 accepted another cluster's segment |
@@ -248,6 +256,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
 | [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
+| [large-option-values](large-option-values.md) | Large option values overflowed |
 | [large-tests](large-tests.md) | The large tests in CI |
 | [last-copy](last-copy.md) | A returning replica could discard the last copy |
 | [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
@@ -261,13 +270,15 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [lost-record-rows](lost-record-rows.md) | A lost record stopped a salvaged node |
 | [lost-removal](lost-removal.md) | A returning node removed the recovered nodes |
 | [lost-split](lost-split.md) | A split that a forced recovery lost crashed every node |
+| [lowered-name-limit](lowered-name-limit.md) | A lowered name limit made streams inaccessible |
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
-| [new-segment-stall](new-segment-stall.md) | A new log segment can count as a disk stall |
+| [new-segment-stall](new-segment-stall.md) | A new log segment counted as a disk stall |
 | [nginx-long-urls](nginx-long-urls.md) | nginx refused a tail of 100 streams |
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
+| [old-quarantine-blocks-salvage](old-quarantine-blocks-salvage.md) | An interrupted salvage blocked every salvage after a relocation |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
@@ -293,6 +304,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [provisional-split-character](provisional-split-character.md) | The provisional view altered a character that two attempts split |
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [recover-ineffective-after-restore](recover-ineffective-after-restore.md) | `cluster recover` needed two runs after a restore across a forced recovery |
+| [recover-misses-child-shard](recover-misses-child-shard.md) | The child of a missed split needed a second `cluster recover` |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
@@ -324,24 +336,26 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [reused-tool-call-id](reused-tool-call-id.md) | A stop suppressed `onToolCall` for an earlier call with the same id |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
-| [salvage-between-relocations](salvage-between-relocations.md) | A relocation directly after a salvage can block the start |
-| [salvage-discarded-state-after-gap](salvage-discarded-state-after-gap.md) | A second salvage can select a discarded stored state |
+| [salvage-between-relocations](salvage-between-relocations.md) | A relocation directly after a salvage blocked the start |
+| [salvage-discarded-state-after-gap](salvage-discarded-state-after-gap.md) | A second salvage selected a discarded stored state |
 | [salvage-discarded-state](salvage-discarded-state.md) | A second salvage replaced new writes with a discarded stored state |
-| [salvage-gap-before-later-term](salvage-gap-before-later-term.md) | A second salvage can restore entries that the first discarded |
+| [salvage-gap-before-later-term](salvage-gap-before-later-term.md) | A second salvage restored entries that the first discarded |
 | [salvage-log-precedence](salvage-log-precedence.md) | A second salvage preferred a discarded history to a peer's log |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
 | [salvage-padding-stamp](salvage-padding-stamp.md) | A salvage's padding hid a former stamp |
 | [salvage-report-charset](salvage-report-charset.md) | The salvage report lost the names of streams |
+| [salvage-reports-moved-shard](salvage-reports-moved-shard.md) | A salvage reported a moved shard like a lost one |
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
-| [salvage-twice-replaced-log](salvage-twice-replaced-log.md) | A replaced log overrides a peer's log after two salvages by 0.2.0 |
+| [salvage-twice-replaced-log](salvage-twice-replaced-log.md) | A replaced log overrode a peer's log after two salvages by 0.2.0 |
 | [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
+| [shared-local-activity-header](shared-local-activity-header.md) | A shared header lost a local activity's records |
 | [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
 | [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
 | [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s could pass while a subscription's end was in transit |
@@ -357,6 +371,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
+| [stamped-failure](stamped-failure.md) | An encoded failure kept a TypeScript attempt prepared |
 | [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
 | [starved-open](starved-open.md) | Newer opens starved the oldest of a short queue |
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
@@ -368,6 +383,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
+| [tail-drops-records-of-deleted-stream](tail-drops-records-of-deleted-stream.md) | `tail` dropped the received records of a deleted stream |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
