@@ -338,10 +338,14 @@ final class StreamLifecycle {
   private void purgeTombstone(StreamState stream) {
     StartThreshold threshold = stream.header.startThreshold;
     if (!isVersion5Entry()) {
+      // deleteWallClockMs is in the future if an unconfirmed clock was ahead at the delete.
+      long horizonMs =
+          shard.isLegacyEntry()
+              ? threshold.getLatestStartMs()
+              : Math.max(threshold.getLatestStartMs(), threshold.deleteWallClockMs());
       long recheckTimeMs =
           getRecheckTimeMs(
-              LongMath.saturatedAdd(
-                  threshold.getLatestStartMs(), shard.getSettings().tombstoneGraceMs()),
+              LongMath.saturatedAdd(horizonMs, shard.getSettings().tombstoneGraceMs()),
               shard.getWallClock().getMinOffsetMs());
       if (recheckTimeMs > shard.getTimeMs()) {
         stream.header.retentionDeadlineMs = recheckTimeMs;

@@ -21,6 +21,8 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamLifecycleTest {
   private static final AttemptId FIRST = createId(1, 1, 1);
@@ -102,6 +104,22 @@ class StreamLifecycleTest {
 
     replica.closeStream();
     assertRefused(replica.execute(zombie), ErrorCode.FENCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastClockAtTheDeletePostponesThePurgeExceptInALegacyEntry(boolean isLegacyEntry) {
+    replica.shard.setLegacyEntry(isLegacyEntry);
+    replica.shard.recordWallClock(START_MS);
+    createStream(Expiry.NEVER);
+    replica.shard.recordWallClock(START_MS + 60_000);
+    replica.deleteStream();
+
+    replica.advanceTime(SKEW_MARGIN_MS + GRACE_MS);
+    assertThat(RowCodec.encodeStream(replica.stream) == null).isEqualTo(isLegacyEntry);
+
+    replica.advanceTime(60_000);
+    assertThat(RowCodec.encodeStream(replica.stream)).isNull();
   }
 
   @Test

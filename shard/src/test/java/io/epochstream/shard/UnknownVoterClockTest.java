@@ -95,6 +95,25 @@ class UnknownVoterClockTest {
     KnownIssues.expectFailure(FAST_CLOCK_ISSUE, () -> assertThat(code).isNull());
   }
 
+  /** The error exceeds the default tombstone grace period of 24 hours. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fastClockFencesNoNameThatNeverExisted(boolean isCorrectDuringGracePeriod) {
+    setClockError(72 * HOUR_MS);
+    shard.execute(attempt.open(shard.nowMs, 0));
+    shard.execute(new Command.Delete("chat", 0));
+
+    if (isCorrectDuringGracePeriod) {
+      setClockError(0);
+    }
+    for (int hourCount = 0; hourCount < 26; hourCount++) {
+      shard.runFor(HOUR_MS);
+    }
+    setClockError(72 * HOUR_MS);
+
+    assertThat(shard.getErrorCode(new TestAttempt("unused", 1, 1).open(shard.nowMs, 0))).isNull();
+  }
+
   @Test
   void oneFastAndOneUnknownClockOfFiveDoNotMoveTheWallClock() {
     shard.getLeader().voterClockOffsetsMs =
