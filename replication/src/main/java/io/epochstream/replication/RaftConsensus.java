@@ -404,6 +404,7 @@ final class RaftConsensus implements Leadership.Listener {
           GroupMetadata.State.COMPLETE);
     }
     election.reset();
+    reads.discardUnansweredReads();
     leaderId = node.nodeId();
     leadership = new Leadership(node, log, this);
     leadership.start();

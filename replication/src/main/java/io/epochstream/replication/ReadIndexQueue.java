@@ -53,6 +53,12 @@ final class ReadIndexQueue {
     }
   }
 
+  /** Drops the reads that have no read index yet, which a leader never receives. */
+  void discardUnansweredReads() {
+    unrequestedCallbacks.clear();
+    requestedCallbacks = List.of();
+  }
+
   void runTick() {
     if (!requestedCallbacks.isEmpty() && ++ticksSinceRequest > 1) {
       requestSender.accept(nonce);

@@ -3,6 +3,8 @@ package io.epochstream.replication;
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +26,27 @@ class FailoverTest {
     cluster.awaitPreferredLeaders();
     cluster.runMillis(100);
     assertThat(cluster.nodes).allMatch(node -> node.leaders.get(0).nodeId() == 1);
+  }
+
+  /** A retained callback would run after the new leader has become a follower again. */
+  @Test
+  void newLeaderDiscardsItsUnansweredReads() {
+    cluster.start().runMillis(500);
+    cluster.isolateNode(1);
+    List<Integer> answeredNodeIds = new ArrayList<>();
+    for (int nodeId : List.of(2, 3)) {
+      ReplicaGroup group = cluster.getNode(nodeId).stateMachines.get(0).group;
+      group.awaitReadIndex(() -> answeredNodeIds.add(nodeId));
+    }
+    awaitSuccessor();
+    int followerId = cluster.isLeading(2, 0) ? 3 : 2;
+
+    cluster.runMillis(500);
+    cluster.network.heal();
+    cluster.awaitPreferredLeaders();
+    cluster.runMillis(500);
+
+    assertThat(answeredNodeIds).containsExactly(followerId);
   }
 
   static LongStream getTickPhasesMs() {
