@@ -13,8 +13,8 @@ so it does not look silent. The new leader's announcement waits behind the other
 Only a create sets a TTL, so a reader needs standbys only if its stream is absent, may be unconfigured, or has a TTL of up to two hours, or if a backlog or an
 outage delays its first snapshot by 500 ms. Starting them once a backlog is detected was rejected: behind an upload, they would arrive too late.
 
-**Cost.** Such a reader takes a subscription's memory, about 0.5 KB, on every replica's node. A node whose replica has stopped serving follows the stream
-at the leader until the reader ends, and so receives its records again. Neither was measured. A refused standby is retried at the next route change, or after a minute.
+**Cost.** Such a reader takes a subscription's memory, about 0.5 KB, on every replica's node. At first, standbys [displaced readers](standbys-displace-readers.md)
+and [added traffic](standbys-multiply-leader-traffic.md). A refused standby is retried at the next route change, or after a minute.
 With 30,000 idle readers and a TTL of 20 s, three nodes together used 8.5 s of CPU time in 25 s instead of 6.4 s, in one run each on a shared machine.
 
 **Tests.** `TtlRenewalTest.streamOutlivesALongPauseOfItsLeaderUnderABacklog`, `streamOutlivesItsLeaderUnderABacklogOfSmallFrames` and

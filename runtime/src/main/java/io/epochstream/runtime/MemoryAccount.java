@@ -29,6 +29,14 @@ public interface MemoryAccount {
     return true;
   }
 
+  /**
+   * Like {@link #tryAddSharedBytes}, in the separate pool of standby subscriptions. The charge
+   * never causes the refusal or eviction of anything else.
+   */
+  default boolean tryAddStandbyBytes(long byteCount) {
+    return true;
+  }
+
   default boolean isAuthenticated() {
     return true;
   }

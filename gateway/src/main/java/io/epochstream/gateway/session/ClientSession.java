@@ -72,6 +72,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final SessionOutput output;
   private final MemoryAccount account;
   private final Map<Long, ChargedSubscription> subscriptions = new HashMap<>();
+  private final Map<Long, StandbySubscription> standbys = new HashMap<>();
   private final Function<String, Permissions> authenticator;
   private final BitSet requestedRegions = new BitSet(0);
 
@@ -158,6 +159,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     group.responseBudget.removeConnection(connection);
     subscriptions.values().forEach(entry -> entry.subscription().cancel());
     subscriptions.clear();
+    standbys.values().forEach(StandbySubscription::cancel);
+    standbys.clear();
   }
 
   @Override
@@ -231,7 +234,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   @Override
   public void onSubscribe(
       long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {
-    if (subscriptions.containsKey(subscriptionId)) {
+    if (subscriptions.containsKey(subscriptionId) || standbys.containsKey(subscriptionId)) {
       throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
     }
     Response.Refused refusal =
@@ -243,6 +246,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (refusal == null) {
       refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
     }
+    if (refusal == null && kind == SubscriptionKind.STANDBY) {
+      addStandby(subscriptionId, stream);
+      return;
+    }
     if (refusal == null && group.budget.isSubscriptionQueueFull()) {
       refusal = SUBSCRIPTION_QUEUE_FULL;
     }
@@ -252,12 +259,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
     if (refusal != null) {
       endSubscription(subscriptionId, refusal);
-      return;
-    }
-    if (kind == SubscriptionKind.STANDBY) {
-      var standby = new SubscriptionTtlRenewer(group, stream, this::isClientSilent);
-      subscriptions.put(subscriptionId, new ChargedSubscription(standby, sizeBytes));
-      standby.subscribe();
       return;
     }
     SubscriptionTtlRenewer ttlRenewer =
@@ -298,6 +299,21 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     subscription.start(stream, provisional);
   }
 
+  private void addStandby(long subscriptionId, String stream) {
+    if (closed) {
+      throw new SessionClosedException();
+    }
+    if (standbys.size() >= MAX_SUBSCRIPTIONS
+        || !account.tryAddStandbyBytes(ReplicaSubscription.estimateBytes(stream))) {
+      endSubscription(subscriptionId, MEMORY_EXHAUSTED);
+      return;
+    }
+    var renewer = new SubscriptionTtlRenewer(group, stream, this::isClientSilent);
+    var standby = new StandbySubscription(group, stream, renewer, account);
+    standbys.put(subscriptionId, standby);
+    standby.subscribeToReplica();
+  }
+
   private boolean isClientSilent() {
     return group.ioLoop.nanoTime() - bytesReceivedNanos > HEARTBEAT_TIMEOUT_NANOS;
   }
@@ -313,7 +329,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private @Nullable Cancellable removeSubscription(long subscriptionId) {
     ChargedSubscription entry = subscriptions.remove(subscriptionId);
     if (entry == null) {
-      return null;
+      return standbys.remove(subscriptionId);
     }
     account.releaseBytes(entry.sizeBytes());
     return entry.subscription();

@@ -33,13 +33,18 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Called on the I/O loop, once no local replica serves the stream. No change follows. */
   abstract void onReplicaLost();
 
+  /** Accounts for the wait for the shard loop. Called on both loops. */
+  void addQueuedBytes(int sizeBytes) {
+    group.budget.addQueuedSubscriptionBytes(sizeBytes);
+  }
+
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional) {
     long hash = StreamHash.hashName(stream);
-    group.budget.addQueuedSubscriptionBytes(estimateBytes(stream));
+    addQueuedBytes(estimateBytes(stream));
     group.toShardLoop.execute(
         () -> {
-          group.budget.addQueuedSubscriptionBytes(-estimateBytes(stream));
+          addQueuedBytes(-estimateBytes(stream));
           ShardService replica = group.directory.findReplica(hash);
           if (replica == null) {
             onNotLeader();

@@ -19,12 +19,16 @@ final class RequestBudget {
   /** Commits and aborts have their own bound, so that other requests cannot get them refused. */
   private static final long MAX_OUTCOME_BYTES = 32 << 20;
 
+  /** The node's own TTL renewals have their own bound, so that they get no request refused. */
+  private static final long MAX_RENEWAL_BYTES = 2 << 20;
+
   private static final long MAX_QUEUED_SUBSCRIPTION_BYTES = 32 << 20;
 
   /** The subscriptions that the shard loop has not yet registered. Cancelling one frees nothing. */
   private final AtomicLong queuedSubscriptionBytes = new AtomicLong();
 
   private long outcomeBytes;
+  private long renewalBytes;
   private Semaphore sharedPayloadBytes = new Semaphore(Integer.MAX_VALUE);
   private long costBytes;
 
@@ -72,6 +76,18 @@ final class RequestBudget {
 
   void releaseOutcomeBytes(int sizeBytes) {
     outcomeBytes -= sizeBytes;
+  }
+
+  boolean tryAcquireRenewalBytes(int sizeBytes) {
+    if (renewalBytes >= MAX_RENEWAL_BYTES) {
+      return false;
+    }
+    renewalBytes += sizeBytes;
+    return true;
+  }
+
+  void releaseRenewalBytes(int sizeBytes) {
+    renewalBytes -= sizeBytes;
   }
 
   boolean isSubscriptionQueueFull() {

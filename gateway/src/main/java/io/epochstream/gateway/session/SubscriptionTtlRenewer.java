@@ -1,5 +1,7 @@
 package io.epochstream.gateway.session;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Command;
@@ -20,6 +22,7 @@ import java.util.function.BooleanSupplier;
  */
 final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancellable {
   private static final long RETRY_DELAY_MS = 100;
+  private static final long MAX_BACKOFF_MS = 5_000;
   private static final long MIN_DELAY_MS = 10;
   private static final long MAX_DELAY_MS = TimeUnit.HOURS.toMillis(1);
 
@@ -35,6 +38,7 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
   private Cancellable subscription = () -> {};
 
   private long ttlMs = Expiry.UNSET;
+  private long backoffMs = RETRY_DELAY_MS;
 
   /** Increases with each snapshot and with {@link #cancel}, which ends the check in progress. */
   private int generation;
@@ -46,7 +50,7 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
   }
 
   /** Follows the stream from now on, for a caller that has no changes to pass to onChange. */
-  void subscribe() {
+  private void subscribe() {
     if (group.relayChannel != null) {
       subscription =
           group
@@ -66,8 +70,10 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
       stopChecks();
       ttlMs = snapshot.getTtlMs();
       if (ttlMs != Expiry.UNSET) {
-        // A reader renews as soon as it has the snapshot.
-        scheduleCheck(getRetryDelayMs(), /* mayAwaitLoad= */ true);
+        // A reader renews as soon as it has the snapshot, and the last write restarted the TTL.
+        long delayMs = computeRenewalDelayMs(ttlMs - requireNonNull(snapshot.stream()).idleMs());
+        backoffMs = RETRY_DELAY_MS;
+        scheduleCheck(Math.max(getRetryDelayMs(), delayMs), /* mayAwaitLoad= */ true);
       }
     }
   }
@@ -130,6 +136,7 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
     if (remainingMs.isEmpty() && mayAwaitLoad) {
       scheduleCheck(getRetryDelayMs(), /* mayAwaitLoad= */ false);
     } else if (delayMs > 0) {
+      backoffMs = RETRY_DELAY_MS;
       scheduleCheck(delayMs, /* mayAwaitLoad= */ true);
     } else {
       renewTtl();
@@ -142,8 +149,8 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
       return;
     }
     int sizeBytes = ReplicaSubscription.estimateBytes(stream);
-    if (group.budget.isFull() || !group.budget.tryAcquireBytes(sizeBytes)) {
-      scheduleCheck(RETRY_DELAY_MS, /* mayAwaitLoad= */ false);
+    if (!group.budget.tryAcquireRenewalBytes(sizeBytes)) {
+      scheduleRetry();
       return;
     }
     int startGeneration = generation;
@@ -151,7 +158,7 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
     channel.send(
         new Command.RenewTtl(stream),
         response -> {
-          group.budget.releaseBytes(sizeBytes);
+          group.budget.releaseRenewalBytes(sizeBytes);
           if (generation == startGeneration) {
             handleResponse(response, startNanos);
           }
@@ -161,10 +168,19 @@ final class SubscriptionTtlRenewer implements ClusterChannel.Subscriber, Cancell
   /** After a permanent refusal, such as for a deleted stream, only a snapshot starts a check. */
   private void handleResponse(Response response, long startNanos) {
     if (!(response instanceof Response.Refused refusal)) {
+      backoffMs = RETRY_DELAY_MS;
       long elapsedMs = TimeUnit.NANOSECONDS.toMillis(group.ioLoop.nanoTime() - startNanos);
       scheduleCheck(computeRenewalDelayMs(ttlMs - elapsedMs), /* mayAwaitLoad= */ true);
     } else if (refusal.code().isRetryable()) {
-      scheduleCheck(RETRY_DELAY_MS, /* mayAwaitLoad= */ false);
+      scheduleRetry();
     }
+  }
+
+  /** The backoff grows to 5% of {@code ttlMs}, which leaves eight retries before the expiry. */
+  private void scheduleRetry() {
+    scheduleCheck(
+        group.ioLoop.getRandom().nextLong(backoffMs / 2, backoffMs), /* mayAwaitLoad= */ false);
+    backoffMs =
+        Math.min(2 * backoffMs, Longs.constrainToRange(ttlMs / 20, RETRY_DELAY_MS, MAX_BACKOFF_MS));
   }
 }

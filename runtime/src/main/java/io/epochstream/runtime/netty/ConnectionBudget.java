@@ -41,6 +41,8 @@ public final class ConnectionBudget {
   private final Set<Account> unauthenticatedAccounts = new LinkedHashSet<>();
   private final Set<Account> unauthenticatedPermitHolders = new LinkedHashSet<>();
 
+  private final long maxStandbyBytes;
+  private long standbyBytes;
   private long nextAccountId;
 
   /** The size of the connections that wait for their loop, evicted and closed ones included. */
@@ -50,6 +52,7 @@ public final class ConnectionBudget {
       long maxAuthenticatedBytes, long maxUnauthenticatedBytes, LongSupplier nanoClock) {
     authenticatedPool = new Pool(maxAuthenticatedBytes);
     unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
+    maxStandbyBytes = maxAuthenticatedBytes / 8;
     this.nanoClock = nanoClock;
   }
 
@@ -197,6 +200,17 @@ public final class ConnectionBudget {
           return false;
         }
         authenticatedPool.usedBytes += byteCount;
+        return true;
+      }
+    }
+
+    @Override
+    public boolean tryAddStandbyBytes(long byteCount) {
+      synchronized (ConnectionBudget.this) {
+        if (standbyBytes + byteCount > maxStandbyBytes) {
+          return false;
+        }
+        standbyBytes += byteCount;
         return true;
       }
     }

@@ -9,12 +9,14 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -42,8 +45,10 @@ class SessionGuardTest implements Connection {
   private static final String SUBSCRIBE = "0500017301";
 
   private static final int ACCOUNT_LIMIT_BYTES = 100_000;
+  private static final long TTL_MS = 60_000;
 
   private long accountBytes;
+  private long standbyBytes;
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
   private final SessionGroup group =
@@ -244,6 +249,107 @@ class SessionGuardTest implements Connection {
   }
 
   @Test
+  void standbySubscriptionsDoNotDisplaceAReader() {
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 20_000; id++) {
+      encoder.writeSubscribe(id, "s".repeat(1000), false, SubscriptionKind.STANDBY);
+    }
+    encoder.writeSubscribe(20_000, "r".repeat(1000), false, SubscriptionKind.READER);
+    encoder.flush();
+    cluster.runForMillis(100);
+
+    assertThat(accountBytes).as("the charge of one reader").isBetween(2000L, 3000L);
+    assertThat(node.subscribers.size()).isEqualTo(20_001);
+  }
+
+  @Test
+  void standbyIsChargedUntilTheShardLoopHasCancelledIt() {
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    encoder.writeSubscribe(0, "s", false, SubscriptionKind.STANDBY);
+    encoder.writeSubscribe(1, "s", false, SubscriptionKind.STANDBY);
+    encoder.writeUnsubscribe(0);
+    encoder.flush();
+    long initialBytes = standbyBytes;
+    cluster.runForMillis(100);
+    assertThat(standbyBytes).isPositive().isEqualTo(initialBytes / 2);
+
+    session.onClose();
+    cluster.runForMillis(100);
+
+    assertThat(standbyBytes).isZero();
+    assertThat(node.subscribers).isEmpty();
+  }
+
+  @Test
+  void standbyResubscribesAtItsReplica() {
+    subscribeStandbys(1, 0);
+    cluster.electLeader(1, 0, 1, 2);
+    cluster.runForMillis(2_000);
+    assertThat(cluster.nodes.get(1).subscribers).isEmpty();
+
+    cluster.electLeader(0, 0, 1, 2);
+    cluster.runForMillis(600);
+
+    assertThat(node.subscribers).hasSize(1);
+  }
+
+  /** The scripted replica reports no remaining TTL, like one that has yet to load the stream. */
+  @Test
+  void coldStreamWithARecentWriteIsNotRenewed() {
+    subscribeStandbys(1, 0);
+    cluster.runForMillis(TTL_MS / 2);
+    assertThat(cluster.requests).isEmpty();
+
+    cluster.runForMillis(TTL_MS / 4);
+    assertThat(cluster.requests).hasSize(1);
+  }
+
+  @Test
+  void unansweredRenewalsGetNoRequestRefused() {
+    group.setSharedPayloadBudget(new Semaphore(0));
+    cluster.script = request -> ScriptedCluster.NO_RESPONSE;
+    subscribeStandbys(20_000, TTL_MS);
+    cluster.runForMillis(1_000);
+
+    sendOnNewConnection(List.of(createOpen(100)));
+    cluster.runForMillis(100);
+
+    assertThat(cluster.getRequests(Command.Open.class)).hasSize(1);
+  }
+
+  @Test
+  void refusedRenewalsBackOff() {
+    cluster.script = request -> new Response.Refused(ErrorCode.OVERLOADED, "scripted");
+    subscribeStandbys(1, TTL_MS);
+
+    cluster.runForMillis(TTL_MS * 2 / 5);
+
+    assertThat(cluster.requests.size()).isBetween(8, 25);
+  }
+
+  private void subscribeStandbys(int standbyCount, long idleMs) {
+    group.enableRelay(
+        cluster.network.createEndpoint(node.process, node.process.createLoop()),
+        cluster.getTable().nodes().get(0).address());
+    receiveFrame(HELLO);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < standbyCount; id++) {
+      encoder.writeSubscribe(id, "s", false, SubscriptionKind.STANDBY);
+    }
+    encoder.flush();
+    cluster.runForMillis(100);
+    var expiry = new Expiry(TTL_MS, Expiry.UNSET);
+    var info = new StreamInfo("s", 1, "text/plain", 0, 0, false, null, expiry, "", 0, idleMs);
+    node.subscribers.forEach(
+        subscriber -> subscriber.onChange(new StreamChange.Snapshot(info, List.of())));
+    for (long delayMs = 0; delayMs < TTL_MS; delayMs += 1_000) {
+      cluster.scheduler.schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), session::onFrameProgress);
+    }
+  }
+
+  @Test
   void subscriptionsBeyondTheConnectionsMemoryAreRefused() {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
@@ -345,10 +451,19 @@ class SessionGuardTest implements Connection {
 
   @Override
   public MemoryAccount getMemoryAccount() {
-    return byteCount -> {
-      boolean fits = accountBytes + byteCount <= ACCOUNT_LIMIT_BYTES;
-      accountBytes += fits ? byteCount : 0;
-      return fits;
+    return new MemoryAccount() {
+      @Override
+      public boolean tryAddBytes(long byteCount) {
+        boolean fits = accountBytes + byteCount <= ACCOUNT_LIMIT_BYTES;
+        accountBytes += fits ? byteCount : 0;
+        return fits;
+      }
+
+      @Override
+      public boolean tryAddStandbyBytes(long byteCount) {
+        standbyBytes += byteCount;
+        return true;
+      }
     };
   }
 

@@ -15,6 +15,7 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -22,6 +23,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -362,6 +364,36 @@ class TtlRenewalTest {
     cluster.runFor(Duration.ofSeconds(4));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
+  void standbySubscriptionsTransferNoRecordsAfterAFollowerRecovers() {
+    Expiry expiry = new Expiry(3_600_000, Expiry.UNSET);
+    client.sendRequest(
+        new Command.Create(EXPIRING, "application/octet-stream", expiry, RecordBatch.EMPTY, false));
+    for (int index = 0; index < 5; index++) {
+      startReader(cluster.addClient("reader-" + index));
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    long initialBytes = measureAppendBytes();
+
+    SimulatedNode leader = getLeader();
+    disconnectPeers(cluster.nodes.stream().filter(node -> node != leader).limit(1).toList());
+    cluster.runFor(Duration.ofSeconds(90));
+
+    assertThat(measureAppendBytes()).isLessThan(initialBytes + 50_000);
+  }
+
+  /** Returns the network traffic that one record of 100 kB causes. */
+  private long measureAppendBytes() {
+    byte[] record = new byte[100_000];
+    new Random(1).nextBytes(record);
+    RecordBatch records = RecordBatch.of(List.of(record));
+    long startBytes = cluster.network.getTotalTraffic().byteCount();
+    client.sendRequest(
+        new Command.PlainAppend(EXPIRING, "application/octet-stream", records, false, null, null));
+    cluster.runFor(Duration.ofSeconds(1));
+    return cluster.network.getTotalTraffic().byteCount() - startBytes;
   }
 
   private long getCommitIndex() {

@@ -1,0 +1,20 @@
+# Standby subscriptions took the memory of readers and requests
+
+An independent model-run test of [standby subscriptions](ttl-during-node-pause.md) had 140,000 readers on three nodes with 256 MiB heaps. None of 24 new readers
+got a record. In two similar runs, another client's create was refused until its timeout.
+
+| Cause | Fix |
+| --- | --- |
+| Standbys counted in the connection pool, the subscription queue and the connection's subscription limit | They have their own pool, 1/32 of the heap, and their own count |
+| The node's renewals used the request budget | They have their own bound of 2 MiB per I/O loop, which also bounds their load on the leaders |
+| Each replica looked up the TTL 100 ms after the snapshot, and renewed it if the stream took another 100 ms to load | The first check waits until 60% of the TTL has passed since the last write |
+| A refused renewal was retried every 100 ms | Exponential backoff with jitter, up to 5% of the TTL and at most 5 s |
+| `ReadIndexQueue` retained unanswered reads, and so cancelled subscriptions, while its replica led | A new leader discards them. `FollowerReads` refuses their requests |
+
+The causes of the refused create come from the code and the test's logs. That case did not repeat reliably.
+
+**Cost.** A node holds about 60,000 standbys per GiB of heap, and one client can take them all. A reader without a standby can lose its stream if its node fails
+during a backlog. Renewals for a shard without a leader can fill the 2 MiB, which delays the node's other renewals, but not the readers' own.
+
+**Tests.** `SessionGuardTest`, from `standbySubscriptionsDoNotDisplaceAReader` to `refusedRenewalsBackOff`, `ConnectionBudgetTest.standbysHaveASeparatePool`
+and `FailoverTest.newLeaderDiscardsItsUnansweredReads`. On real processes, 24 of 24 new readers got their record.
