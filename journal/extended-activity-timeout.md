@@ -13,4 +13,6 @@ prepare it. It never aborts this way after the activity has returned, so no comp
 **Cost.** One `describe` for each attempt that reaches its timeout. The provisional records of a dead, paused or disconnected worker no longer
 disappear at that timeout. They stay until the retry's first write, a successor's write, the stream's close, or a resolver's check after the activity has closed.
 
+Later fixes cover an outage of [the cluster](lost-timeout-abort.md) and of [Temporal](late-activity-timeout.md).
+
 **Tests.** `AttemptLimitsTest` and `temporal-failures.test.js` extend a timeout, and check that an attempt that keeps writing is still fenced.

@@ -2,11 +2,13 @@
 import { Context } from "@temporalio/activity";
 import { join } from "node:path";
 import { test } from "vitest";
-import { write } from "../dist/temporal/index.js";
+import { createUnavailableError } from "../dist/error.js";
+import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
+import { OutcomeDelivery } from "../dist/temporal/outcome-delivery.js";
 import { HistoryReader } from "../src/temporal/history-reader.js";
 import { getListedOutcome } from "../src/temporal/outcome-reader.js";
 import { stageRecords } from "./support/streams.js";
-import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
+import { createFixture, getRootFailure, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
 /** Long enough for a loaded worker to reach its fault, since the retry waits for this timeout. */
 const FAULTY_ACTIVITY_TIMEOUT = "8s";
@@ -339,3 +341,69 @@ test.for([2, 33, 600])(
     expect(await getListedOutcome(history, attempt)).toBe("running");
   },
 );
+
+test.concurrent("a write after the timeout is fenced although the worker's abort failed", async (context) => {
+  const { expect, scripts, startWorker, startWorkflow, createLatch, testId } = await createFixture(context);
+  const abortFailed = createLatch();
+  const workerPlugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX });
+  const workerAdmin = workerPlugin.client.admin;
+  workerAdmin.deliverOutcome = () => {
+    delete workerAdmin.deliverOutcome;
+    abortFailed.release();
+    return Promise.reject(new Error("injected outage that exceeds writeTimeoutMs"));
+  };
+  await startWorker({ plugins: [workerPlugin] });
+  let writeResult;
+  scripts.model = async () => {
+    await write("before");
+    await abortFailed;
+    writeResult = await write("after").then(
+      () => "accepted",
+      (error) => error.code,
+    );
+  };
+  await startWorkflow([
+    [
+      "activity",
+      "model",
+      { taskQueue: testId, startToCloseTimeout: "3s", retry: { initialInterval: "10m" } },
+    ],
+  ]);
+  await expect.poll(() => writeResult).toBeDefined();
+
+  expect(writeResult).toBe("FENCED");
+});
+
+test.concurrent("a worker applies a timeout while Temporal does not answer", async ({ expect }) => {
+  const outcomes = [];
+  const delivery = new OutcomeDelivery(
+    { deliverOutcome: async (attempt, outcome) => void outcomes.push(outcome) },
+    new HistoryReader(() => ({ describeWorkflowExecution: () => new Promise(() => {}) })),
+    undefined,
+    console,
+  );
+  const run = { namespace: "default", workflowId: "workflow", runId: "run" };
+
+  delivery.scheduleTimeout(run, { activityId: "1", attempt: 1, startToCloseTimeoutMs: 100 }, {}, () => {});
+
+  await expect.poll(() => outcomes).toEqual(["failed"]);
+});
+
+test.concurrent("a worker repeats the abort of a timed-out attempt after an outage", async ({ expect }) => {
+  const outcomes = [];
+  const deliverOutcome = async (attempt, outcome) => {
+    if (outcomes.push(outcome) === 1) {
+      throw createUnavailableError("injected outage that exceeds writeTimeoutMs");
+    }
+  };
+  const delivery = new OutcomeDelivery(
+    { deliverOutcome },
+    { readActivityTimeoutMs: async () => 0 },
+    undefined,
+    console,
+  );
+
+  delivery.scheduleTimeout({}, { startToCloseTimeoutMs: 100 }, {}, () => {});
+
+  await expect.poll(() => outcomes).toEqual(["failed", "failed"]);
+});

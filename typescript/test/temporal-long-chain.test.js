@@ -3,6 +3,7 @@
 import { expect, test } from "vitest";
 import { HistoryReader } from "../dist/temporal/history-reader.js";
 import { StreamLocator } from "../dist/temporal/stream-locator.js";
+import { WorkflowStreams } from "../dist/temporal/workflow-streams.js";
 import { expectFailure } from "./support/known-issues.js";
 import { plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
 
@@ -110,4 +111,40 @@ test("the lookup of a reset run does not close the stream of its successor", asy
   };
   expect(await chain.locateStream(51, history)).toBe(name);
   expect(await admin.describeStream(name)).toMatchObject({ closed: false });
+});
+
+/** Resolves to the stream of a running child of the first run, which the run at `resetIndex` inherited. */
+async function getInheritedChildStreamName(chain, resetIndex) {
+  await chain.claimStream();
+  const child = { namespace: "default", workflowId: crypto.randomUUID(), runId: "child" };
+  const root = chain.getRun(0);
+  const rootHistory = chain.createHistory();
+  const history = Object.assign(chain.createHistory(), {
+    describeRun: async (run) =>
+      run.workflowId === child.workflowId
+        ? { runId: "child", firstRunId: "child", isRunning: true }
+        : rootHistory.describeRun(run),
+    getRunInfo: async (run) =>
+      run.workflowId === child.workflowId
+        ? { runNumber: 11, firstRunId: "child", previousRunId: "", root, parent: root }
+        : {
+            ...(await rootHistory.getRunInfo(run)),
+            inheritedChildRunIds: run.runId === `${resetIndex}` ? ["child"] : [],
+          },
+  });
+  return new WorkflowStreams(plugin.client, history, { streamPrefix: STREAM_PREFIX }).getStreamName(child);
+}
+
+test("an inherited child leaves its root's open stream after an end within 64 runs", async () => {
+  const chain = createChain(64, 63);
+  expect(await getInheritedChildStreamName(chain, 64)).toBe(await chain.locateStream(64));
+});
+
+test("an inherited child leaves its root's open stream after a more distant end", async () => {
+  const chain = createChain(65, 64);
+  const name = await getInheritedChildStreamName(chain, 65);
+  const resetName = await chain.locateStream(65);
+  await expectFailure("An inherited child misses its root's end after over 64 runs", () =>
+    expect(name).toBe(resetName),
+  );
 });

@@ -3,7 +3,7 @@ import { setTimeout as waitForDelay } from "node:timers/promises";
 import { test } from "vitest";
 import { CandidateSearch } from "../dist/temporal/candidate-search.js";
 import { HistoryReader } from "../dist/temporal/history-reader.js";
-import { write } from "../dist/temporal/index.js";
+import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
 import { StreamLocator } from "../dist/temporal/stream-locator.js";
 import { WorkflowStreams } from "../dist/temporal/workflow-streams.js";
 import { expectFailure } from "./support/known-issues.js";
@@ -771,5 +771,133 @@ test.concurrent.for([["record"], [["child", ["record"]]]])(
 
     await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
     expect(await getStreamName(resetRunId)).toBe(baseName);
+  },
+);
+
+/** Starts a root that starts an abandoned child with `childSteps`, writes one record and waits for a signal. */
+async function startRootWithWaitingChild(fixture, childSteps) {
+  const { expect, baseName, getHandle, temporalClient, testId } = fixture;
+  const runId = await fixture.startExecution([
+    ["abandonedChild", [["waitForSignal"], ...childSteps]],
+    "root",
+    ["waitForSignal"],
+  ]);
+  await fixture.waitForStream(baseName, { nextOffset: 1 });
+  await expect
+    .poll(async () => (await getHandle().fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes)
+    .toBeTruthy();
+  const child = temporalClient.workflow.getHandle(`${testId}#1`);
+  return { runId, child, completeChild: () => child.signal("resume").then(() => child.result()) };
+}
+
+test.concurrent(
+  "an inherited child writes to a reset that preceded the close of its root's stream",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { runId, child, completeChild } = await startRootWithWaitingChild(fixture, ["child"]);
+    await fixture.getHandle().terminate();
+    const resetRunId = await fixture.resetRun(runId, "findLast");
+    await completeChild();
+
+    const name = await plugin.getStreamName(fixture.temporalClient, child);
+
+    fixture.expect(name).toBe(await fixture.getStreamName(resetRunId));
+    await fixture.expectTranscript(fixture.baseName, "root", "end:terminated");
+    await fixture.waitForStream(name, { nextOffset: 1 });
+  },
+);
+
+const createContinuations = (runCount) =>
+  runCount === 0 ? [] : [["continueAsNew", createContinuations(runCount - 1)]];
+
+test.concurrent.for([
+  ["its own child", [["child", ["child"]]]],
+  ["a run with 16 successors", ["child", ...createContinuations(16)]],
+])("an ended inherited child gets the stream with the record of %s", async ([, childSteps], context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { runId, child, completeChild } = await startRootWithWaitingChild(fixture, childSteps);
+  await fixture.getHandle().terminate();
+  const name = await fixture.getStreamName(await fixture.resetRun(runId, "findLast"));
+  await completeChild();
+  await fixture.waitForStream(name, { nextOffset: 1 });
+
+  fixture.expect(await plugin.getStreamName(fixture.temporalClient, child)).toBe(name);
+});
+
+test.concurrent(
+  "a run with deleted records stays fenced after its child writes to a reset's stream",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, getStreamName } = fixture;
+    const { runId, completeChild } = await startRootWithWaitingChild(fixture, ["child"]);
+    await deleteStream(baseName);
+    await waitForDelay(FENCE_DURATION_MS);
+    await fixture.getHandle().terminate();
+    const name = await getStreamName(await fixture.resetRun(runId, "findLast"));
+    await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+    await completeChild();
+    await fixture.waitForStream(name, { nextOffset: 1 });
+
+    await expect(getStreamName(runId)).rejects.toMatchObject({ code: "FENCED" });
+  },
+);
+
+test.concurrent("a child's reset run keeps its own stream despite a copied stamp", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, baseName, temporalClient, testId, waitForStream } = fixture;
+  const blockedActivity = ["activity", "blocked", { taskQueue: "without workers" }];
+  await fixture.startExecution([
+    ["abandonedChild", ["first", ["waitForSignal"], "second", blockedActivity]],
+    ["waitForSignal"],
+  ]);
+  await waitForStream(baseName, { nextOffset: 1 });
+  const child = temporalClient.workflow.getHandle(`${testId}#1`);
+  await expect
+    .poll(async () => (await child.fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes)
+    .toBeTruthy();
+  const { eventId } = (await child.fetchHistory()).events.at(-1);
+  await fixture.getHandle().signal("resume");
+  await waitForStream(baseName, { closed: true });
+  await child.signal("resume");
+  const name = await plugin.getStreamName(temporalClient, child);
+  await waitForStream(name, { nextOffset: 1 });
+  await temporalClient.workflowService.resetWorkflowExecution({
+    namespace: "default",
+    workflowExecution: { workflowId: child.workflowId },
+    workflowTaskFinishEventId: eventId,
+    resetReapplyExcludeTypes: [RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL],
+    requestId: crypto.randomUUID(),
+  });
+  expect(await plugin.getStreamName(temporalClient, child)).toBe(name);
+  await child.terminate();
+
+  expect(await plugin.getStreamName(temporalClient, child)).toBe(name);
+});
+
+test.concurrent(
+  "a worker without inheritance writes to the stream that a lookup returned",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    // Like release 0.2.0 after the close of the root's stream, this worker claims the child's own.
+    const workerPlugin = new EpochStreamPlugin({
+      urls,
+      streamPrefix: STREAM_PREFIX,
+      separateChildStreams: true,
+    });
+    await fixture.startWorker({ plugins: [workerPlugin] });
+    fixture.scripts.model = () => write("child");
+    const activity = ["activity", "model", { taskQueue: fixture.testId }];
+    const { runId, child, completeChild } = await startRootWithWaitingChild(fixture, [activity]);
+    await fixture.getHandle().terminate();
+    await fixture.getStreamName(await fixture.resetRun(runId, "findLast"));
+
+    const name = await plugin.getStreamName(fixture.temporalClient, child);
+
+    await completeChild();
+    const writtenName = await workerPlugin.getStreamName(fixture.temporalClient, child);
+    await fixture.waitForStream(writtenName, { nextOffset: 1 });
+    await expectFailure("A worker of 0.2.0 does not write to an inherited child's stream", () =>
+      fixture.expect(name).toBe(writtenName),
+    );
   },
 );

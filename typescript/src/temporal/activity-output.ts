@@ -88,9 +88,12 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
 
   writeRecord(record: unknown): Promise<void> {
     const run = this.#getRun();
-    if (this.#hasReturned) {
+    // The abort of a timed-out attempt may not have reached the cluster yet.
+    if (this.#hasReturned || this.#hasTimedOut) {
       const refused = Promise.reject(
-        new Error(`write after the activity ${this.#context.info.activityType} returned`),
+        this.#hasReturned
+          ? new Error(`write after the activity ${this.#context.info.activityType} returned`)
+          : createTimeoutError(),
       );
       // A callback may ignore the result, and an unhandled rejection would end the worker's process.
       refused.catch(() => {});
@@ -138,8 +141,7 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
     }
     // A `prepare` could overtake the abort.
     if (this.#hasTimedOut) {
-      const detail = "the attempt exceeded its start-to-close timeout";
-      throw new EpochStreamError({ status: 409, code: "FENCED", detail });
+      throw createTimeoutError();
     }
     const writer = await this.#writer;
     await this.#delivery.checkAttemptIsCurrent(this.#getRun(), this.#context.info);
@@ -163,6 +165,11 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
     }
     return { namespace, workflowId: workflowExecution.workflowId, runId: workflowExecution.runId };
   }
+}
+
+function createTimeoutError(): EpochStreamError {
+  const detail = "the attempt exceeded its start-to-close timeout";
+  return new EpochStreamError({ status: 409, code: "FENCED", detail });
 }
 
 function createUsageFailure(message: string): ApplicationFailure {

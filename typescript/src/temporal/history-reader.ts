@@ -2,7 +2,7 @@ import type { WorkflowService } from "@temporalio/client";
 import type { google, temporal } from "@temporalio/proto";
 import { PromiseCache } from "./promise-cache.js";
 import { type ClaimState, formatReference, type Run } from "./reference.js";
-import { NO_WRITER, readStamp } from "./stamp.js";
+import { findOwnerId, NO_WRITER, readStamp, SELF_OWNER } from "./stamp.js";
 
 export type HistoryEvent = temporal.api.history.v1.IHistoryEvent;
 
@@ -46,6 +46,12 @@ export interface RunEnd {
   endedAtMs: number;
   /** Exceeds the number of this run, and is below that of any run that starts later. */
   taskId: number;
+}
+
+export interface StampedWriter {
+  writer: string;
+  /** Whether a reset point follows the stamp, so that the history may lack later stamps. */
+  precedesReset: boolean;
 }
 
 /** By the number of the `WorkflowExecutionStatus`. */
@@ -301,24 +307,59 @@ export class HistoryReader {
    * Resolves to the last stamped writer id of the closed `run`. If it has none and its successors have ended,
    * resolves to the last one in the `MAX_NEARBY_RUNS` runs that lead to that end.
    */
-  async findLastWriter(run: Run): Promise<string | undefined> {
+  async findLastWriter(run: Run): Promise<StampedWriter | undefined> {
     let writer = await this.#findLastWriterInRun(run);
     if (writer !== undefined) {
       return writer;
     }
     let runId = (await this.findEndBefore(run, Infinity, MAX_BASE_RUNS))?.runId ?? "";
+    let hasPassedReset = false;
     for (let runCount = 0; writer === undefined && runId !== "" && runCount < MAX_NEARBY_RUNS; runCount++) {
       if (runId !== run.runId) {
         writer = await this.#findLastWriterInRun({ ...run, runId });
       }
-      runId = (await this.getRunInfo({ ...run, runId })).previousRunId;
+      const { isReset, previousRunId } = await this.getRunInfo({ ...run, runId });
+      hasPassedReset ||= isReset && writer === undefined;
+      runId = previousRunId;
     }
-    return writer;
+    return writer && { ...writer, precedesReset: writer.precedesReset || hasPassedReset };
+  }
+
+  /**
+   * Resolves to the run of the root's workflow that the nearest stamp in the predecessors, successors and
+   * descendants of `child` names. Searches only if `root` was reset, because no other run can be named otherwise.
+   */
+  async findOwnerInRelatedRuns(root: Run, child: Run): Promise<Run | undefined> {
+    if ((await this.describeRun(root)).resetRunId === "") {
+      return undefined;
+    }
+    const runsById = new Map([[child.runId, child]]);
+    for (const next of runsById.values()) {
+      for await (const event of this.readEventsInReverse(next)) {
+        const ownerId = findOwnerId(readStamp(event));
+        if (ownerId !== undefined && ownerId !== SELF_OWNER) {
+          const owner = { ...root, runId: ownerId };
+          return (await this.findRunInfo(owner)) && owner;
+        }
+        const started = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
+        if (started) {
+          runsById.set(started.runId!, { ...next, workflowId: started.workflowId!, runId: started.runId! });
+        }
+      }
+      const { previousRunId } = await this.getRunInfo(next);
+      for (const runId of [previousRunId, (await this.#findRunEnd(next))?.nextRunId]) {
+        if (runId) {
+          runsById.set(runId, { ...next, runId });
+        }
+      }
+    }
+    return undefined;
   }
 
   /**
    * Resolves to the time of the last stamp with a writer id in the runs from `run` to `end` and their
-   * descendants. Resolves to `undefined` if those are over `MAX_OUTPUT_RUNS` runs.
+   * descendants, except those of descendants that name another stream. Resolves to `undefined` if there are
+   * over `MAX_OUTPUT_RUNS` runs.
    */
   async findLastOutputTimeMs(run: Run, end: RunEnd): Promise<number | undefined> {
     const runsById = new Map([[run.runId, run]]);
@@ -328,7 +369,11 @@ export class HistoryReader {
         return undefined;
       }
       for await (const event of this.#readEvents(next, "getWorkflowExecutionHistory")) {
-        if (readStamp(event) !== NO_WRITER) {
+        const writer = readStamp(event);
+        if (
+          writer !== NO_WRITER &&
+          (next.workflowId === run.workflowId || !(await this.#namesOtherStream(writer, run, end)))
+        ) {
           lastTimeMs = Math.max(lastTimeMs ?? 0, toMilliseconds(event.eventTime!));
         }
         const child = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
@@ -350,11 +395,22 @@ export class HistoryReader {
     return lastTimeMs;
   }
 
-  async #findLastWriterInRun(run: Run): Promise<string | undefined> {
+  /** Resolves to whether the `writer` of a descendant of `run` names an owner other than the runs up to `end`. */
+  async #namesOtherStream(writer: string | undefined, run: Run, end: RunEnd): Promise<boolean> {
+    const ownerId = findOwnerId(writer);
+    return (
+      ownerId !== undefined &&
+      (ownerId === SELF_OWNER ||
+        (await this.getRunInfo(run)).root !== undefined ||
+        (await this.getRunInfo({ ...run, runId: ownerId })).runNumber > end.taskId)
+    );
+  }
+
+  async #findLastWriterInRun(run: Run): Promise<StampedWriter | undefined> {
     for await (const event of this.readEventsInReverse(run)) {
       const writer = readStamp(event);
       if (writer !== undefined && writer !== NO_WRITER) {
-        return writer;
+        return { writer, precedesReset: Number(event.taskId) < (await this.getRunInfo(run)).runNumber };
       }
     }
     return undefined;

@@ -1,8 +1,8 @@
 import type { Info } from "@temporalio/activity";
-import { hasCode } from "../error.js";
+import { EpochStreamError, hasCode } from "../error.js";
 import { waitForBackoff } from "../node-pool.js";
 import type { StreamAdmin, WriterId } from "../stream-admin.js";
-import { MAX_TIMER_DELAY_MS } from "../timeout.js";
+import { awaitCallback, MAX_TIMER_DELAY_MS } from "../timeout.js";
 import type { HistoryReader } from "./history-reader.js";
 import { getOutcome } from "./outcome-reader.js";
 import type { Run } from "./reference.js";
@@ -17,6 +17,8 @@ const STAMP_TIMEOUTS_MS = [1_000, 2_000, 4_000, 8_000, 16_000];
 /** With the client's backoff, these polls take about 20 s. */
 const MAX_RUN_STATUS_POLLS = 18;
 const SHUTDOWN_TIMEOUT_MS = 3_000;
+/** Bounds how long an unreachable Temporal server delays an activity's timeout. */
+const EXTENSION_READ_TIMEOUT_MS = 5_000;
 
 /**
  * Delivers one worker's outcomes in the background. The SDK sends each completion after the plugin's
@@ -70,9 +72,11 @@ export class OutcomeDelivery {
       ).unref();
     };
     const checkTimeout = async (elapsedMs: number) => {
-      const timeoutMs = await this.#history
-        .readActivityTimeoutMs(run, activity)
-        .catch(() => activity.startToCloseTimeoutMs);
+      const timeoutMs = await awaitCallback(
+        this.#history.readActivityTimeoutMs(run, activity),
+        EXTENSION_READ_TIMEOUT_MS,
+        () => new Error(`Temporal did not describe the run within ${EXTENSION_READ_TIMEOUT_MS} ms`),
+      ).catch(() => activity.startToCloseTimeoutMs);
       if (isCanceled) {
         return;
       }
@@ -80,7 +84,7 @@ export class OutcomeDelivery {
         return scheduleCheck(elapsedMs, timeoutMs);
       }
       onTimeout();
-      await this.#admin.deliverOutcome(attempt, "failed");
+      await this.#abortWithRetries(attempt);
     };
     scheduleCheck(0, activity.startToCloseTimeoutMs);
     return () => {
@@ -129,6 +133,20 @@ export class OutcomeDelivery {
       void Promise.all(this.#tasks).then(() => resolve(clearTimeout(timer)));
     });
     this.#shutdown.abort();
+  }
+
+  /** Outlasts an outage, because the resolver decides no attempt of a pending activity. */
+  async #abortWithRetries(attempt: WriterId): Promise<void> {
+    for (let failureCount = 0; ; failureCount++) {
+      try {
+        return await this.#admin.deliverOutcome(attempt, "failed");
+      } catch (error) {
+        if (!(error instanceof EpochStreamError && error.isRetryable) || this.#shutdown.signal.aborted) {
+          throw error;
+        }
+        await waitForBackoff(failureCount, this.#shutdown.signal);
+      }
+    }
   }
 
   /** Returns true only if Temporal can never record `stamp`, as for an unserializable or oversized result. */

@@ -102,3 +102,12 @@ function removeStamp(payload: Payload): Payload {
   const { [METADATA_KEY]: stamp, ...metadata } = payload.metadata ?? {};
   return stamp === undefined ? payload : { ...payload, metadata };
 }
+
+/** In a child's writer id, precedes the run id of the stream's owner, or `SELF_OWNER`. */
+export const OWNER_SEPARATOR = "@";
+export const SELF_OWNER = "self";
+
+/** The writer ids of releases up to 0.2.0 name no owner. */
+export function findOwnerId(writer: string | undefined): string | undefined {
+  return writer?.split(OWNER_SEPARATOR)[1];
+}

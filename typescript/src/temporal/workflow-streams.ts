@@ -10,6 +10,7 @@ import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
 import { PendingActivityReader } from "./pending-activity-reader.js";
 import type { Run } from "./reference.js";
+import { findOwnerId, OWNER_SEPARATOR, SELF_OWNER } from "./stamp.js";
 import { StreamLocator } from "./stream-locator.js";
 
 /** All workers of a workflow, its readers and the resolver must use the same values. */
@@ -27,9 +28,6 @@ const MAX_CLAIM_RETRIES = 20;
 const CLAIM_RETRY_INTERVAL_MS = 500;
 /** The cluster cannot extend a timeout, so the worker applies that of an activity. */
 const ACTIVITY_ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000;
-/** In a child's writer id, precedes the run id of the stream's owner, or `SELF_OWNER`. */
-const OWNER_SEPARATOR = "@";
-const SELF_OWNER = "self";
 
 /** Maps Temporal runs to streams, producers and epochs. */
 export class WorkflowStreams {
@@ -136,16 +134,24 @@ export class WorkflowStreams {
     if (this.#separateChildStreams || !root) {
       return run;
     }
-    const writer = await this.#history.findLastWriter(run).catch(ignoreNotFound);
-    if (writer === undefined) {
-      return this.#getOwner(run);
+    const stamp = await this.#history.findLastWriter(run).catch(ignoreNotFound);
+    if (stamp === undefined) {
+      const owner = await this.#getOwner(run);
+      return owner.runId === root.runId
+        ? ((await this.#history.findOwnerInRelatedRuns(root, run).catch(ignoreNotFound)) ?? root)
+        : owner;
     }
-    const ownerRunId = writer.split(OWNER_SEPARATOR)[1];
-    // The writer ids of releases up to 0.2.0 name no owner.
-    const ownStream = ownerRunId === undefined ? await this.#locator.findStream(run) : undefined;
+    const ownerRunId = findOwnerId(stamp.writer);
+    if (ownerRunId === SELF_OWNER) {
+      return run;
+    }
+    // A reset run continues a stream that its base run claimed after the reset point.
+    const ownStream =
+      ownerRunId === undefined || stamp.precedesReset ? await this.#locator.findStream(run) : undefined;
     if (
-      ownerRunId === SELF_OWNER ||
-      (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream)))
+      ownStream !== undefined &&
+      (ownerRunId === undefined || !(await this.#locator.isStreamOfLaterReset(ownStream, run))) &&
+      (await this.#usesOwnStream(run, ownStream))
     ) {
       return run;
     }
@@ -167,14 +173,20 @@ export class WorkflowStreams {
     if (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream))) {
       return run;
     }
-    if (!(await this.#hasRootEnded(root, await rootRequest)) || !(await this.#isRunOrSuccessorRunning(run))) {
+    const hasStreamEnded = await this.#hasRootEnded(root, await rootRequest);
+    // If a reset precedes the close, the stream of an ended root stays open until the reset run needs one.
+    if (
+      !(hasStreamEnded || (await this.#locator.hasReachedEnd(root))) ||
+      !(await this.#isRunOrSuccessorRunning(run))
+    ) {
       return root;
     }
     // Temporal delivers the result of an inherited child to the reset run.
     const resetRun = await this.#history.findInheritingRun(root, run).catch(ignoreNotFound);
-    return resetRun && !(await this.#hasRootEnded(resetRun, await this.#locator.findStream(resetRun)))
-      ? resetRun
-      : run;
+    if (resetRun && !(await this.#hasRootEnded(resetRun, await this.#locator.findStream(resetRun)))) {
+      return resetRun;
+    }
+    return hasStreamEnded ? run : root;
   }
 
   async #hasRootEnded(root: Run, rootStream: StreamDescription | undefined): Promise<boolean> {

@@ -33,6 +33,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   // Guarded by this.
   private @Nullable AttemptWriter writer;
   private @Nullable RuntimeException writeFailure;
+  private boolean hasTimedOut;
   private final CompletableFuture<Void> returned = new CompletableFuture<>();
 
   ActivityInterceptor(
@@ -90,6 +91,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   private synchronized void writeRecord(Consumer<byte[]> sink, byte[] record) {
     checkState(!returned.isDone(), "write after the activity method returned");
+    // The abort may not have reached the cluster yet.
+    if (hasTimedOut) {
+      throw createTimeoutException();
+    }
     try {
       sink.accept(record);
     } catch (RuntimeException e) {
@@ -118,12 +123,15 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   /** Sets {@link #writeFailure}, so that no {@code prepare} can overtake the abort. */
   private synchronized void abortAfterTimeout() {
     if (!returned.isDone()) {
-      writeFailure =
-          EpochStreamException.fromRefusal(
-              new Response.Refused(
-                  ErrorCode.FENCED, "the attempt exceeded its start-to-close timeout"));
-      abortOutput();
+      hasTimedOut = true;
+      writeFailure = createTimeoutException();
+      streams.abortWithRetries(requireNonNull(writer).getId());
     }
+  }
+
+  private static EpochStreamException createTimeoutException() {
+    return EpochStreamException.fromRefusal(
+        new Response.Refused(ErrorCode.FENCED, "the attempt exceeded its start-to-close timeout"));
   }
 
   /** Throws if a record was lost, even if the activity caught the exception from its write. */

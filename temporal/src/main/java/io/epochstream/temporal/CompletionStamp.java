@@ -11,6 +11,11 @@ import java.util.Optional;
  * worker puts the writer id in the metadata of the result instead. See docs/temporal-formats.md.
  */
 final class CompletionStamp {
+  /** In a child's writer id, precedes the run id of the stream's owner, or {@link #SELF_OWNER}. */
+  static final String OWNER_SEPARATOR = "@";
+
+  static final String SELF_OWNER = "self";
+
   private static final String SEPARATOR = " epochstream1:";
   private static final String RESULT_STAMP_SUFFIX = SEPARATOR + "result";
   private static final String METADATA_KEY = "epochstream-writer";
@@ -47,6 +52,14 @@ final class CompletionStamp {
     return identity.endsWith(RESULT_STAMP_SUFFIX)
         ? findResultStamp(event)
         : Optional.of(identity.substring(identity.lastIndexOf(SEPARATOR) + SEPARATOR.length()));
+  }
+
+  /** The writer ids of releases up to 0.2.0 name no owner. */
+  static Optional<String> findOwnerId(String writer) {
+    int separatorIndex = writer.indexOf(OWNER_SEPARATOR);
+    return separatorIndex < 0
+        ? Optional.empty()
+        : Optional.of(writer.substring(separatorIndex + 1));
   }
 
   private static String getIdentity(HistoryEvent event) {

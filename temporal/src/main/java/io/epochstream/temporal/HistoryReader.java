@@ -91,6 +91,14 @@ final class HistoryReader {
       @Nullable RunReference parent,
       Set<String> inheritedChildRunIds) {}
 
+  /**
+   * The writer id in a stamp.
+   *
+   * @param precedesReset whether a reset point follows the stamp, so that the history may lack
+   *     later stamps
+   */
+  record StampedWriter(String writer, boolean precedesReset) {}
+
   private record Page(History history, ByteString nextPageToken) {}
 
   HistoryReader(Supplier<WorkflowServiceStubs> service) {
@@ -273,26 +281,69 @@ final class HistoryReader {
    * Returns the last stamped writer id of the closed {@code run}. If it has none and its successors
    * have ended, returns the last one in the {@link #MAX_NEARBY_RUNS} runs that lead to that end.
    */
-  Optional<String> findLastWriter(RunReference run) {
-    Optional<String> writer = findLastWriterInRun(run);
+  Optional<StampedWriter> findLastWriter(RunReference run) {
+    Optional<StampedWriter> writer = findLastWriterInRun(run);
     if (writer.isPresent()) {
       return writer;
     }
     String runId = findEndBefore(run, Long.MAX_VALUE, MAX_BASE_RUNS).map(RunEnd::runId).orElse("");
+    boolean hasPassedReset = false;
     for (int runCount = 0;
         writer.isEmpty() && !runId.isEmpty() && runCount < MAX_NEARBY_RUNS;
         runCount++) {
       if (!runId.equals(run.runId())) {
         writer = findLastWriterInRun(run.withRunId(runId));
       }
-      runId = getRunInfo(run.withRunId(runId)).previousRunId();
+      RunInfo info = getRunInfo(run.withRunId(runId));
+      hasPassedReset |= info.isReset() && writer.isEmpty();
+      runId = info.previousRunId();
     }
-    return writer;
+    return hasPassedReset
+        ? writer.map(found -> new StampedWriter(found.writer(), /* precedesReset= */ true))
+        : writer;
+  }
+
+  /**
+   * Returns the run of the root's workflow that the nearest stamp in the predecessors, successors
+   * and descendants of {@code child} names. Searches only if {@code root} was reset, because no
+   * other run can be named otherwise.
+   */
+  Optional<RunReference> findOwnerInRelatedRuns(RunReference root, RunReference child) {
+    if (describeRun(root).getWorkflowExtendedInfo().getResetRunId().isEmpty()) {
+      return Optional.empty();
+    }
+    Queue<RunReference> pendingRuns = new ArrayDeque<>(List.of(child));
+    Set<RunReference> visitedRuns = new HashSet<>();
+    while (!pendingRuns.isEmpty()) {
+      RunReference next = pendingRuns.remove();
+      if (next.runId().isEmpty() || !visitedRuns.add(next)) {
+        continue;
+      }
+      for (Iterator<HistoryEvent> events = readEventsInReverse(next); events.hasNext(); ) {
+        HistoryEvent event = events.next();
+        String ownerId =
+            CompletionStamp.findWriter(event).flatMap(CompletionStamp::findOwnerId).orElse(null);
+        if (ownerId != null && !ownerId.equals(CompletionStamp.SELF_OWNER)) {
+          return Optional.of(root.withRunId(ownerId))
+              .filter(owner -> findRunInfo(owner).isPresent());
+        }
+        if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
+          pendingRuns.add(
+              new RunReference(
+                  root.namespace(),
+                  event.getChildWorkflowExecutionStartedEventAttributes().getWorkflowExecution()));
+        }
+      }
+      pendingRuns.add(next.withRunId(getRunInfo(next).previousRunId()));
+      pendingRuns.add(next.withRunId(findRunEnd(next).map(RunEnd::nextRunId).orElse("")));
+    }
+    return Optional.empty();
   }
 
   /**
    * Returns the time of the last stamp with a writer id in the runs from {@code run} to {@code end}
-   * and their descendants. Returns empty if those are over {@link #MAX_OUTPUT_RUNS} runs.
+   * and their descendants, except those of descendants that name another stream. Returns empty if
+   * there are over {@link #MAX_OUTPUT_RUNS} runs.
    */
   Optional<Long> findLastOutputTimeMs(RunReference run, RunEnd end) {
     Queue<RunReference> pendingRuns = new ArrayDeque<>(List.of(run));
@@ -308,7 +359,8 @@ final class HistoryReader {
       }
       for (Iterator<HistoryEvent> events = readEvents(next); events.hasNext(); ) {
         HistoryEvent event = events.next();
-        if (CompletionStamp.hasWriter(event)) {
+        if (CompletionStamp.hasWriter(event)
+            && (next.workflowId().equals(run.workflowId()) || !namesOtherStream(event, run, end))) {
           lastTimeMs = Math.max(lastTimeMs, Timestamps.toMillis(event.getEventTime()));
         }
         if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
@@ -330,9 +382,27 @@ final class HistoryReader {
     return lastTimeMs == 0 ? Optional.empty() : Optional.of(lastTimeMs);
   }
 
-  private Optional<String> findLastWriterInRun(RunReference run) {
+  /**
+   * Returns whether the {@code event} of a descendant of {@code run} names an owner other than the
+   * runs up to {@code end}.
+   */
+  private boolean namesOtherStream(HistoryEvent event, RunReference run, RunEnd end) {
+    String ownerId =
+        CompletionStamp.findWriter(event).flatMap(CompletionStamp::findOwnerId).orElse(null);
+    return ownerId != null
+        && (ownerId.equals(CompletionStamp.SELF_OWNER)
+            || getRunInfo(run).root() != null
+            || getRunInfo(run.withRunId(ownerId)).runNumber() > end.taskId());
+  }
+
+  private Optional<StampedWriter> findLastWriterInRun(RunReference run) {
+    long runNumber = getRunInfo(run).runNumber();
     return Streams.stream(readEventsInReverse(run))
-        .flatMap(event -> CompletionStamp.findWriter(event).stream())
+        .flatMap(
+            event ->
+                CompletionStamp.findWriter(event)
+                    .map(writer -> new StampedWriter(writer, event.getTaskId() < runNumber))
+                    .stream())
         .findFirst();
   }
 

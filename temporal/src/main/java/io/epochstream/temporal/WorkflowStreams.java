@@ -1,5 +1,8 @@
 package io.epochstream.temporal;
 
+import static io.epochstream.temporal.CompletionStamp.OWNER_SEPARATOR;
+import static io.epochstream.temporal.CompletionStamp.SELF_OWNER;
+
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Streams;
@@ -11,6 +14,7 @@ import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
 import io.epochstream.client.Outcome;
+import io.epochstream.client.UnavailableException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
@@ -23,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -42,14 +47,10 @@ final class WorkflowStreams implements AutoCloseable {
   private static final int MAX_QUEUED_TASKS = 10_000;
   private static final int MAX_CLAIM_RETRIES = 20;
   private static final Duration CLAIM_RETRY_INTERVAL = Duration.ofMillis(500);
+  private static final long ABORT_RETRY_INTERVAL_MS = 1000;
 
   /** The cluster cannot extend a timeout, so {@link ActivityTimer} applies that of an activity. */
   private static final Duration ACTIVITY_ATTEMPT_TIMEOUT = Duration.ofDays(3650);
-
-  /** In a child's writer id, precedes the run id of the stream's owner, or {@link #SELF_OWNER}. */
-  private static final String OWNER_SEPARATOR = "@";
-
-  private static final String SELF_OWNER = "self";
 
   private final EpochStreamClient client;
   private final HistoryReader history;
@@ -75,6 +76,17 @@ final class WorkflowStreams implements AutoCloseable {
               .setDaemon(true)
               .build(),
           new ThreadPoolExecutor.DiscardPolicy());
+
+  /**
+   * Applies activity timeouts, which no resolver repeats, so it neither queues nor discards. An
+   * attempt uses at most two threads, and only once it has reached its timeout.
+   */
+  private final ExecutorService timeoutExecutor =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder()
+              .setNameFormat("epochstream-temporal-timeout-%d")
+              .setDaemon(true)
+              .build());
 
   WorkflowStreams(
       EpochStreamClient client,
@@ -153,7 +165,7 @@ final class WorkflowStreams implements AutoCloseable {
       Runnable onTimeout) {
     new ActivityTimer(
             () -> history.readActivityTimeout(run, activity.getActivityId(), activity.getAttempt()),
-            task -> runInBackground(run, task),
+            timeoutExecutor,
             returned,
             onTimeout)
         .scheduleCheck(Duration.ZERO, activity.getStartToCloseTimeout());
@@ -201,19 +213,32 @@ final class WorkflowStreams implements AutoCloseable {
     if (root == null) {
       return run;
     }
-    String writer =
+    HistoryReader.StampedWriter stamp =
         HistoryReader.findRetained(() -> history.findLastWriter(run))
             .flatMap(found -> found)
             .orElse(null);
-    if (writer == null) {
-      return getOwner(locator, run);
+    if (stamp == null) {
+      RunReference owner = getOwner(locator, run);
+      return owner.equals(root)
+          ? HistoryReader.findRetained(() -> history.findOwnerInRelatedRuns(root, run))
+              .flatMap(found -> found)
+              .orElse(root)
+          : owner;
     }
-    int separatorIndex = writer.indexOf(OWNER_SEPARATOR);
-    // The writer ids of releases up to 0.2.0 name no owner.
-    if (separatorIndex < 0) {
+    RunReference owner =
+        CompletionStamp.findOwnerId(stamp.writer()).map(root::withRunId).orElse(null);
+    if (owner == null) {
       return history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run) ? run : root;
     }
-    RunReference owner = root.withRunId(writer.substring(separatorIndex + 1));
+    // A reset run continues a stream that its base run claimed after the reset point.
+    if (stamp.precedesReset()
+        && locator
+            .findStream(run)
+            .filter(stream -> !locator.isStreamOfLaterReset(stream, run))
+            .isPresent()
+        && usesOwnStream(locator, run)) {
+      return run;
+    }
     return owner.runId().equals(SELF_OWNER) || history.findRunInfo(owner).isEmpty() ? run : owner;
   }
 
@@ -226,14 +251,19 @@ final class WorkflowStreams implements AutoCloseable {
     if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run)) {
       return run;
     }
-    if (!hasRootEnded(locator, root) || !isRunOrSuccessorRunning(locator, run)) {
+    boolean hasStreamEnded = hasRootEnded(locator, root);
+    // If a reset precedes the close, the stream stays open until the reset run needs one.
+    boolean hasEnded =
+        hasStreamEnded
+            || HistoryReader.findRetained(() -> locator.hasReachedEnd(root)).orElse(false);
+    if (!hasEnded || !isRunOrSuccessorRunning(locator, run)) {
       return root;
     }
     // Temporal delivers the result of an inherited child to the reset run.
     return HistoryReader.findRetained(() -> history.findInheritingRun(root, run))
         .flatMap(found -> found)
         .filter(resetRun -> !hasRootEnded(locator, resetRun))
-        .orElse(run);
+        .orElse(hasStreamEnded ? run : root);
   }
 
   private boolean hasRootEnded(StreamLocator locator, RunReference root) {
@@ -293,6 +323,28 @@ final class WorkflowStreams implements AutoCloseable {
   /** Does not wait: the successor or the resolver repeats a lost abort. */
   void abortAttempt(AttemptId attempt) {
     logFailure(client.getAdmin().abortAttempt(attempt, 0), attempt);
+  }
+
+  /**
+   * Does not wait. Repeats the abort during an outage until {@link #close}, because the resolver
+   * decides no attempt of a pending activity.
+   */
+  void abortWithRetries(AttemptId attempt) {
+    logFailure(
+        client
+            .getAdmin()
+            .abortAttempt(attempt, 0)
+            .whenComplete(
+                (result, error) -> {
+                  if (error != null
+                      && Throwables.getCausalChain(error).stream()
+                          .anyMatch(UnavailableException.class::isInstance)) {
+                    CompletableFuture.delayedExecutor(
+                            ABORT_RETRY_INTERVAL_MS, TimeUnit.MILLISECONDS, timeoutExecutor)
+                        .execute(() -> abortWithRetries(attempt));
+                  }
+                }),
+        attempt);
   }
 
   /** Delivers the outcome in the background, after the last completion call of {@code attempt}. */
@@ -376,5 +428,6 @@ final class WorkflowStreams implements AutoCloseable {
   @Override
   public void close() {
     backgroundExecutor.shutdownNow();
+    timeoutExecutor.shutdownNow();
   }
 }

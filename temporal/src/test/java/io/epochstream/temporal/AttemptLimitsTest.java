@@ -2,25 +2,33 @@ package io.epochstream.temporal;
 
 import static io.epochstream.testsupport.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.FieldMask;
 import com.google.protobuf.util.Durations;
+import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.activity.v1.ActivityOptions;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +41,14 @@ import org.junit.jupiter.params.provider.ValueSource;
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class AttemptLimitsTest extends TemporalTestBase {
   private static final Duration ORIGINAL_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  private final CountDownLatch testEnded = new CountDownLatch(1);
+
+  @AfterEach
+  void releaseBlockedThreads() {
+    testEnded.countDown();
+  }
 
   @Test
   void attemptOutlastsItsOriginalTimeoutAfterAnExtension() {
@@ -84,6 +100,85 @@ class AttemptLimitsTest extends TemporalTestBase {
 
     assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(FencedException.class);
     assertThat(readStream()).containsExactly("end:completed");
+  }
+
+  @Test
+  void timeoutDuringAnOutageRefusesWritesAndWithdrawsTheAttemptAfterwards(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = EmbeddedCluster.start(directory, 1);
+        var reader = EpochStreamClient.builder().url(cluster.getUrls().get(0)).build()) {
+      var clientBuilder =
+          EpochStreamClient.builder().url(cluster.getUrls().get(0)).requestTimeout(REQUEST_TIMEOUT);
+      replaceWorker(EpochStreamPlugin.builder(clientBuilder).runResolver(false));
+      cluster.waitUntilReady();
+
+      var refusal =
+          startActivityThatKeepsWriting(
+              () -> {
+                try (var events =
+                    reader.openReader(workflowId, TailView.PROVISIONAL, TailPosition.START)) {
+                  readUntil(events, "first");
+                }
+                cluster.stopNode(0);
+                Uninterruptibles.sleepUninterruptibly(
+                    ORIGINAL_TIMEOUT.plus(REQUEST_TIMEOUT).plusSeconds(2));
+              });
+
+      assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(FencedException.class);
+      cluster.startNode(0);
+      OwnershipTestBase.poll()
+          .until(
+              () ->
+                  reader.readRecords(workflowId, TailPosition.START, 1).stream()
+                          .undecidedAttemptCount()
+                      == 0);
+    }
+  }
+
+  @Test
+  void timeoutAppliesWhileTemporalDoesNotAnswer() {
+    CountDownLatch written = new CountDownLatch(1);
+    replaceWorker(
+        createPluginBuilder(),
+        TestInterceptors.rewriteRequests(
+            DescribeWorkflowExecutionRequest.class,
+            request -> {
+              if (written.getCount() == 0) {
+                Uninterruptibles.awaitUninterruptibly(testEnded);
+              }
+              return request;
+            }));
+
+    var refusal = startActivityThatKeepsWriting(written::countDown);
+
+    assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(FencedException.class);
+  }
+
+  /**
+   * Returns the exception of a write. No attempt returns before the test ends, so only the timeout
+   * can abort.
+   */
+  private CompletableFuture<Throwable> startActivityThatKeepsWriting(Runnable afterFirstWrite) {
+    CompletableFuture<Throwable> refusal = new CompletableFuture<>();
+    worker.addScript(
+        "activity",
+        () -> {
+          if (TestWorker.getActivityAttempt() == 1) {
+            refusal.complete(
+                catchThrowable(
+                    () -> {
+                      EpochStream.write("first");
+                      afterFirstWrite.run();
+                      while (testEnded.getCount() > 0) {
+                        EpochStream.write("later");
+                        Thread.sleep(50);
+                      }
+                    }));
+          }
+          Uninterruptibles.awaitUninterruptibly(testEnded);
+        });
+    startWorkflow(() -> TestWorker.runActivity("activity", ORIGINAL_TIMEOUT));
+    return refusal;
   }
 
   @Test

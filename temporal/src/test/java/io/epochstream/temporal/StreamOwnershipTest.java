@@ -660,6 +660,82 @@ class StreamOwnershipTest extends OwnershipTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void inheritedChildWritesToAResetThatPrecededTheCloseOfTheRootStream() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecord(ACTIVITY, "root");
+    endRun("terminated");
+    resetCurrentRun(/* usesLastTask= */ true);
+
+    writeRecordAndTerminate(child);
+    writeRecord(ACTIVITY, "reset");
+    endRun("completed");
+
+    assertThat(readStream(worker.getStreamName(currentRun)))
+        .containsExactly("child", "reset", "end:completed");
+    assertThat(readStream(baseName)).containsExactly("root", "end:terminated");
+  }
+
+  @Test
+  void endedInheritedChildGetsTheStreamWithTheRecordOfItsOwnChild() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecord(ACTIVITY, "root");
+    endRun("terminated");
+    String name = worker.getStreamName(resetCurrentRun(/* usesLastTask= */ true));
+
+    writeRecordAndTerminate(startAbandonedChild(child.getWorkflowId()));
+    worker.getClient().newUntypedWorkflowStub(child.getWorkflowId()).terminate("test");
+
+    assertThat(worker.getStreamName(child)).isEqualTo(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runWithDeletedRecordsStaysFencedAfterItsChildWritesToAnotherStream(boolean isInherited)
+      throws InterruptedException {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution firstRun = startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecord(ACTIVITY, "root");
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    endRun("terminated");
+    worker.getStreamName(resetCurrentRun(/* usesLastTask= */ isInherited));
+
+    writeRecordAndTerminate(child);
+    writeRecord(CHILD, "reset");
+
+    assertThatThrownBy(() -> worker.getStreamName(firstRun)).isInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void resetRunOfAChildKeepsItsOwnStreamDespiteACopiedStamp() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeChildRecord(child);
+    long eventId =
+        poll()
+            .until(
+                () -> worker.getClient().fetchHistory(child.getWorkflowId()).getLastEvent(),
+                HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+            .getEventId();
+    endRun("completed");
+    assertThat(readStream(baseName)).containsExactly("child", "end:completed");
+    writeChildRecord(child);
+    WorkflowExecution resetChild = resetRun(child, eventId);
+    String name = worker.getStreamName(resetChild);
+
+    worker.getClient().newUntypedWorkflowStub(child.getWorkflowId()).terminate("test");
+
+    assertThat(worker.getStreamName(resetChild)).isEqualTo(name).isNotEqualTo(baseName);
+  }
+
+  @Test
   void inheritedGrandchildUsesTheStreamOfTheResetRunUntilItsSuccessorEnds() {
     startWorker(IDLE_RESOLVER);
     startExecution();
