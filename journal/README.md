@@ -195,6 +195,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
 | [child-of-reset-run](child-of-reset-run.md) | A reset run got a child's result without its records |
+| [child-stamp-of-other-stream](child-stamp-of-other-stream.md) | A child's later write hid the deletion of its root's records |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
@@ -210,6 +211,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [continuation-between-attempts](continuation-between-attempts.md) | An attempt could follow an incomplete character with any continuation bytes |
 | [continued-child-lookup](continued-child-lookup.md) | A child that continued as new got its ended root's stream |
 | [continued-child-records](continued-child-records.md) | A closed run of a continued child got a stream without its records |
+| [copied-child-stamp](copied-child-stamp.md) | A child's reset run followed a copied stamp |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
 | [custom-failure-converter](custom-failure-converter.md) | A custom failure converter committed a failed local activity |
@@ -240,6 +242,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
 | [extended-activity-timeout](extended-activity-timeout.md) | An extended activity timeout did not apply to a running attempt |
 | [fast-clock-beside-unknown-voter](fast-clock-beside-unknown-voter.md) | One fast clock beside a dead voter set the shard's wall clock |
+| [fast-clock-fences-new-names](fast-clock-fences-new-names.md) | A fast clock beside an unknown voter fenced names that never existed |
 | [first-append-uploaded-twice](first-append-uploaded-twice.md) | A Java client's first plain append to a stream was uploaded twice |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
@@ -253,12 +256,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [future-start-after-delete](future-start-after-delete.md) | A zombie with a wrong clock entered a deleted name |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
 | [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
+| [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
 | [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
 | [large-option-values](large-option-values.md) | Large option values overflowed |
 | [large-tests](large-tests.md) | The large tests in CI |
 | [last-copy](last-copy.md) | A returning replica could discard the last copy |
+| [late-activity-timeout](late-activity-timeout.md) | An unreachable Temporal server delayed an activity's timeout |
 | [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
@@ -270,6 +275,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [lost-record-rows](lost-record-rows.md) | A lost record stopped a salvaged node |
 | [lost-removal](lost-removal.md) | A returning node removed the recovered nodes |
 | [lost-split](lost-split.md) | A split that a forced recovery lost crashed every node |
+| [lost-timeout-abort](lost-timeout-abort.md) | A lost abort disabled an activity's timeout |
 | [lowered-name-limit](lowered-name-limit.md) | A lowered name limit made streams inaccessible |
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
@@ -279,6 +285,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [old-quarantine-blocks-salvage](old-quarantine-blocks-salvage.md) | An interrupted salvage blocked every salvage after a relocation |
+| [old-worker-inherited-child](old-worker-inherited-child.md) | A worker of 0.2.0 does not write to an inherited child's stream |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
@@ -321,6 +328,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
+| [reset-before-close-child](reset-before-close-child.md) | An inherited child wrote to its ended root's stream |
 | [reset-child-lookup](reset-child-lookup.md) | An ended child with records got the stream of its later reset |
 | [resident-limit-restart](resident-limit-restart.md) | A restart reset the limit on undecided attempts |
 | [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
@@ -372,6 +380,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
 | [stalled-group-log](stalled-group-log.md) | A shard without a majority kept the node's whole log |
 | [stamped-failure](stamped-failure.md) | An encoded failure kept a TypeScript attempt prepared |
+| [standbys-displace-readers](standbys-displace-readers.md) | Standby subscriptions took the memory of readers and requests |
+| [standbys-multiply-leader-traffic](standbys-multiply-leader-traffic.md) | After a restart, standby subscriptions received every record from the leader |
 | [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
 | [starved-open](starved-open.md) | Newer opens starved the oldest of a short queue |
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |

@@ -75,7 +75,7 @@ public sealed interface Response {
     /**
      * Starts the {@code detail} of an {@code OVERLOADED} that the shard's other streams do not get.
      */
-    public static final String STREAM_OVERLOAD_PREFIX = "undecided attempts ";
+    @InternalApi public static final String STREAM_OVERLOAD_PREFIX = "undecided attempts ";
 
     public Refused(ErrorCode code, String detail) {
       this(code, detail, List.of(), null, null);
