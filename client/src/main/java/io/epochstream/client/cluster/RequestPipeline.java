@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import java.util.concurrent.TimeUnit;
@@ -30,6 +31,11 @@ final class RequestPipeline {
 
   /** How long any other node may be silent before a request stops waiting for its response. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final Response.Refused PREDECESSOR_ABANDONED =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE,
+          "not sent, because an earlier command for the stream is unanswered and may still apply");
 
   private final RequestTracker tracker;
   private final Object key;
@@ -377,6 +383,29 @@ final class RequestPipeline {
     }
     requests.recordFailure(refusal);
     tracker.completeRequest(request, request.qualifyFailure(refusal));
+  }
+
+  /**
+   * Fails {@code request} without a result from the leader. An unanswered copy can apply at any
+   * later time, so the commands that were waiting for its result fail too, without a transmission.
+   * A gateway's waiting commands have independent callers, and so no order to keep.
+   */
+  void abandonRequest(PendingRequest request, Response.Refused refusal) {
+    failRequest(request, refusal);
+    if (!request.maybeApplied
+        || tracker.ownedByNode
+        || requireNonNull(requests.peekLast()).dispatched) {
+      return;
+    }
+    boolean mayOvertake = false;
+    PendingRequest previous = request;
+    for (PendingRequest next = request.nextInQueue; next != null; next = next.nextInQueue) {
+      mayOvertake |= !next.mayFollow(previous, /* independentCallers= */ false);
+      if (mayOvertake && !next.dispatched && next.finalResponse == null) {
+        tracker.completeRequest(next, PREDECESSOR_ABANDONED);
+      }
+      previous = next;
+    }
   }
 
   private void discardTransmission(PendingRequest request) {

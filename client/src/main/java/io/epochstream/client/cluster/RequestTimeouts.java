@@ -59,7 +59,7 @@ final class RequestTimeouts {
   void failUnanswered(PendingRequest request) {
     RequestPipeline pipeline = request.pipeline;
     long waitMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - request.startNanos);
-    pipeline.failRequest(
+    pipeline.abandonRequest(
         request,
         request.lastOverload != null
             ? request.lastOverload

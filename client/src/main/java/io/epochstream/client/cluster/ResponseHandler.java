@@ -89,7 +89,7 @@ final class ResponseHandler {
       request.pipeline.onOverloaded(request);
       retryRequest(request, /* maybeApplied= */ false);
     } else if (refusal.code().isRetryable()) {
-      request.pipeline.failRequest(request, refusal);
+      request.pipeline.abandonRequest(request, refusal);
     } else {
       request.heldRefusal = refusal;
     }

@@ -59,8 +59,8 @@ class RequestPipelineTest {
     shard.runMillis(1);
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)
-        .containsExactly(ErrorCode.UNAVAILABLE);
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+    assertThat(shard.getLeader().getUnansweredRequests()).isEmpty();
   }
 
   @Test

@@ -104,6 +104,23 @@ class ResendSafetyTest {
     assertThat(leader.getUnansweredRequests()).containsExactly(second);
   }
 
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listPairsThatLeaderDoesNotOrder")
+  void commandBehindAbandonedOneIsNotSent(Command first, Command second) {
+    shard.sendRequests(first);
+    shard.runMillis(700);
+    shard.sendRequests(second);
+    shard.runMillis(600);
+
+    assertThat(shard.nodes.values())
+        .flatMap(ScriptedNode::getUnansweredRequests)
+        .contains(first)
+        .doesNotContain(second);
+    assertThat(shard.results)
+        .map(TestMessages::getErrorCode)
+        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+  }
+
   @Test
   void consecutiveAppendsOfOneProducerArePipelined() {
     shard.sendRequests(createAppend("p", 3, 0), createAppend("p", 3, 1), createAppend("p", 3, 2));

@@ -40,6 +40,10 @@ final class PipelinedAppendWorkload {
   /** The results of the current stream's appends, by call index, which is also the record. */
   private final Map<Integer, Response> results = new TreeMap<>();
 
+  /** By call index, the index of the last append that was issued before the result. */
+  private final int[] lastQueuedIndexes = new int[APPEND_COUNT];
+
+  private int lastIssuedIndex;
   private int streamCount;
   private String stream = "";
 
@@ -87,12 +91,14 @@ final class PipelinedAppendWorkload {
   }
 
   private void sendAppend(int index) {
+    lastIssuedIndex = index;
     boolean isLast = index == APPEND_COUNT - 1;
     RecordBatch records = RecordBatch.ofStrings(Integer.toString(index));
     channel.send(
         new Command.PlainAppend(stream, CONTENT_TYPE, records, isLast, null, findProducer(index)),
         response -> {
           results.put(index, response);
+          lastQueuedIndexes[index] = lastIssuedIndex;
           if (results.size() == APPEND_COUNT) {
             readStream();
           }
@@ -135,6 +141,16 @@ final class PipelinedAppendWorkload {
         "violation: %s stores its appends in the order %s",
         stream,
         stored);
+    for (int offset = 0; offset < stored.size(); offset++) {
+      int index = stored.get(offset);
+      checkState(
+          stored.subList(0, offset).stream()
+              .noneMatch(other -> other > index && other <= lastQueuedIndexes[index]),
+          "violation: %s stores append %s after one that was queued behind it: %s",
+          stream,
+          index,
+          stored);
+    }
     results.forEach(
         (index, result) ->
             checkState(
