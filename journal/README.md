@@ -172,6 +172,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | Entry | Bug |
 | --- | --- |
 | [abandoned-activities](abandoned-activities.md) | Writes after many abandoned activities |
+| [abandoned-command-order](abandoned-command-order.md) | An abandoned command applied after its queued successors |
 | [abandoned-header-growth](abandoned-header-growth.md) | Headers that fill the history |
 | [abandoned-tails](abandoned-tails.md) | Tails that disconnected during an outage exhausted the heap |
 | [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
