@@ -13,7 +13,8 @@ indexed file length, and recording only the stamps at a segment's end. The salva
 after its relocation, or truncated before the upgrade. Both cases were reproduced on real processes.
 
 The first start of such a store now finds all its stamps, and marks the list as complete. Segments are written in order, so it follows
-the block headers only of the first segment and of those in which the stamp changes. Until then, a salvage of a
+the block headers only of the first segment, of those in which the stamp changes, and of those with an
+[appended stamp](salvage-repaired-segment.md). Until then, a salvage of a
 [relocated cluster](foreign-segment-before-upgrade.md) accepts any stamp in a file with a damaged end, if each remaining row has its indexed key, size and offset.
 
 **Cost.** That one scan, not measured.

@@ -85,7 +85,8 @@ final class StoreRecovery {
   /**
    * Records the stamps in {@code segments}, and marks the list as complete unless damage hides any.
    * Segments are written in order of id, so one is scanned only if its last write has another stamp
-   * than that of its predecessor.
+   * than that of its predecessor, or if it has an appended stamp. That may be from a repair by
+   * release 0.2.0, whose padding can end with any value.
    */
   private static void recordFormerOwners(
       Collection<SegmentUsage> segments, Disk disk, List<Mutation> indexChanges) {
@@ -99,7 +100,9 @@ final class StoreRecovery {
         stamps.addAll(formerStamps);
         long writeStamp =
             formerStamps.isEmpty() ? endStamp : formerStamps.get(formerStamps.size() - 1);
-        if (previousWriteStamp == null || previousWriteStamp != writeStamp) {
+        if (!formerStamps.isEmpty()
+            || previousWriteStamp == null
+            || previousWriteStamp != writeStamp) {
           isComplete &= scanStamps(file, segment, writeStamp, stamps);
         }
         // A repair repeats the owner's stamp, and has overwritten that of the last write.

@@ -305,6 +305,28 @@ class SegmentDamageTest {
     assertThat(repairSegments(OWNER)).containsExactly("b", "c");
   }
 
+  @Test
+  void unstampedPaddingOfARepairInALaterSegmentIsNoForeignStamp() {
+    writeRows(openStore(index, disk, OWNER), "a", "b", "c", "d", "e", "f");
+    String fileName = SegmentFiles.getFileName(1);
+    byte[] contents = disk.readFile(fileName);
+    // Release 0.2.0 repaired the zeroed padding after row "e" like this.
+    int paddingOffset = BlockCodec.getBlockBytes(ByteBuffer.wrap(contents), 0);
+    int endOffset = contents.length / 2;
+    Arrays.fill(contents, paddingOffset, endOffset, (byte) 0);
+    BlockCodec.setHeader(Unpooled.wrappedBuffer(contents).writerIndex(endOffset), paddingOffset, 0);
+    disk.replaceFile(fileName, contents);
+    SegmentUsage segment = SegmentUsage.readAll(index).lastEntry().getValue();
+    index.write(List.of(StoreRecovery.appendStamp(disk, segment, OWNER.stamp()).toMutation()));
+    deleteFormerOwners();
+    openStore(index, disk, OWNER);
+
+    disk.openFile(fileName).truncate(15_000);
+
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
+        .containsExactly("f".getBytes(UTF_8));
+  }
+
   private void flipBit(int offset) {
     byte[] contents = disk.readFile(FILE_NAME);
     contents[offset] ^= 1;
