@@ -15,6 +15,10 @@ is still detected.
 A quarantine entry had a similar bug: a start that finds damage after a relocation leaves two stamps, and a further relocation made the salvage refuse
 one of them. An entry is now read with both stamps of its own `node.json`.
 
-**Cost.** The copy of such an entry's store is scanned twice.
+A second model-run test found that the start was still blocked if 0.2.0 had made the salvage. A relocation now replaces `previousStamp` if the whole log has
+the current stamp. A start stamps the log last, so the store then has it too.
 
-**Test.** `SalvageHistoryTest.salvageBetweenTwoRelocationsLeavesAcceptedStamps`, and `quarantineEntryWithTwoStampsIsReadAfterARelocation`.
+**Cost.** The copy of such an entry's store is scanned twice. A relocation directly after such a salvage by 0.2.0 reads the log once.
+
+**Test.** `SalvageHistoryTest.salvageBetweenTwoRelocationsLeavesAcceptedStamps`, `relocationReplacesAStalePreviousStamp`, and
+`quarantineEntryWithTwoStampsIsReadAfterARelocation`.

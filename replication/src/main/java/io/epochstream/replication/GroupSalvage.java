@@ -63,8 +63,13 @@ public final class GroupSalvage {
    *
    * @param currentLogs those since the node's last salvage
    * @param replacedLogs those that a salvage has replaced, which may hold a discarded history
+   * @param partiallyReadLogs those of {@code replacedLogs} in which that salvage may have skipped a
+   *     segment that is now readable
    */
-  public record NodeLogs(List<ScannedLog> currentLogs, List<ScannedLog> replacedLogs) {
+  public record NodeLogs(
+      List<ScannedLog> currentLogs,
+      List<ScannedLog> replacedLogs,
+      Set<ScannedLog> partiallyReadLogs) {
     List<ScannedLog> listLogs() {
       return Stream.concat(currentLogs.stream(), replacedLogs.stream()).toList();
     }

@@ -22,6 +22,7 @@ import java.util.Map;
 final class SupersededLogs {
   private final int groupId;
   private final List<ScannedLog> allLogs;
+  private final List<ScannedLog> partiallyReadLogs;
   private final Map<ScannedLog, StoredState> states;
   private final Map<ScannedLog, List<ScannedGroup>> successors = new HashMap<>();
   private final Map<ScannedLog, Long> lastUsableIndexes = new HashMap<>();
@@ -34,6 +35,7 @@ final class SupersededLogs {
     this.states = states;
     this.groupId = groupId;
     allLogs = nodes.stream().flatMap(node -> node.listLogs().stream()).toList();
+    partiallyReadLogs = nodes.stream().flatMap(node -> node.partiallyReadLogs().stream()).toList();
     List<Continuation> continuations = new ArrayList<>();
     nodes.forEach(node -> addLocalSuccessors(node, continuations));
     continuations.removeIf(continuation -> isSuperseded(continuation.log()));
@@ -64,13 +66,13 @@ final class SupersededLogs {
   private void addLocalSuccessors(NodeLogs node, List<Continuation> continuations) {
     List<ScannedLog> logs = node.listLogs();
     for (ScannedLog log : node.replacedLogs()) {
-      long retainedIndex = findRetainedPosition(log).index();
+      LogPosition retained = findRetainedPosition(log);
       for (ScannedLog newerLog : logs.subList(0, logs.indexOf(log))) {
         ScannedGroup newer = getGroup(newerLog);
         boolean hasConflict = hasConflict(newer, getGroup(log));
         boolean hasContinued =
             !newer.isUnchangedSalvageOutput()
-                && (hasConflict || newer.getLastIndex() > retainedIndex);
+                && (hasConflict || mayHaveNewLeader(newer, log, retained));
         StoredState newerState = states.get(newerLog);
         boolean hasLostEntries =
             (newerLog.getGapCount() > 0 && !newerLog.isAbsent())
@@ -83,6 +85,24 @@ final class SupersededLogs {
         }
       }
     }
+  }
+
+  /**
+   * Returns whether {@code newer} may have an entry after {@code retained} from a leader that was
+   * elected after the salvage of {@code log}. Entries that the salvage copied from a peer also
+   * follow {@code retained}, and log truncation deletes the reset record that identifies them.
+   */
+  private boolean mayHaveNewLeader(ScannedGroup newer, ScannedLog log, LogPosition retained) {
+    long lastUniqueTerm =
+        partiallyReadLogs.contains(log) ? 0 : Math.max(retained.term(), getLastUniqueTerm(log));
+    long replacedTerm = getGroup(log).estimateTerm(newer.getLastIndex());
+    return newer.getLastIndex() > retained.index()
+        && (newer.getLastTerm() != replacedTerm || replacedTerm > lastUniqueTerm);
+  }
+
+  /** A salvage by release 0.2.0 let the group reuse each term above the hard state that it read. */
+  private long getLastUniqueTerm(ScannedLog log) {
+    return partiallyReadLogs.contains(log) ? 0 : getGroup(log).getHardState().term();
   }
 
   /** The group may have continued while {@code node} was down. */
@@ -105,8 +125,8 @@ final class SupersededLogs {
 
   private long computeLastUsableIndex(ScannedLog log) {
     LogPosition retained = findRetainedPosition(log);
-    // Release 0.2.0 discarded a whole segment if its header was damaged.
-    long index = log.hasRecoveredHeader() || isContradicted(log, retained) ? 0 : retained.index();
+    long index =
+        partiallyReadLogs.contains(log) || isContradicted(log, retained) ? 0 : retained.index();
     for (ScannedLog other : allLogs) {
       if (!isSuperseded(other)) {
         index = Math.max(index, findConfirmedIndex(log, getGroup(other)));
@@ -118,8 +138,7 @@ final class SupersededLogs {
   /** Returns the highest index through which {@code log} has the history of {@code other}. */
   private long findConfirmedIndex(ScannedLog log, ScannedGroup other) {
     ScannedGroup group = getGroup(log);
-    // A salvage by release 0.2.0 let the group reuse each term above the hard state that it read.
-    long lastUniqueTerm = log.hasRecoveredHeader() ? 0 : group.getHardState().term();
+    long lastUniqueTerm = getLastUniqueTerm(log);
     Map<Long, Long> lastIndexesByTerm = new HashMap<>();
     other.getIndexes().forEach(index -> lastIndexesByTerm.put(other.estimateTerm(index), index));
     for (long index : group.getIndexes().descendingSet()) {

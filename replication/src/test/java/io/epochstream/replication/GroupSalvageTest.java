@@ -6,14 +6,17 @@ import io.epochstream.replication.GroupSalvage.NodeLogs;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.epochstream.storage.wal.HardState;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -220,6 +223,61 @@ class GroupSalvageTest {
         .isEqualTo(new LogPosition(2, 2));
   }
 
+  /** The first salvage took index 2 from a peer. The segment with its reset was deleted since. */
+  @Test
+  void damagedStateStaysUsableIfOnlyOtherGroupsHaveContinued() {
+    ScannedLog replaced = scanEntries(createEntry(1, 1), createEntry(4, 1));
+
+    assertThat(acceptsDamagedState(scanLog(1, 1), replaced)).isTrue();
+    assertThat(acceptsDamagedState(scanLog(1, 2), replaced)).isFalse();
+  }
+
+  /**
+   * The first salvage took index 1 from a peer, and so retained index 2, which has a later term.
+   */
+  @Test
+  void damagedStateStaysUsableIfTheSalvageOutputSpansTwoTerms() {
+    ScannedLog replaced = scanEntriesAfterHardState(2, createEntry(2, 2), createEntry(4, 2));
+
+    assertThat(acceptsDamagedState(scanLog(1, 2), replaced)).isTrue();
+  }
+
+  /** The first salvage took index 2 from a peer. A leader that reused term 2 leaves equal logs. */
+  @Test
+  void damagedStateStaysUsableIfTheLastTermOfTheSalvageOutputStartsInAGap() throws Exception {
+    ScannedLog replaced = scanEntriesAfterHardState(2, createEntry(1, 1), createEntry(4, 2));
+
+    boolean isAccepted = acceptsDamagedState(scanLog(1, 2), replaced);
+
+    KnownIssues.expectFailure(
+        "A repeated salvage can ignore the damaged state of a shard that never ran",
+        () -> assertThat(isAccepted).isTrue());
+  }
+
+  private static ScannedLog scanEntriesAfterHardState(long term, LogEntry... entries) {
+    MemoryDisk disk = new MemoryDisk();
+    try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
+      writer.saveHardState(GROUP_ID, new HardState(term, HardState.NO_VOTE));
+      for (LogEntry entry : entries) {
+        writer.appendEntry(GROUP_ID, entry);
+      }
+    }
+    return new ScannedLog(disk, OWNER);
+  }
+
+  /** Returns whether a plan may start at a damaged state at index 4 beside {@code replaced}. */
+  private boolean acceptsDamagedState(ScannedLog current, ScannedLog replaced) {
+    GroupSalvage salvage =
+        new GroupSalvage(
+            GROUP_ID,
+            createNodeLogs(current, replaced),
+            Map.of(replaced, new GroupSalvage.StoredState(4, /* isAlwaysRetained= */ false)),
+            List.of(),
+            INITIAL.membership(),
+            0);
+    return !salvage.mayStartInDiscardedHistory(salvage.createPlan(replaced, store, 4), replaced);
+  }
+
   private static ScannedLog scanSalvageOutput(long... terms) {
     ScannedLog log = scanLog(terms);
     GroupSalvage salvage = createSalvage(log, List.of());
@@ -244,7 +302,7 @@ class GroupSalvageTest {
   }
 
   private static NodeLogs createNodeLogs(ScannedLog currentLog, ScannedLog... replacedLogs) {
-    return new NodeLogs(List.of(currentLog), List.of(replacedLogs));
+    return new NodeLogs(List.of(currentLog), List.of(replacedLogs), Set.of());
   }
 
   private static GroupSalvage createSalvage(ScannedLog local, List<ScannedLog> peerLogs) {

@@ -8,6 +8,9 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.wal.ScannedLog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -64,6 +67,7 @@ public final class ClusterRelocation {
         }
         replaceAddresses(map, newAddresses);
       }
+      long previousStamp = findStoredStamp(directory.getDisk(), identity.toStorageOwner());
       NodeIdentity.upgradeFile(directory.getDisk());
       directory
           .getDisk()
@@ -73,8 +77,23 @@ public final class ClusterRelocation {
               replaceAddress(identity.node(), newAddresses),
               identity.createsShards(),
               identity.removalVersion(),
-              identity.toStorageOwner().previousStamp())
+              previousStamp)
           .initializeDisk(directory.getDisk(), map.listRecords());
+    }
+  }
+
+  /**
+   * Returns the stamp of the log and the store on {@code disk}. A salvage by release 0.2.0 gave
+   * both the current stamp of {@code owner}, but did not update its previous stamp.
+   */
+  private static long findStoredStamp(Disk disk, StorageOwner owner) {
+    if (owner.previousStamp() == owner.stamp()) {
+      return owner.stamp();
+    }
+    try (ScannedLog log = new ScannedLog(disk, new StorageOwner(owner.stamp(), owner.stamp()))) {
+      return log.getGroupIds().isEmpty() ? owner.previousStamp() : owner.stamp();
+    } catch (StorageOwner.ForeignStampException e) {
+      return owner.previousStamp();
     }
   }
 

@@ -160,6 +160,8 @@ public final class DirectorySalvage {
       Quarantine quarantine = new Quarantine(dataDirectory);
       List<Path> damagedEntries = quarantine.listEntries(Quarantine.Kind.DAMAGED);
       for (Path entry : damagedEntries) {
+        // addLog reads from the format version which release has salvaged the entry.
+        NodeIdentity.upgradeFile(new FileDisk(entry));
         quarantine.markSalvaged(entry);
       }
       quarantine.addEntry(
@@ -298,13 +300,21 @@ public final class DirectorySalvage {
   }
 
   private static GroupSalvage.NodeLogs createNodeLogs() {
-    return new GroupSalvage.NodeLogs(new ArrayList<>(), new ArrayList<>());
+    return new GroupSalvage.NodeLogs(new ArrayList<>(), new ArrayList<>(), new HashSet<>());
   }
 
   private static void addLog(
       GroupSalvage.NodeLogs logs, Path dataDirectory, Path sourceDirectory, ScannedLog log) {
-    (isReplaced(dataDirectory, sourceDirectory) ? logs.replacedLogs() : logs.currentLogs())
-        .add(log);
+    if (!isReplaced(dataDirectory, sourceDirectory)) {
+      logs.currentLogs().add(log);
+      return;
+    }
+    logs.replacedLogs().add(log);
+    // Release 0.2.0 discarded a whole segment if its header was damaged.
+    if (log.hasRecoveredHeader()
+        && NodeIdentity.mayPredateRelease030(new FileDisk(sourceDirectory))) {
+      logs.partiallyReadLogs().add(log);
+    }
   }
 
   /** Returns whether a salvage of {@code dataDirectory} has replaced {@code sourceDirectory}. */
@@ -605,7 +615,10 @@ public final class DirectorySalvage {
           "Shard %d may have continued without the entries after index %d that an earlier salvage replaced, so they are left out"
               .formatted(groupId, lastIndex));
     }
-    long lastSeenIndex = selection.source().log.getGroup(groupId).getLastIndex();
+    long lastSeenIndex =
+        sources.subList(0, sources.indexOf(selection.source()) + 1).stream()
+            .mapToLong(source -> source.log.getGroup(groupId).getLastIndex())
+            .reduce(0, Math::max);
     long requiredIndex = Math.max(selection.plan().start().index(), getRangeIndex(groupId));
     boolean canStart =
         selection.hasState() || requiredIndex == 0 || replayedShardIds.contains(groupId);

@@ -42,6 +42,7 @@ public record NodeIdentity(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long previousStamp) {
   static final String FILE_NAME = "node.json";
   private static final int FORMAT_VERSION = 4;
+  private static final int RELEASE_030_FORMAT_VERSION = 4;
   private static final int UNSTAMPED_FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
 
@@ -85,6 +86,17 @@ public record NodeIdentity(
     NodeIdentity identity = readFrom(disk);
     if (identity != null && !Arrays.equals(disk.readFile(FILE_NAME), identity.encodeFile())) {
       identity.writeTo(disk);
+    }
+  }
+
+  /** Returns false only if release 0.3.0 or later wrote the file on {@code disk}. Blocks. */
+  static boolean mayPredateRelease030(Disk disk) {
+    byte[] contents = disk.readFile(FILE_NAME);
+    try {
+      return contents == null
+          || MAPPER.readTree(contents).path("formatVersion").asInt() < RELEASE_030_FORMAT_VERSION;
+    } catch (IOException e) {
+      return true;
     }
   }
 

@@ -4,6 +4,7 @@ import static io.epochstream.server.node.DirectoryFixtures.copyDirectories;
 import static io.epochstream.server.node.DirectoryFixtures.replacePath;
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,6 +88,46 @@ class SalvageHistoryTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedLogWithADamagedHeaderFillsAGapInTheSalvageOutput(boolean isQuarantinedBeforeUpgrade)
+      throws IOException {
+    replacePath(directory.resolve("cluster/crashed/node-1"), node);
+    Path segment = node.resolve("0".repeat(19) + ".wal");
+    DirectoryFixtures.flipBit(segment, 26);
+    if (isQuarantinedBeforeUpgrade) {
+      downgradeIdentityFile(node);
+      new Quarantine(node).addEntry(Quarantine.Kind.DAMAGED, "damage");
+    }
+    salvageNode();
+    DirectoryFixtures.flipBit(segment, "<own0>");
+
+    salvageNode();
+
+    assertFirstRecordIsServed();
+  }
+
+  /** Release 0.2.0 discarded each segment with a damaged header. */
+  @Test
+  void segmentThatAnEarlierReleaseDiscardedFillsNoGap() throws IOException {
+    replacePath(directory.resolve("cluster/crashed/node-1"), node);
+    Path segment = node.resolve("0".repeat(19) + ".wal");
+    DirectoryFixtures.flipBit(segment, 26);
+    salvageNode();
+    downgradeIdentityFile(node.resolve("quarantine/salvaged-0001"));
+    DirectoryFixtures.flipBit(segment, "<own0>");
+
+    assertThat(salvageNode()).anyMatch(line -> line.contains("may have continued without"));
+  }
+
+  /** Sets the format version that release 0.2.0 wrote. */
+  private static void downgradeIdentityFile(Path path) throws IOException {
+    Path file = path.resolve(NodeIdentity.FILE_NAME);
+    Files.writeString(
+        file,
+        Files.readString(file).replaceFirst("\"formatVersion\" : \\d+", "\"formatVersion\" : 3"));
+  }
+
   /** Only the damaged store has the term of the discarded records. */
   @Test
   void secondSalvageOmitsTheStoredStateThatTheFirstDiscarded() throws IOException {
@@ -157,6 +198,28 @@ class SalvageHistoryTest {
     assertThat(salvageNode()).anyMatch(line -> line.startsWith("Shard 1 is intact"));
   }
 
+  /** A salvage by release 0.2.0 left {@code previousStamp} unchanged. */
+  @Test
+  void relocationReplacesAStalePreviousStamp() throws IOException {
+    relocateNode(1);
+    FileDisk disk = new FileDisk(node);
+    NodeIdentity identity = requireNonNull(NodeIdentity.readFrom(disk));
+    salvageNode();
+    identity.writeTo(disk);
+
+    relocateNode(LoopbackPorts.reserveFreePort());
+
+    assertFirstRecordIsServed();
+  }
+
+  @Test
+  void secondRelocationKeepsThePreviousStampOfUnchangedFiles() throws IOException {
+    relocateNode(1);
+    relocateNode(LoopbackPorts.reserveFreePort());
+
+    assertFirstRecordIsServed();
+  }
+
   @Test
   void repeatedRelocationAfterASalvageChangesNothing() throws IOException {
     HostAndPort address =
@@ -194,6 +257,21 @@ class SalvageHistoryTest {
     salvageNode();
 
     assertFirstRecordIsServed();
+  }
+
+  @Test
+  void reportNamesTheLostEntriesOfANewerLog() throws IOException {
+    salvageNode();
+    Path segment = node.resolve("0".repeat(19) + ".wal");
+    appendRecords(node, "continued", 5);
+    byte[] contents = Files.readAllBytes(segment);
+    Arrays.fill(contents, 28, Bytes.indexOf(contents, "continued".getBytes(UTF_8)), (byte) 0);
+    // Removes the markers of the graceful stop, which follow the last record.
+    int lastRecordOffset = new String(contents, ISO_8859_1).lastIndexOf("continued");
+    Files.write(segment, Arrays.copyOf(contents, lastRecordOffset));
+    MoreFiles.deleteRecursively(node.resolve("store"));
+
+    assertThat(salvageNode()).anyMatch(line -> line.contains("; the entries through"));
   }
 
   private void assertFirstRecordIsServed() throws IOException {
