@@ -19,11 +19,12 @@ Simulated runs of 10 s with 24 workflows, a disk latency of 20 ms and no fault e
 | Always FIFO, which cannot drain a backlog of retries | 0 of 8 | 0 of 8 | 0 of 8 |
 
 **Regression.** An independent model-run test then found that one stream at its limit of undecided attempts blocked a short queue for up to 28.6 s,
-because its open stayed at the head. The pacer now recognizes that refusal by its `detail`, and uses LIFO behind such a head. Two rules that did not
+because its open stayed at the head. The client now recognizes that refusal by its `detail`, and resends such an open after a backoff, outside the pacer.
+Merely using LIFO behind such a head still let 360 of those streams delay the others by 18 s, as a second test showed. Two rules that did not
 know the cause brought the starvation back: moving a refused open to the tail, and LIFO after every refusal.
 
 **Cost.** In an overload, a new attempt can wait about 3 s behind older ones, instead of 1 s.
 
 **Limit.** The oldest attempts of a longer queue still get only spare capacity.
 
-**Test.** `OpenStarvationTest`, two tests of a short queue in `OpenPacingTest`, and both seeds in `SimulationTest`.
+**Test.** `OpenStarvationTest`, three tests of overloaded streams in `OpenPacingTest`, and both seeds in `SimulationTest`.

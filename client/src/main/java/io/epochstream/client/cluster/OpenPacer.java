@@ -13,9 +13,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>The queue is LIFO while its head has waited for {@link #MAX_FIFO_WAIT_NANOS} and it is too
  * long to drain within {@link #MAX_DRAIN_NANOS}, and otherwise FIFO. A long FIFO queue would send
- * only attempts that their engine has already timed out, and their retries would keep it long. A
- * head whose own stream is overloaded makes a short queue LIFO too, because its refusals may not
- * end.
+ * only attempts that their engine has already timed out, and their retries would keep it long.
  */
 final class OpenPacer {
   private static final long MAX_FIFO_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -76,8 +74,7 @@ final class OpenPacer {
       Entry head = waitingEntries.firstEntry().getValue();
       Entry next =
           nowNanos - head.startNanos < MAX_FIFO_WAIT_NANOS
-                  || (waitingEntries.size() <= dequeueTimesNanos.size()
-                      && !head.scheduler.isStreamOverloaded())
+                  || waitingEntries.size() <= dequeueTimesNanos.size()
               ? head
               : waitingEntries.lastEntry().getValue();
       waitingEntries.remove(next.queueIndex);

@@ -221,13 +221,22 @@ final class RequestPipeline {
   /** Slows the resends after the leader has refused {@code request} as {@code OVERLOADED}. */
   void onOverloaded(PendingRequest request) {
     resendScheduler.onOverloaded();
+    if (requireNonNull(request.lastOverload)
+        .detail()
+        .startsWith(Response.Refused.STREAM_OVERLOAD_PREFIX)) {
+      // The shard has capacity, so this stream must not occupy or narrow the pacer's window.
+      resendScheduler.onOpenRefused();
+      requireResendAfterBackoff(request);
+      resendScheduler.stopPacing();
+      return;
+    }
     OpenPacer pacer =
         request == requests.getFirst() && request.isOpen()
             ? tracker.topology.ensurePacer(hash)
             : null;
     if (pacer != null) {
       pacer.onOpenRefused();
-      resendScheduler.onOpenRefused(requireNonNull(request.lastOverload));
+      resendScheduler.onOpenRefused();
       if (!resendScheduler.isPaced()
           && Iterables.all(requests, other -> other.dependsOn(request))) {
         startPacing(pacer);

@@ -1,6 +1,5 @@
 package io.epochstream.client.cluster;
 
-import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,6 @@ final class ResendScheduler {
   private final RequestPipeline pipeline;
   private @Nullable Cancellable backoffTimer;
   private boolean overloaded;
-  private boolean streamOverloaded;
   private int failureCount;
   private OpenPacer.@Nullable Entry pacerEntry;
 
@@ -53,13 +51,7 @@ final class ResendScheduler {
     overloaded = true;
   }
 
-  /** Returns whether the latest refusal of an open applied only to this pipeline's stream. */
-  boolean isStreamOverloaded() {
-    return streamOverloaded;
-  }
-
-  void onOpenRefused(Response.Refused refusal) {
-    streamOverloaded = refusal.detail().startsWith(Response.Refused.STREAM_OVERLOAD_PREFIX);
+  void onOpenRefused() {
     failureCount = Math.max(failureCount, SKIPPED_OPEN_BACKOFF_STEPS);
   }
 

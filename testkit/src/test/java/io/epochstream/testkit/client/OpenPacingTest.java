@@ -95,6 +95,28 @@ class OpenPacingTest extends ChannelFixture {
     }
   }
 
+  /** The limit on undecided attempts is per node, so all its resident streams reach it at once. */
+  @Test
+  void laterOverloadedStreamsDoNotBlockAnOpen() {
+    openAttempt();
+    cluster.script =
+        request ->
+            request instanceof Command.Open open && !open.stream().equals("stream-1")
+                ? STREAM_OVERLOADED
+                : null;
+    openNewStream(response -> {});
+    cluster.runForMillis(100);
+    List<Response> responses = new ArrayList<>();
+
+    openNewStream(responses::add);
+    for (int index = 0; index < 300; index++) {
+      openNewStream(response -> {});
+    }
+    cluster.runForMillis(10_000);
+
+    assertThat(responses).containsExactly(OPENED);
+  }
+
   /** The load is 100 tasks per second, and the capacity after the outage is 200 opens. */
   @Test
   void backlogDrainsAlthoughTheEngineRetriesLateTasks() {
