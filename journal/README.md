@@ -346,18 +346,22 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
 | [salvage-between-relocations](salvage-between-relocations.md) | A relocation directly after a salvage blocked the start |
+| [salvage-damaged-header](salvage-damaged-header.md) | A damaged header made a second salvage omit a replaced log |
 | [salvage-discarded-state-after-gap](salvage-discarded-state-after-gap.md) | A second salvage selected a discarded stored state |
 | [salvage-discarded-state](salvage-discarded-state.md) | A second salvage replaced new writes with a discarded stored state |
 | [salvage-gap-before-later-term](salvage-gap-before-later-term.md) | A second salvage restored entries that the first discarded |
 | [salvage-log-precedence](salvage-log-precedence.md) | A second salvage preferred a discarded history to a peer's log |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
 | [salvage-padding-stamp](salvage-padding-stamp.md) | A salvage's padding hid a former stamp |
+| [salvage-repaired-segment](salvage-repaired-segment.md) | A salvage dropped a segment that 0.2.0 had repaired |
 | [salvage-report-charset](salvage-report-charset.md) | The salvage report lost the names of streams |
+| [salvage-report-older-source](salvage-report-older-source.md) | A salvage reported no loss when it selected an older state |
 | [salvage-reports-moved-shard](salvage-reports-moved-shard.md) | A salvage reported a moved shard like a lost one |
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
 | [salvage-twice-replaced-log](salvage-twice-replaced-log.md) | A replaced log overrode a peer's log after two salvages by 0.2.0 |
+| [salvage-waiting-shard](salvage-waiting-shard.md) | A repeated salvage can ignore the damaged state of a shard that never ran |
 | [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |

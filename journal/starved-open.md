@@ -25,6 +25,8 @@ know the cause brought the starvation back: moving a refused open to the tail, a
 
 **Cost.** In an overload, a new attempt can wait about 3 s behind older ones, instead of 1 s.
 
-**Limit.** The oldest attempts of a longer queue still get only spare capacity.
+**Still open.** The oldest attempts of a longer queue get only spare capacity. Both seeds passed with the fix, but 66202686 failed again after unrelated
+changes of timing. Its queues were then FIFO: the open needed 2 s to reach a leader after a fault, and was then refused three times.
 
-**Test.** `OpenStarvationTest`, three tests of overloaded streams in `OpenPacingTest`, and both seeds in `SimulationTest`.
+**Test.** `OpenStarvationTest` and three tests of overloaded streams in `OpenPacingTest`.
+`slowDiskWithASmallMemoryBudgetKeepsTheWaitBound` runs both seeds and a slower disk, and is the expected failure.

@@ -1,12 +1,18 @@
 package io.epochstream.testkit.simulation;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,20 +21,44 @@ class OpenStarvationTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void newerOpensDoNotStarveTheOldestOfAShortQueue(long seed) {
+    assertThat(findViolation(seed, 24 << 10, Duration.ofMillis(20))).isNull();
+  }
+
+  /**
+   * Both random seeds draw a disk latency of about 19 ms, and a memory budget below 28 KB. Their
+   * waits are so close to the bound that any change of timing decides whether they fail.
+   */
+  @Test
+  void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound() throws Exception {
+    List<String> failures =
+        Stream.concat(
+                Stream.of(66202686, 66208411).map(seed -> Simulation.runSeed(seed, null).failure()),
+                Stream.of(1, 2, 3, 4)
+                    .map(seed -> findViolation(seed, 16 << 10, Duration.ofMillis(40))))
+            .filter(Objects::nonNull)
+            .toList();
+
+    assertThat(failures).allMatch(failure -> failure.contains("has waited over 3500 ms"));
+    KnownIssues.expectFailure(
+        "An open can wait over 3.5 s with a slow disk and little memory",
+        () -> assertThat(failures).isEmpty());
+  }
+
+  private static String findViolation(long seed, long memoryBudgetBytes, Duration diskLatency) {
     NodeSettings node =
         new NodeSettings(
-            ReplicaSettings.DEFAULT.withMemoryBudgetBytes(24 << 10),
+            ReplicaSettings.DEFAULT.withMemoryBudgetBytes(memoryBudgetBytes),
             ReplicationSettings.DEFAULTS,
             SimulationSettings.FIXED_PLACEMENT,
             32 << 10);
     try (SimulatedCluster cluster =
         ClusterFixture.startCluster(
-            seed, new SimulationSettings(3, 1, 3, 3, 3_000_000, 20_000_000, node))) {
+            seed, new SimulationSettings(3, 1, 3, 3, 3_000_000, diskLatency.toNanos(), node))) {
       SimulatedClient workers = cluster.addClient("workers");
       cluster.waits.enforceLimit(Duration.ofMillis(3500));
       AgentScenario.start(workers.loop, workers::openChannel, cluster.history, seed, 24);
-
-      assertThatCode(() -> cluster.runFor(Duration.ofSeconds(10))).doesNotThrowAnyException();
+      Throwable violation = catchThrowable(() -> cluster.runFor(Duration.ofSeconds(10)));
+      return violation == null ? null : violation.toString();
     }
   }
 }

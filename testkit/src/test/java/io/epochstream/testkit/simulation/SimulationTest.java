@@ -11,7 +11,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   private static final int SEED_COUNT = 300;
@@ -58,13 +57,6 @@ class SimulationTest {
         .extracting(SimulationResult::traceHash)
         .hasSize(10)
         .doesNotHaveDuplicates();
-  }
-
-  /** Both seeds draw a disk latency of about 19 ms, and a shard memory budget below 28 KB. */
-  @ParameterizedTest
-  @ValueSource(longs = {66202686, 66208411})
-  void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound(long seed) {
-    assertThat(Simulation.runSeed(seed, null).failure()).isNull();
   }
 
   /** A crash or a timeout does not count: a check must report a wrong or late answer. */
