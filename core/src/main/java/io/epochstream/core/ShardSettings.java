@@ -50,30 +50,6 @@ public record ShardSettings(
     checkAtLeast("maxClockErrorMs", maxClockErrorMs, Expiry.UNSET);
   }
 
-  /** Returns these settings with a name limit that also admits the streams of {@code shard}. */
-  public ShardSettings withNameLimitCovering(ShardState shard) {
-    int storedNameBytes = shard.getSettings().limits().maxNameBytes();
-    if (shard.getLastIncarnation() == 0 || storedNameBytes <= limits.maxNameBytes()) {
-      return this;
-    }
-    return new ShardSettings(
-        new Limits(
-            storedNameBytes,
-            limits.maxRecordBytes(),
-            limits.maxRequestBytes(),
-            limits.maxStagedBytesPerAttempt(),
-            limits.maxConcurrentTasks(),
-            limits.maxPreparedAttemptsPerTask(),
-            limits.maxActiveProducers(),
-            limits.maxStreamsPerEventsConnection()),
-        defaultAttemptTimeoutMs,
-        retentionAfterCloseMs,
-        clockSkewMarginMs,
-        tombstoneGraceMs,
-        maxFutureStartMs,
-        maxClockErrorMs);
-  }
-
   private static void checkAtLeast(String name, long value, long minimum) {
     checkArgument(value >= minimum, "%s is %s, expected at least %s", name, value, minimum);
   }

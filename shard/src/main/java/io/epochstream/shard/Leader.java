@@ -85,8 +85,7 @@ final class Leader {
     }
     state.clock.setLeading(true);
     ShardState speculativeShard = state.shard.copy();
-    ShardSettings settings =
-        context.settings.shardSettings().withNameLimitCovering(speculativeShard);
+    ShardSettings settings = context.settings.shardSettings();
     if (!settings.equals(speculativeShard.getSettings())) {
       speculativeShard.setSettings(settings);
       proposer.changeSettings(settings);

@@ -54,10 +54,6 @@ public final class SessionGroup {
   final ShardDirectory directory;
   final Limits limits;
   final RequestValidator validator;
-
-  /** Also checks creates and opens, if their name limit is below that of {@link #limits}. */
-  @Nullable RequestValidator newNameValidator;
-
   final FlushScheduler flushScheduler;
   final BatchingAdvisor advisor;
   final RequestBudget budget = new RequestBudget();
@@ -91,11 +87,6 @@ public final class SessionGroup {
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, runner::runOnShardLoop);
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop, runner::runOnIoLoop);
     shardLoop.execute(this::followDirectory);
-  }
-
-  /** Applies {@code newNameLimits} to creates and opens. Must precede the first session. */
-  public void setNewNameLimits(Limits newNameLimits) {
-    newNameValidator = newNameLimits.equals(limits) ? null : new RequestValidator(newNameLimits);
   }
 
   /** Returns the I/O loop's scheduler, which its other connections must share. */

@@ -130,11 +130,6 @@ final class SessionRequests {
         isAttemptChecked
             ? group.validator.validateWithoutAttemptId((Command.AttemptCommand) request)
             : group.validator.validate(request);
-    if (refusal == null
-        && group.newNameValidator != null
-        && (request instanceof Command.Create || request instanceof Command.Open)) {
-      refusal = group.newNameValidator.validate(request);
-    }
     return refusal != null || (isAttemptChecked && request instanceof Command.Append)
         ? refusal
         : permissions.findRefusal(request);

@@ -9,9 +9,7 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.sun.management.OperatingSystemMXBean;
-import io.epochstream.core.ShardSettings;
 import io.epochstream.gateway.http.PauseDetector;
-import io.epochstream.protocol.Limits;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -20,7 +18,6 @@ import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.ThreadBlockingExecutor;
 import io.epochstream.server.security.NodeSecurity;
-import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
@@ -170,22 +167,13 @@ public final class NodeServer implements AutoCloseable {
                 dataDirectory.getQuarantine(), environment.bulkReadExecutor()));
 
     EventLoop watchdogLoop = startWatchdog(node, shardLoop, security);
-    listen(node, shardLoop, readRequestLimits(store), security, new PauseDetector(watchdogLoop));
+    listen(node, shardLoop, security, new PauseDetector(watchdogLoop));
     runningShardLoop = shardLoop;
     LOG.info(
         "Node {} of cluster {} listens on {}",
         identity.nodeId(),
         identity.clusterId(),
         options.getAdvertisedAddress());
-  }
-
-  /** Returns limits that admit the names from before {@code --max-name-bytes} was lowered. */
-  private Limits readRequestLimits(KeyValueStore store) {
-    ShardSettings settings = options.streams.createShardSettings();
-    for (ShardRow row : ShardRow.readAll(store)) {
-      settings = settings.withNameLimitCovering(row.state());
-    }
-    return settings.limits();
   }
 
   private EventLoop startWatchdog(Node startedNode, EventLoop shardLoop, NodeSecurity security) {
@@ -207,7 +195,6 @@ public final class NodeServer implements AutoCloseable {
   private void listen(
       Node startedNode,
       NettyEventLoop shardLoop,
-      Limits limits,
       NodeSecurity security,
       PauseDetector pauseDetector)
       throws IOException {
@@ -238,7 +225,6 @@ public final class NodeServer implements AutoCloseable {
               startedNode,
               shardLoop,
               options,
-              limits,
               security,
               payloadBudget,
               pauseDetector,

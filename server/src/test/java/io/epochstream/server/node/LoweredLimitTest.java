@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
@@ -21,11 +22,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class LoweredLimitTest {
-  private static final String LONG_NAME = "n".repeat(3000);
+  private static final String STREAM = "n".repeat(200);
   private static final String RECORD = '"' + "r".repeat(20_000) + '"';
   private static final String[] LOWERED_LIMITS = {
     "--io-threads=1",
-    "--max-name-bytes=64",
     "--max-record-bytes=1",
     "--max-request-bytes=16384",
     "--max-staged-bytes=1",
@@ -36,9 +36,9 @@ class LoweredLimitTest {
   void decidesReadsAndDeletesStreamAboveLoweredLimits(@TempDir Path directory) throws IOException {
     AttemptId committed;
     AttemptId aborted;
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--max-name-bytes=3000");
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--io-threads=1");
         EpochStreamClient client = createClient(cluster)) {
-      committed = prepareAttempt(client, LONG_NAME);
+      committed = prepareAttempt(client, STREAM);
       aborted = prepareAttempt(client, "other");
     }
     List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 1);
@@ -51,30 +51,37 @@ class LoweredLimitTest {
     // The shards have now logged the lowered limits.
     try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, LOWERED_LIMITS)) {
       URI url = cluster.getUrls().get(0);
-      String target = "/v1/stream/" + LONG_NAME;
+      String target = "/v1/stream/" + STREAM;
       assertThat(sendRequest(url, "GET", target, "").body()).isEqualTo("[" + RECORD + "]");
       assertThat(sendRequest(url, "GET", "/v1/attempts", "").body()).contains("\"attempts\":[]");
       assertThat(sendRequest(url, "DELETE", target, "").statusCode()).isEqualTo(204);
-      assertThat(sendRequest(url, "PUT", target, "").body()).contains("above the limit of 64");
-      assertThat(sendRequest(url, "GET", target + "n", "").body()).contains("LIMIT_EXCEEDED");
     }
   }
 
   @Test
-  void rebuiltNodeReadsStreamAboveLoweredLimit(@TempDir Path directory) throws Exception {
-    String target = "/v1/stream/" + LONG_NAME;
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--max-name-bytes=3000")) {
+  void readsStreamAboveLoweredNameLimit(@TempDir Path directory) throws Exception {
+    String target = "/v1/stream/" + STREAM;
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--io-threads=1")) {
       assertThat(sendRequest(cluster.getUrls().get(0), "PUT", target, "x").statusCode())
           .isEqualTo(201);
     }
-    List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 3);
-    new Quarantine(nodes.get(0)).addEntry(Quarantine.Kind.DAMAGED, "test");
+    List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 1);
 
-    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, LOWERED_LIMITS)) {
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--max-name-bytes=64");
+        EpochStreamClient client = createClient(cluster)) {
+      // An abort creates its stream, so the lowered limit must apply to it.
+      var abort = new Command.Abort(new AttemptId(STREAM + "2", "p", new Epoch(0, 1, 1), "w"), 0);
+      assertThatThrownBy(() -> client.getAdmin().sendRequest(abort, Response.class).join())
+          .hasMessageContaining("above the limit of 64");
+
       String body = sendRequest(cluster.getUrls().get(0), "GET", target, "").body();
       KnownIssues.expectFailure(
-          "A new node refuses names above a lowered limit until its next start",
-          () -> assertThat(body).doesNotContain("LIMIT_EXCEEDED"));
+          "A lowered name limit makes streams with longer names inaccessible",
+          () -> assertThat(body).isEqualTo("x"));
+    }
+
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--io-threads=1")) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", target, "").body()).isEqualTo("x");
     }
   }
 
@@ -85,7 +92,7 @@ class LoweredLimitTest {
   private static AttemptId prepareAttempt(EpochStreamClient client, String producer) {
     AttemptWriter writer =
         client.openAttempt(
-            AttemptSpec.builder(LONG_NAME, new Epoch(0, 1, 1), System.currentTimeMillis())
+            AttemptSpec.builder(STREAM, new Epoch(0, 1, 1), System.currentTimeMillis())
                 .producer(producer)
                 .build());
     writer.append(RECORD);
