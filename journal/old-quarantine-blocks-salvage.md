@@ -11,4 +11,7 @@ and advised emptying the data directory.
 An entry that an earlier release left without its identity still stops a salvage, whose error now names the entry and says to move it away.
 It is not skipped, because it may hold the only copy of some records, and not trusted, because its files may be foreign.
 
+**Regression.** A second independent model-run test found that the repeated step copied a `node.json` that was damaged after the crash
+over the entry's valid one. The step now keeps a valid identity. If neither copy is valid, the entry stops a salvage after a relocation, as above.
+
 **Tests.** `DataDirectoryTest` and `SalvageReportTest.namesQuarantineEntryWithUnknownStamp`.

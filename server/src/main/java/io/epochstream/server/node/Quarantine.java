@@ -125,8 +125,9 @@ final class Quarantine {
   private Path completeEntry(Path entry) throws IOException {
     // The identity names the stamps that the files may have, and a later start drops them.
     byte[] identity = new FileDisk(dataDirectory).readFile(NodeIdentity.FILE_NAME);
-    if (identity != null) {
-      new FileDisk(entry).replaceFile(NodeIdentity.FILE_NAME, identity);
+    var entryDisk = new FileDisk(entry);
+    if (identity != null && NodeIdentity.readFrom(entryDisk) == null) {
+      entryDisk.replaceFile(NodeIdentity.FILE_NAME, identity);
     }
     DataDirectory.moveLogAndStore(dataDirectory, entry);
     return renameEntry(entry, MoreFiles.getNameWithoutExtension(entry));

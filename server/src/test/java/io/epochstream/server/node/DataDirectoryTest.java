@@ -21,6 +21,21 @@ class DataDirectoryTest {
   }
 
   @Test
+  void damagedIdentityDoesNotReplaceThatOfInterruptedEntry(@TempDir Path directory)
+      throws IOException {
+    EmbeddedCluster.start(directory, 1, "--io-threads=1").close();
+    Path node = DirectoryFixtures.listNodeDirectories(directory, 1).get(0);
+    String identity = Files.readString(node.resolve(NodeIdentity.FILE_NAME));
+    Path entry = Files.createDirectories(node.resolve("quarantine/salvaged-0001.incomplete"));
+    Files.writeString(entry.resolve(NodeIdentity.FILE_NAME), identity);
+    Files.writeString(node.resolve(NodeIdentity.FILE_NAME), "damaged");
+
+    new DataDirectory(node).close();
+
+    assertThat(node.resolve("quarantine/salvaged-0001/node.json")).hasContent(identity);
+  }
+
+  @Test
   void secondNodeOfOneProcessIsRefusedUntilTheFirstCloses(@TempDir Path parent) throws IOException {
     DataDirectory first = new DataDirectory(parent.resolve("data"));
     Path link = Files.createSymbolicLink(parent.resolve("link"), parent.resolve("data"));
