@@ -6,8 +6,10 @@ could not be serialized failed, but its records committed. Release 0.2.0 does th
 **Cause.** `WorkflowInterceptor` took any exception other than a `TemporalFailure` for a completion whose result could not be decoded. For the same reason,
 it did not recognize an abandoned activity, and fenced it.
 
-**Fix.** After such an exception, the marker in the task's commands decides a local activity. Another activity counts as canceled if its scope is.
+**Fix.** After such an exception, the marker in the task's commands decides a local activity. Another activity counts as canceled if its scope is, unless
+it waits for its cancellation. A second independent test found three errors in the first version, all corrected: it required a failure marker with the last
+attempt's id, missed a top-level `CanceledFailure`, and reordered the undecodable result of an activity that had waited.
 
-**Limit.** If external storage offloads even the marker's activity id, which has under 100 bytes, the marker is not recognized.
+**Limit.** If external storage offloads even the marker's activity id, which has under 100 bytes, any failure marker in the task counts as that activity's.
 
 **Test.** `SdkExtensionsTest`.

@@ -28,11 +28,12 @@ final class PolledWorkflowTask {
   private final long startedEventId;
   private final long startedAtMicros;
   private final boolean hasMessages;
-  private final Set<Payloads> failedLocalActivityIds = new HashSet<>();
+  private final Set<Payloads> completedLocalActivityIds = new HashSet<>();
   private @Nullable WorkflowTaskOutput output;
   private @Nullable AttemptWriter writer;
   private boolean hasCommands;
   private boolean recordsMarkers;
+  private boolean recordsFailure;
   private boolean closesRun;
 
   PolledWorkflowTask(PollWorkflowTaskQueueResponse task) {
@@ -139,15 +140,19 @@ final class PolledWorkflowTask {
 
   private void inspectMarker(RecordMarkerCommandAttributes marker) {
     recordsMarkers = true;
-    if (marker.hasFailure() && marker.containsDetails(MARKER_ACTIVITY_ID_KEY)) {
-      failedLocalActivityIds.add(marker.getDetailsOrThrow(MARKER_ACTIVITY_ID_KEY));
+    if (marker.hasFailure()) {
+      recordsFailure = true;
+    } else if (marker.containsDetails(MARKER_ACTIVITY_ID_KEY)) {
+      completedLocalActivityIds.add(marker.getDetailsOrThrow(MARKER_ACTIVITY_ID_KEY));
     }
   }
 
+  /** That marker has another id if the SDK failed a retry without starting it. */
   private boolean hasFailureMarker(String activityId) {
     // The SDK encodes the id without the application's converter and codecs.
-    return failedLocalActivityIds.contains(
-        DefaultDataConverter.STANDARD_INSTANCE.toPayloads(activityId).orElseThrow());
+    return recordsFailure
+        && !completedLocalActivityIds.contains(
+            DefaultDataConverter.STANDARD_INSTANCE.toPayloads(activityId).orElseThrow());
   }
 
   /**

@@ -7,6 +7,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
+import io.temporal.common.converter.DataConverterException;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
@@ -199,8 +200,11 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                 // A custom FailureConverter can return any exception for a cancellation.
                 boolean mayBeCanceled =
                     failure != null
+                        && !(failure instanceof DataConverterException)
+                        && input.getOptions().getCancellationType()
+                            != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
                         && (failure.getCause() instanceof CanceledFailure
-                            || (isCompleted(failure) && scope.isCancelRequested()));
+                            || scope.isCancelRequested());
                 updateTaskOutput(
                     receivingTask -> {
                       if (isCompleted(failure) && !mayBeCanceled) {

@@ -21,6 +21,7 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.failure.CanceledFailure;
 import io.temporal.failure.DefaultFailureConverter;
 import io.temporal.worker.WorkerFactoryOptions;
 import io.temporal.workflow.Async;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,8 +106,31 @@ class SdkExtensionsTest extends TemporalTestBase {
   }
 
   @Test
-  void abandonedActivityWithAnUnknownExceptionIsNotFenced() {
+  void localActivityWhoseRetryNeverStartsCommitsNothing() {
     useCustomFailureConverter();
+    worker.addScript("unencodable", () -> EpochStream.write("unencodable"));
+    // After the timer, the SDK omits the retry, because another interval would exceed the timeout.
+    var options =
+        createLocalOptions(
+                RetryOptions.newBuilder().setInitialInterval(Duration.ofSeconds(2)).build())
+            .setScheduleToCloseTimeout(Duration.ofSeconds(5))
+            .setLocalRetryThreshold(Duration.ofMillis(1))
+            .build();
+
+    startWorkflow(
+        () -> {
+          var stub = Workflow.newUntypedLocalActivityStub(options);
+          var result = stub.executeAsync("RunWithResult", byte[].class, "unencodable", 8);
+          EpochStream.write(result.getFailure() == null ? "completed" : "caught");
+        });
+
+    assertThat(readStream()).containsExactly("caught", "end:completed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedActivityWithAnUnknownExceptionIsNotFenced(boolean isUnwrapped) {
+    useCustomFailureConverter(isUnwrapped ? CanceledFailure::new : IllegalStateException::new);
     CountDownLatch written = new CountDownLatch(1);
     CountDownLatch resumed = new CountDownLatch(1);
     worker.addScript("await write", () -> awaitLatch(written));
@@ -162,6 +187,10 @@ class SdkExtensionsTest extends TemporalTestBase {
 
   /** Also makes the first result of a {@link TestWorker.LargeResultActivity} unencodable. */
   private void useCustomFailureConverter() {
+    useCustomFailureConverter(IllegalStateException::new);
+  }
+
+  private void useCustomFailureConverter(Function<String, RuntimeException> createException) {
     var options =
         TestWorker.createOptionsWithResultHook(
             () -> {
@@ -174,7 +203,7 @@ class SdkExtensionsTest extends TemporalTestBase {
                   @Override
                   public RuntimeException failureToException(
                       Failure failure, DataConverter converter) {
-                    return new IllegalStateException(failure.getMessage());
+                    return createException.apply(failure.getMessage());
                   }
 
                   @Override
