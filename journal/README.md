@@ -277,7 +277,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [lost-removal](lost-removal.md) | A returning node removed the recovered nodes |
 | [lost-split](lost-split.md) | A split that a forced recovery lost crashed every node |
 | [lost-timeout-abort](lost-timeout-abort.md) | A lost abort disabled an activity's timeout |
-| [lowered-name-limit](lowered-name-limit.md) | A lowered name limit made streams inaccessible |
+| [lowered-name-limit](lowered-name-limit.md) | A lowered name limit makes streams with longer names inaccessible |
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
