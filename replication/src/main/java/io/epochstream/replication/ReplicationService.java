@@ -451,6 +451,11 @@ public final class ReplicationService {
     node.transport().setHistoryChecksumSource(source);
   }
 
+  /** Closes all peer sessions, so that each peer must pass the handshake again. */
+  public void closeSessions() {
+    node.transport().closeSessions();
+  }
+
   /** Sets a task that runs whenever a local replica starts to lead in a forced term. */
   public void setForcedLeaderListener(Runnable listener) {
     forcedLeaderListener = listener;

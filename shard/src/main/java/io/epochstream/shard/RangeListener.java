@@ -20,4 +20,12 @@ public interface RangeListener {
   default boolean isShardIdInUse(int shardId) {
     return false;
   }
+
+  /**
+   * Returns whether the log was discarded after the split at {@code index} was queued. The split
+   * then stays queued until a snapshot replaces the state.
+   */
+  default boolean isEntryDiscarded(long index) {
+    return false;
+  }
 }

@@ -385,7 +385,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   private void announceSplit(long index, SplitEntry split) {
     RangeListener listener = requireNonNull(rangeListener, "the replica has no range listener");
-    if (listener.isShardIdInUse(split.childShardId())) {
+    if (listener.isShardIdInUse(split.childShardId()) || listener.isEntryDiscarded(index)) {
       AppliedState waitingState = state;
       context.loop.schedule(
           SPLIT_RETRY_NANOS,

@@ -2,8 +2,10 @@ package io.epochstream.controller.network;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
@@ -23,6 +25,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One frame of {@link Service#CONTROL}. A connection carries either one request and its reply, or a
@@ -42,6 +45,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
   @JsonSubTypes.Type(ControlMessage.HistoryConflict.class),
   @JsonSubTypes.Type(ControlMessage.HistoryStopped.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmHistory.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
@@ -66,8 +70,14 @@ public sealed interface ControlMessage {
    * @param removalVersion the removal after which node {@code nodeId} joined with an empty disk, or
    *     {@link Version#INITIAL}
    * @param historyChecksum the sender's {@link ClusterMap#getHistoryChecksum}
+   * @param stop the stop that the sender will forward after its map, or null
    */
-  record Synchronize(long checksum, int nodeId, Version removalVersion, long historyChecksum)
+  record Synchronize(
+      long checksum,
+      int nodeId,
+      Version removalVersion,
+      long historyChecksum,
+      @JsonSetter(nulls = Nulls.SET) @Nullable HistoryStopped stop)
       implements ControlMessage {}
 
   /** Sent on a relay link whose checksums differ. Answered by {@link Digest}. */
@@ -121,9 +131,21 @@ public sealed interface ControlMessage {
   /**
    * Tells a relay peer that the history with {@code stoppedChecksum} has stopped, because {@code
    * node} continues the one with {@code continuedChecksum}.
+   *
+   * @param forcedGroups the {@link HistorySummary#forcedGroups} of {@code node}
    */
-  record HistoryStopped(long stoppedChecksum, long continuedChecksum, NodeInfo node)
+  record HistoryStopped(
+      long stoppedChecksum,
+      long continuedChecksum,
+      NodeInfo node,
+      List<ShardDescriptor> forcedGroups)
       implements ControlMessage {}
+
+  /**
+   * Accepted only by the node {@code nodeId}, and only if {@code recoveryIds} is empty or its map
+   * has one of those forced recoveries.
+   */
+  record ConfirmHistory(int nodeId, List<Long> recoveryIds) implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.

@@ -1,9 +1,13 @@
 package io.epochstream.controller.network;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Sets;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.ForcedRecovery;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,12 +20,13 @@ import java.util.stream.LongStream;
  * history to stop.
  *
  * @param checksum the sender's {@link ClusterMap#getHistoryChecksum}
+ * @param forcedGroups the descriptors that have a forced recovery
  * @param serving whether the sender is a member of a running cluster. No other node stops a peer
  */
 public record HistorySummary(
     NodeInfo sender,
     long checksum,
-    List<ForcedRecovery> recoveries,
+    List<ShardDescriptor> forcedGroups,
     Set<Integer> memberIds,
     Map<Integer, Long> removalTimesMs,
     boolean serving) {
@@ -38,7 +43,7 @@ public record HistorySummary(
     return new HistorySummary(
         localNode,
         map.getHistoryChecksum(),
-        map.getShards().stream().flatMap(shard -> shard.recoveries().stream()).toList(),
+        map.getShards().stream().filter(shard -> !shard.recoveries().isEmpty()).toList(),
         memberIds,
         removalTimesMs,
         hasLeader && memberIds.contains(localNode.id()));
@@ -74,7 +79,13 @@ public record HistorySummary(
   }
 
   private List<ForcedRecovery> listRecoveriesMissingFrom(HistorySummary other) {
-    Set<ForcedRecovery> common = Set.copyOf(other.recoveries);
-    return recoveries.stream().filter(recovery -> !common.contains(recovery)).toList();
+    Set<ForcedRecovery> common = collectRecoveries(other.forcedGroups);
+    return List.copyOf(Sets.difference(collectRecoveries(forcedGroups), common));
+  }
+
+  static Set<ForcedRecovery> collectRecoveries(Collection<ShardDescriptor> groups) {
+    return groups.stream()
+        .flatMap(group -> group.recoveries().stream())
+        .collect(ImmutableSet.toImmutableSet());
   }
 }

@@ -1,5 +1,6 @@
 package io.epochstream.controller.network;
 
+import com.google.common.collect.Sets;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -7,6 +8,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.ForcedRecovery;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Connection;
@@ -106,7 +108,11 @@ public final class MetadataRelay {
 
   ControlMessage.Synchronize createSynchronize() {
     return new ControlMessage.Synchronize(
-        map.computeChecksum(), localNode.id(), removalVersion, map.getHistoryChecksum());
+        map.computeChecksum(),
+        localNode.id(),
+        removalVersion,
+        map.getHistoryChecksum(),
+        findForwardedStop());
   }
 
   /**
@@ -159,7 +165,8 @@ public final class MetadataRelay {
   void resolveConflict(HistorySummary local, HistorySummary peer) {
     if (peer.overrides(local)) {
       stopHistory(
-          new ControlMessage.HistoryStopped(local.checksum(), peer.checksum(), peer.sender()));
+          new ControlMessage.HistoryStopped(
+              local.checksum(), peer.checksum(), peer.sender(), peer.forcedGroups()));
     } else if (tickCount >= nextConflictLogTick && !replication.isHistoryStopped()) {
       nextConflictLogTick = tickCount + TICKS_PER_CONFLICT_LOG;
       LOG.warn(
@@ -168,8 +175,41 @@ public final class MetadataRelay {
     }
   }
 
+  /** Returns whether the local map precedes the forced history that caused {@code stop}. */
+  boolean canJoinContinuedHistory(ControlMessage.HistoryStopped stop) {
+    Set<ForcedRecovery> local = HistorySummary.collectRecoveries(map.getShards());
+    Set<ForcedRecovery> continued = HistorySummary.collectRecoveries(stop.forcedGroups());
+    NodeRecord continuingNode = map.findNode(stop.node().id());
+    return !replication.isHistoryStopped()
+        && continued.size() > local.size()
+        && continued.containsAll(local)
+        && stop.forcedGroups().stream().noneMatch(map::hasDivergedFrom)
+        && (continuingNode == null || continuingNode.state() != NodeRecord.State.REMOVED);
+  }
+
+  /** Returns the request that the node of {@code stop} accepts while it has the other history. */
+  public ControlMessage.ConfirmHistory createHistoryRequest(ControlMessage.HistoryStopped stop) {
+    Set<ForcedRecovery> missing =
+        Sets.difference(
+            HistorySummary.collectRecoveries(stop.forcedGroups()),
+            HistorySummary.collectRecoveries(map.getShards()));
+    return new ControlMessage.ConfirmHistory(
+        stop.node().id(), missing.stream().map(ForcedRecovery::id).toList());
+  }
+
+  /** Returns whether this node accepts {@code request}. */
+  public boolean hasHistory(ControlMessage.ConfirmHistory request) {
+    Set<Long> recoveryIds = Set.copyOf(request.recoveryIds());
+    return request.nodeId() == localNode.id()
+        && (recoveryIds.isEmpty()
+            || HistorySummary.collectRecoveries(map.getShards()).stream()
+                .anyMatch(recovery -> recoveryIds.contains(recovery.id())));
+  }
+
+  /** Ignores a stop that this node caused, because an operator has since replaced its data. */
   void handleStop(ControlMessage.HistoryStopped stop) {
     if (stop.stoppedChecksum() == map.getHistoryChecksum()
+        && !stop.node().equals(localNode)
         && (latestStop == null || latestStop.stoppedChecksum() != stop.stoppedChecksum())) {
       stopHistory(stop);
     }
@@ -213,6 +253,20 @@ public final class MetadataRelay {
       if (previous != null) {
         previous.link().onClose();
       }
+    }
+  }
+
+  /**
+   * Rejects {@code link} as the upstream, and refuses peer sessions until the map belongs to one of
+   * the two histories. The local replicas could otherwise recover from the stopped node's logs.
+   */
+  void avoidStoppedHistory(RelayLink link, ControlMessage.HistoryStopped stop) {
+    long unmatchedChecksum = loop.getRandom().nextLong();
+    replication.setHistoryChecksumSource(
+        () -> canJoinContinuedHistory(stop) ? unmatchedChecksum : map.getHistoryChecksum());
+    replication.closeSessions();
+    if (attempt != null && attempt.link().equals(link)) {
+      link.onClose();
     }
   }
 

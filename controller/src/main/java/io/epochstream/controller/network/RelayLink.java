@@ -50,6 +50,12 @@ final class RelayLink implements ConnectionHandler {
   /** Not null once the histories are known to have diverged. */
   private @Nullable HistorySummary sentSummary;
 
+  /**
+   * Whether the peer is stopped, and its map would stop this node too. An inbound link then stays
+   * open until the handshake timeout, because a close would make the peer reconnect at once.
+   */
+  private boolean isPeerIgnored;
+
   private boolean ignoredRecords;
   private boolean isRemovalLost;
   private boolean isPeerForced;
@@ -110,7 +116,7 @@ final class RelayLink implements ConnectionHandler {
   public void onFrame(ByteBuf frame) {
     if (established && !frame.isReadable()) {
       silentTicks = 0;
-    } else if (connection != null) {
+    } else if (connection != null && !isPeerIgnored) {
       handleMessage(Envelope.decodeFrame(frame).message());
     }
   }
@@ -163,6 +169,11 @@ final class RelayLink implements ConnectionHandler {
   }
 
   private void handleSynchronize(ControlMessage.Synchronize synchronize) {
+    if (synchronize.stop() != null && relay.canJoinContinuedHistory(synchronize.stop())) {
+      isPeerIgnored = true;
+      relay.avoidStoppedHistory(this, synchronize.stop());
+      return;
+    }
     established = true;
     peer = synchronize;
     boolean hasSameRecoveries = synchronize.historyChecksum() == sentHistoryChecksum;

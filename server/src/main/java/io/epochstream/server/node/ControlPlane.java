@@ -179,8 +179,8 @@ public final class ControlPlane {
     return context.replication().getGroupStatuses().stream().filter(reconciler::isBlocked).toList();
   }
 
-  /** Passes the node that has stopped this node's history if it still runs, and otherwise null. */
-  void findRunningConflict(Consumer<@Nullable NodeInfo> callback) {
+  /** Passes the node that has stopped this one if it still runs its history, and otherwise null. */
+  public void findRunningConflict(Consumer<@Nullable NodeInfo> callback) {
     ControlMessage.HistoryStopped stop = relay.findStop();
     if (stop == null) {
       callback.accept(null);
@@ -190,8 +190,8 @@ public final class ControlPlane {
         .client()
         .sendRequest(
             stop.node().address(),
-            new ControlMessage.Ping(stop.node().id()),
-            reply -> callback.accept(reply instanceof ControlMessage.Pong ? stop.node() : null));
+            relay.createHistoryRequest(stop),
+            reply -> callback.accept(reply instanceof Accepted ? stop.node() : null));
   }
 
   /** Forces each blocked replica, and each one that has yet to start in a blocked one's range. */
@@ -268,6 +268,9 @@ public final class ControlPlane {
           leader != null && leader.state() == NodeRecord.State.REMOVED
               ? new Unavailable("node " + leader.id() + " was removed")
               : new Accepted());
+    } else if (request instanceof ControlMessage.ConfirmHistory history
+        && relay.hasHistory(history)) {
+      callback.accept(new Accepted());
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
     } else if (request instanceof ControlMessage.StartReplica start) {

@@ -281,6 +281,11 @@ final class LocalReplicas {
           }
 
           @Override
+          public boolean isEntryDiscarded(long index) {
+            return context.replication().getCommittedPosition(shardId).index() < index;
+          }
+
+          @Override
           public void onRangeChanged() {
             directory.announceLeader(shardId);
           }

@@ -176,8 +176,11 @@ class SalvageTest {
   }
 
   /** The backups have the first node suspended, because it stopped before the others. */
-  @Test
-  void nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored(int staleIndex)
+      throws IOException {
+    int restoredIndex = 2 - staleIndex;
     List<Path> nodes = copyCluster(threeNodes);
     List<Path> backups = copyDirectories(nodes, directory.resolve("backup"));
     try (EmbeddedCluster cluster = startNodes(nodes, "--shards-per-node=4")) {
@@ -187,7 +190,7 @@ class SalvageTest {
         sendRequest(url, "POST", "/v1/stream/s" + i % DirectoryFixtures.STREAM_COUNT, "lost");
       }
       IntStream.range(0, 3).forEach(cluster::stopNode);
-      for (int i = 0; i < 2; i++) {
+      for (int i : IntStream.of(1, restoredIndex).sorted().toArray()) {
         replacePath(backups.get(i), nodes.get(i));
         cluster.startNode(i);
       }
@@ -199,30 +202,30 @@ class SalvageTest {
           .until(
               () -> {
                 forceRecovery(url);
-                forceRecovery(cluster.getUrls().get(0));
-                return isReady(url) && isReady(cluster.getUrls().get(0));
+                forceRecovery(cluster.getUrls().get(restoredIndex));
+                return isReady(url) && isReady(cluster.getUrls().get(restoredIndex));
               });
       createLateStream(url);
 
-      cluster.startNode(2);
+      cluster.startNode(staleIndex);
 
       await()
           .atMost(TIMEOUT)
-          .until(() -> Files.exists(nodes.get(2).resolve(StoppedHistoryFile.FILE_NAME)));
-      assertThat(isReady(cluster.getUrls().get(2))).isFalse();
+          .until(() -> Files.exists(nodes.get(staleIndex).resolve(StoppedHistoryFile.FILE_NAME)));
+      assertThat(isReady(cluster.getUrls().get(staleIndex))).isFalse();
       assertThat(
               sendRequest(
-                      cluster.getUrls().get(2),
+                      cluster.getUrls().get(staleIndex),
                       "POST",
                       "/v1/cluster/recover?acceptDataLoss=true",
                       "")
                   .body())
           .contains("runs another history");
       assertLateStreamIsServed(url);
-      cluster.stopNode(2);
-      replacePath(backups.get(2), nodes.get(2));
-      cluster.startNode(2);
-      waitUntilReady(cluster.getUrls().get(2));
+      cluster.stopNode(staleIndex);
+      replacePath(backups.get(staleIndex), nodes.get(staleIndex));
+      cluster.startNode(staleIndex);
+      waitUntilReady(cluster.getUrls().get(staleIndex));
       waitForShards(url, 12);
       cluster.waitUntilReady();
       cluster.getUrls().forEach(SalvageTest::assertLateStreamIsServed);

@@ -121,7 +121,7 @@ final class ControlPlaneTest {
     assertThat(
             sender.apply(
                 new ControlMessage.Synchronize(
-                    new ClusterMap().computeChecksum(), 2, Version.INITIAL, 0)))
+                    new ClusterMap().computeChecksum(), 2, Version.INITIAL, 0, null)))
         .isInstanceOf(ControlMessage.Unavailable.class);
     ControlMessage join =
         new ControlMessage.Join(new NodeInfo(0, cluster.seeds.get(1), "machine9", ""));

@@ -1,0 +1,15 @@
+# An emptied node blocked the selection of the stopped history
+
+An independent model-run test of the [separation of histories](diverged-histories.md) restarted the emptied nodes before it had forced
+the last stopped one. The remaining nodes refused the command, or an emptied node stopped too.
+
+**Cause.** Any answer from the node that had caused the stop counted as the other history. That node also followed the stop that it had caused.
+The manual omitted the forced recovery of shards whose majority was emptied.
+
+**Fix.** The stopped node asks whether that node still has a forced recovery of the other history. A node ignores a stop that names it.
+The [procedure](../docs/operations.md#select-a-history) has the order and the last step.
+
+**Open.** Another emptied node that joins early still follows the stop, because its map equals that of a node that must stop. The procedure's
+last step resumes it. If the other history has no forced recovery of its own, any answer from its node still causes the refusal.
+
+**Test.** `FaultsAfterRestoreTest.emptiedNodesJoinDuringTheSelectionOfAStoppedHistory`, whose second case is an expected failure.
