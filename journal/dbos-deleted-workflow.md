@@ -8,6 +8,7 @@ An independent model-run test of the DBOS adapter called `deleteWorkflow` before
 has that id but not the workflow ends the stream as `unknown`. A step checks its ownership before `prepare`, and aborts after a delete.
 
 **Limits.** A `dbos1` reference names no database, so its stream stays open. A delete between `prepare` and the outcome destroys the
-checkpoint, so an operator must decide that attempt.
+checkpoint, so an operator must decide that attempt. Until then the stream gets no end marker. No safe default exists: an abort
+could lose a checkpointed step's records, and a commit could publish a failed attempt's.
 
-**Test.** `dbos.test.js`.
+**Test.** `dbos.test.js`, with an expected failure for the prepared attempt.

@@ -12,7 +12,8 @@ prepares and aborts an empty task 0 before its first step. That delivers the ear
 
 **Cost.** Two Postgres queries per attempt, and three requests per dequeued execution. The 0.2.0 adapter is fenced in a workflow
 that this one has written to. The number contains Postgres's clock: if that goes back past the previous dequeue, all steps of the
-recovery are fenced, where only the interrupted one was.
+recovery are fenced, where only the interrupted one was. That stays open: `recoveryAttempts` alone restarts at `resumeWorkflow`, and
+the stream's description does not include its highest run.
 
-**Test.** `dbos.test.js`. On real processes, 560 random workflows with nested steps, kills, pauses and a change from the 0.2.0 adapter
+**Test.** `dbos.test.js`, with an expected failure for the clock. On real processes, 560 random workflows with nested steps, kills, pauses and a change from the 0.2.0 adapter
 matched their checkpoints.

@@ -250,3 +250,71 @@ test.concurrent("a step inside a plain DBOS step commits only with its caller", 
     context.expect(transcript).toEqual(["tool 2", "step 2", "end:completed"]),
   );
 });
+
+test.concurrent.for([
+  ["after its sibling has committed", "serialInPlainStep", ["tool 1", "tool 2"]],
+  ["although its sibling fails", "overlappingInPlainStep", ["sibling"]],
+  ["although a parallel step starts during its commit", "delayedCommitInPlainStep", ["record", "record"]],
+  ["while a parallel step requests its outcome", "staleListingInPlainStep", ["tool", "parallel"]],
+])("a plain step's nested step commits %s", async ([, scenario, expectedRecords], context) => {
+  const { reader, startWorker, startResolver } = await createFixture(context, scenario);
+  await startWorker().waitForMessage("returned");
+  startResolver({ sweepIdleThresholdMs: 100 });
+  await reader.expectTranscript(...expectedRecords, "end:completed");
+});
+
+test.concurrent("a plain step's nested step is withdrawn if the recovery omits it", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "optionalInPlainStep");
+  context.expect(await startWorker("killed", "kill before commit").exited).toBe("SIGKILL");
+  await startWorker("recovered").waitForMessage("returned");
+  await context.expect.poll(() => reader.log, { timeout: 10_000 }).toContain("recovered 2");
+  await reader.expectTranscript("recovered 2", "end:completed");
+});
+
+test.concurrent(
+  "a step inside another stream's step joins only a caller of its own stream",
+  async (context) => {
+    const { reader, startWorker, startResolver } = await createFixture(context, "nestedInOtherStream");
+    await startWorker().waitForMessage("returned");
+    startResolver({ sweepIdleThresholdMs: 100 });
+    await reader.expectTranscript("tool 1", "tool 2", "question", "tool 1", "tool 2", "end:completed");
+  },
+);
+
+test.concurrent("a recovery withdraws a nested step that has a dbos1 reference", async (context) => {
+  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(
+    context,
+    "optionalInPlainStep",
+  );
+  context.expect(await startWorker("killed", "kill with dbos1 reference").exited).toBe("SIGKILL");
+  startWorker("recovered");
+  startResolver();
+  await context.expect.poll(() => dbos.listWorkflowSteps(stream)).not.toHaveLength(0);
+  const transcript = await Promise.race([reader.transcript, setTimeout(3000)]);
+  await expectFailure("A nested DBOS step that 0.2.0 prepared can block its stream", () =>
+    context.expect(transcript).toEqual(["recovered 2", "end:completed"]),
+  );
+});
+
+test.concurrent("a recovery writes after the Postgres clock has gone back", async (context) => {
+  const { reader, startWorker, startResolver } = await createFixture(context, "serial");
+  context.expect(await startWorker("killed", "kill before checkpoint").exited).toBe("SIGKILL");
+  context.expect(await startWorker("killed", "kill with clock ahead").exited).toBe("SIGKILL");
+  await startWorker("recovered").waitForMessage("returned");
+  startResolver({ sweepIdleThresholdMs: 100 });
+  const transcript = await reader.transcript;
+  await expectFailure("A Postgres clock that goes back fences a DBOS recovery", () =>
+    context.expect(transcript).toEqual(["recovered 1", "recovered 2", "end:completed"]),
+  );
+});
+
+test.concurrent("a workflow that is deleted with a prepared attempt gets an end marker", async (context) => {
+  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "serial");
+  context.expect(await startWorker("killed", "kill before checkpoint").exited).toBe("SIGKILL");
+  await dbos.deleteWorkflow(stream);
+  startResolver({ sweepIdleThresholdMs: 100 });
+  const transcript = await Promise.race([reader.transcript, setTimeout(3000)]);
+  await expectFailure("A DBOS workflow that is deleted with a prepared attempt gets no end marker", () =>
+    context.expect(transcript).toEqual(["end:unknown"]),
+  );
+});

@@ -1,6 +1,7 @@
 // Connects DBOS to epochstream. docs/adapting-an-engine.md explains each choice.
 /** @import { DBOSClient, StepConfig } from "@dbos-inc/dbos-sdk" */
 /** @import { EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
+import { AsyncLocalStorage } from "node:async_hooks";
 import { DBOS } from "@dbos-inc/dbos-sdk";
 import { assertStillOwnsWorkflow } from "@dbos-inc/dbos-sdk/datasource";
 import { EpochStreamError } from "epochstream";
@@ -20,6 +21,13 @@ const CONCURRENT_OPEN_CODES = ["FENCED", "STREAM_CLOSED", "WRITER_CONFLICT"];
 const UNUSED_STEP_ID = Number.MAX_SAFE_INTEGER;
 /** @type {WeakMap<DBOSClient, string>} */
 const databaseIds = new WeakMap();
+/**
+ * The attempts of the enclosing `runStep` calls, by `outputKey`. `DBOS.stepStatus` cannot identify
+ * a caller, because sibling calls inside one plain step share it.
+ *
+ * @type {AsyncLocalStorage<Map<symbol, { write: (record: unknown) => Promise<void>, close: boolean }>>}
+ */
+const callerAttempts = new AsyncLocalStorage();
 
 /** Decides attempts from the checkpoints in DBOS's system database. */
 export class DbosOutcomeSource {
@@ -163,15 +171,13 @@ export async function openWorkflowStream(client, dbos, stream) {
   /** @type {Set<number>} */
   const pendingTasks = new Set();
   let taskCount = 0;
-  /**
-   * The key is `DBOS.stepStatus`, which is a new object for each attempt of a step.
-   *
-   * @type {WeakMap<object, { write: (record: unknown) => Promise<void>, close: boolean }>}
-   */
-  const attemptsByStepStatus = new WeakMap();
+  /** The tasks whose `runStep` call has thrown, and task 0, which never commits. */
+  const failedTasks = new Set([0]);
+  const outputKey = Symbol(stream);
 
   /**
-   * While this execution owns the workflow, only its pending tasks can add a checkpoint.
+   * While this execution owns the workflow, an attempt without a checkpoint has failed
+   * if it belongs to another execution or to `failedTasks`.
    *
    * @param {PreparedAttempt} attempt
    * @returns {Promise<Outcome>}
@@ -181,7 +187,7 @@ export async function openWorkflowStream(client, dbos, stream) {
     const [run, task] = attempt.epoch;
     const hasTaskEnded =
       parseReference(attempt.reference).workflowId === workflow.workflowID &&
-      !(run === executionNumber && pendingTasks.has(task));
+      (run !== executionNumber || failedTasks.has(task));
     const outcome = await source.getOutcome(attempt);
     return outcome === "running" && hasTaskEnded ? "failed" : outcome;
   };
@@ -231,12 +237,13 @@ export async function openWorkflowStream(client, dbos, stream) {
      */
     async runStep(step, { close = false, ...config }) {
       // DBOS calls a nested step as a function, without a checkpoint, retries or a timeout.
-      const callerAttempt = DBOS.stepStatus && attemptsByStepStatus.get(DBOS.stepStatus);
+      const callerAttempt = callerAttempts.getStore()?.get(outputKey);
       if (callerAttempt) {
         const result = await step(callerAttempt.write);
         callerAttempt.close ||= close;
         return result;
       }
+      const isNested = DBOS.isInStep();
       const task = ++taskCount;
       const concurrentTasks = [...pendingTasks];
       const runAttempt = async () => {
@@ -244,13 +251,13 @@ export async function openWorkflowStream(client, dbos, stream) {
         await assertStillOwnsWorkflow(workflow.workflowID);
         await (earlierRunResolution ??= resolveEarlierRuns());
         const { currentAttempt = 1, stepID = UNUSED_STEP_ID } = DBOS.stepStatus ?? {};
-        const writer = await openAttempt(task, currentAttempt, stepID, concurrentTasks);
+        // In a nested step, stepID is the caller's, whose checkpoint cannot decide this attempt.
+        const checkpointStepId = isNested ? UNUSED_STEP_ID : stepID;
+        const writer = await openAttempt(task, currentAttempt, checkpointStepId, concurrentTasks);
         const attempt = { write: writer.append.bind(writer), close };
-        if (DBOS.stepStatus) {
-          attemptsByStepStatus.set(DBOS.stepStatus, attempt);
-        }
+        const attempts = new Map(callerAttempts.getStore()).set(outputKey, attempt);
         try {
-          const result = await step(attempt.write);
+          const result = await callerAttempts.run(attempts, step, attempt.write);
           // A prepared attempt of a deleted workflow has no outcome, and would block the end marker.
           await assertStillOwnsWorkflow(workflow.workflowID);
           await writer.prepare({ close: attempt.close });
@@ -262,13 +269,18 @@ export async function openWorkflowStream(client, dbos, stream) {
       };
 
       pendingTasks.add(task);
-      const { result, writerId } = await DBOS.runStep(runAttempt, config).finally(() =>
-        pendingTasks.delete(task),
-      );
-      // Replay repeats the commit, which delivers one that a crash lost. A nested step has no checkpoint for that.
-      const commit = client.admin.deliverOutcome(writerId, "completed");
-      await (DBOS.isInStep() ? commit : commit.catch(logLostOutcome));
-      return result;
+      try {
+        const { result, writerId } = await DBOS.runStep(runAttempt, config).finally(() =>
+          pendingTasks.delete(task),
+        );
+        // Replay repeats the commit, which delivers one that a crash lost. A nested step has no checkpoint for that.
+        const commit = client.admin.deliverOutcome(writerId, "completed");
+        await (isNested ? commit : commit.catch(logLostOutcome));
+        return result;
+      } catch (error) {
+        failedTasks.add(task);
+        throw error;
+      }
     },
   };
 }

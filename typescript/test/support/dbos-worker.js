@@ -1,5 +1,6 @@
 // A DBOS process for dbos.test.js. Its records start with `label`, and it injects `fault` into its first step.
-import { once } from "node:events";
+import { EventEmitter, once } from "node:events";
+import { setTimeout } from "node:timers/promises";
 import { DBOS, DBOSClient } from "@dbos-inc/dbos-sdk";
 import { EpochStreamClient, EpochStreamError } from "epochstream";
 import { openWorkflowStream } from "../../examples/dbos/adapter.js";
@@ -19,11 +20,12 @@ client.openAttempt = async (options) => {
   }
   // Has the effect of the server option --attempt-timeout-ms=1.
   const defaults = fault === "short default timeout" ? { timeoutMs: 1 } : {};
-  const writer = await openAttempt({ ...defaults, ...options });
+  const overrides = fault === "kill with dbos1 reference" ? { reference: `dbos1/0/${stream}` } : {};
+  const writer = await openAttempt({ ...defaults, ...options, ...overrides });
   const prepare = writer.prepare.bind(writer);
   writer.prepare = async (options) => {
     await prepare(options);
-    if (fault === "kill before checkpoint") {
+    if (["kill before checkpoint", "kill with clock ahead", "kill with dbos1 reference"].includes(fault)) {
       process.kill(process.pid, "SIGKILL");
     } else if (fault === "pause before checkpoint") {
       await new Promise((resolve) => process.send("prepared", resolve));
@@ -36,6 +38,13 @@ if (fault === "kill before commit") {
   client.admin.deliverOutcome = () => process.kill(process.pid, "SIGKILL");
 } else if (fault === "drop commits") {
   client.admin.deliverOutcome = async () => {};
+} else if (fault === "kill with clock ahead") {
+  // Has the effect of a Postgres clock that was 10 minutes ahead at this execution's dequeue.
+  const getWorkflow = dbos.getWorkflow.bind(dbos);
+  dbos.getWorkflow = async (workflowId) => {
+    const workflow = await getWorkflow(workflowId);
+    return { ...workflow, dequeuedAt: workflow.dequeuedAt + 600_000 };
+  };
 }
 
 const scenarios = {
@@ -93,6 +102,93 @@ const scenarios = {
     if (fault === "kill between steps") {
       process.kill(process.pid, "SIGKILL");
     }
+    await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+  },
+  async serialInPlainStep(output) {
+    const callModel = async () => {
+      await output.runStep((write) => write("tool 1"), { name: "tool" });
+      await output.runStep((write) => write("tool 2"), { name: "tool" });
+    };
+    await DBOS.runStep(callModel, { name: "first", ...RETRIES });
+  },
+  async overlappingInPlainStep(output) {
+    const callModel = async () => {
+      const events = new EventEmitter();
+      const sibling = once(events, "start").then(() =>
+        output.runStep((write) => write("sibling"), { name: "sibling" }),
+      );
+      const failAfterSibling = async () => {
+        events.emit("start");
+        await sibling;
+        throw new Error("injected failure");
+      };
+      await output.runStep(failAfterSibling, { name: "tool" }).catch(() => sibling);
+    };
+    await DBOS.runStep(callModel, { name: "first" });
+  },
+  async delayedCommitInPlainStep(output) {
+    const events = new EventEmitter();
+    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
+    // Delays the first commit until the parallel step has delivered a decided outcome, or for 2 s.
+    client.admin.deliverOutcome = async (...commitArguments) => {
+      client.admin.deliverOutcome = async (attempt, outcome) => {
+        await deliverOutcome(attempt, outcome);
+        events.emit(outcome);
+      };
+      events.emit("commit");
+      await Promise.race([once(events, "failed"), once(events, "completed"), setTimeout(2000)]);
+      await deliverOutcome(...commitArguments);
+    };
+    const callModel = () => output.runStep((write) => write("record"), { name: "tool" });
+    await Promise.allSettled([
+      DBOS.runStep(callModel, { name: "first" }),
+      once(events, "commit").then(() => output.runStep((write) => write("record"), { name: "parallel" })),
+    ]);
+  },
+  async staleListingInPlainStep(output) {
+    const events = new EventEmitter();
+    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
+    // The first commit completes between the parallel step's IN_DOUBT reply and its getOutcome call.
+    client.admin.deliverOutcome = async (...commitArguments) => {
+      client.admin.deliverOutcome = deliverOutcome;
+      events.emit("commit");
+      await once(events, "getOutcome");
+      await deliverOutcome(...commitArguments);
+    };
+    client.openAttempt = (options) =>
+      openAttempt({
+        ...options,
+        async getOutcome(attempt) {
+          events.emit("getOutcome");
+          await caller;
+          return options.getOutcome(attempt);
+        },
+      });
+    const callModel = () => output.runStep((write) => write("tool"), { name: "tool" });
+    const caller = DBOS.runStep(callModel, { name: "first" });
+    await once(events, "commit");
+    await output.runStep((write) => write("parallel"), { name: "parallel" });
+  },
+  async nestedInOtherStream(output) {
+    const otherOutput = await openWorkflowStream(client, dbos, `${stream}-other`);
+    const callTools = async () => {
+      await output.runStep((write) => write("tool 1"), { name: "tool" });
+      await output.runStep((write) => write("tool 2"), { name: "tool" });
+    };
+    await otherOutput.runStep(callTools, { name: "first" });
+    const callModel = async (write) => {
+      await write("question");
+      await otherOutput.runStep(callTools, { name: "tools" });
+    };
+    await output.runStep(callModel, { name: "second" });
+  },
+  async optionalInPlainStep(output) {
+    const callModel = async () => {
+      if (label === "killed") {
+        await output.runStep((write) => write("tool"), { name: "tool" });
+      }
+    };
+    await DBOS.runStep(callModel, { name: "first" });
     await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
   },
   async finallyBlock(output) {

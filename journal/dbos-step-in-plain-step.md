@@ -1,0 +1,25 @@
+# Steps inside a plain DBOS step failed, lost records or blocked the stream
+
+An independent model-run test of the fixes for [nested steps](dbos-nested-step.md), [zombies](dbos-zombie-step.md) and
+[unserializable results](dbos-unserializable-result.md) found three regressions. Each needs an `output.runStep` inside a plain DBOS step.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| The second call got `append after prepare or abort`, or lost its records if an overlapping sibling failed | The adapter found the caller's attempt by `DBOS.stepStatus`, which siblings share | An `AsyncLocalStorage` holds the enclosing attempts, so only descendants join one |
+| A parallel step aborted a nested step whose commit was in flight | A task that was not pending and had no checkpoint counted as failed | A task of this execution without a checkpoint has failed only if its `runStep` call threw |
+| After a kill between `prepare` and the commit, a recovery that omitted the call got `IN_DOUBT` | The reference named the caller's step, whose checkpoint has no writer id | The reference names a step id that never has a checkpoint, so the next execution or the resolver aborts the attempt |
+
+**Rejected.** Counting a task as running only until its commit returns. The commit can complete between a parallel step's `IN_DOUBT`
+reply and its `getOutcome` call, and that step then got `OUTCOME_CONFLICT`.
+
+**Cost.** An execution keeps one number per failed step. If a nested step commits and its workflow ends between the resolver's listing
+and its `getOutcome` call, the resolver sends an abort, which the cluster refuses.
+
+**Open.** An attempt that the 0.2.0 adapter prepared still names its caller's step. If this adapter recovers the workflow and the caller
+completes without a write, the next step gets `IN_DOUBT` until an operator decides the attempt. The 0.2.0 adapter also returned
+after a lost commit, so the caller's checkpoint fits both outcomes. Resolving earlier runs at the workflow's start would precede that
+checkpoint, but a cluster outage would then delay or fail each recovery outside its steps' retries.
+
+**Test.** `dbos.test.js`, with an expected failure for the open case.
+On real processes, 725 random workflows with kills, pauses and an upgrade from the 0.2.0 adapter matched their checkpoints.
+Another 200, with overlapping steps inside plain steps and delayed commits, matched their results.
