@@ -30,6 +30,8 @@ test("a reader detects a paused node by its silence and moves to another", async
     ([url, { signal }]) => url.includes("/v1/events") && !signal.aborted,
   );
   const readerNode = cluster.nodes.find((node) => eventsUrl.startsWith(`${node.httpUrl}/`));
+  // A node that was starved of CPU time may already have ended an earlier connection.
+  const earlierErrorCount = reader.retryErrors.length;
   process.kill(readerNode.pid, "SIGSTOP");
   try {
     await appendRecords(writer, ["c"]);
@@ -39,7 +41,7 @@ test("a reader detects a paused node by its silence and moves to another", async
     process.kill(readerNode.pid, "SIGCONT");
   }
   expect(await reader.finished).toEqual(["a", "b", "c"]);
-  expect(reader.retryErrors[0].message).toMatch(
+  expect(reader.retryErrors[earlierErrorCount].message).toMatch(
     new RegExp(`${readerNode.httpUrl} sent nothing for [12]\\d{3} ms`),
   );
 });
