@@ -222,8 +222,13 @@ public final class GroupSalvage {
   /** Returns the position of the last entry. */
   private LogPosition readEntries(SnapshotMarker start, Consumer<LogEntry> visitor) {
     LogPosition last = new LogPosition(start.term(), start.index());
-    for (LogEntry entry = readSuccessor(last); entry != null; entry = readSuccessor(last)) {
+    boolean isTermCommitted = true;
+    for (LogEntry entry = readSuccessor(last, isTermCommitted);
+        entry != null;
+        entry = readSuccessor(last, isTermCommitted)) {
       visitor.accept(entry);
+      // A leader appends its second entry only once its first has committed.
+      isTermCommitted = entry.term() == last.term();
       last = new LogPosition(entry.term(), entry.index());
     }
     return last;
@@ -319,10 +324,20 @@ public final class GroupSalvage {
     return term >= firstDiscardedTerms.getOrDefault(source, Long.MAX_VALUE);
   }
 
-  private @Nullable LogEntry readSuccessor(LogPosition position) {
+  /**
+   * Reads the entry that provably follows {@code position}, or returns null.
+   *
+   * @param isTermCommitted whether the term of {@code position} has a committed entry at or below
+   *     its index. Every later leader then has at least that term at the index, so the leader of
+   *     the next term has exactly that term before its first entry
+   */
+  private @Nullable LogEntry readSuccessor(LogPosition position, boolean isTermCommitted) {
     for (ScannedLog log : sources) {
       ScannedGroup source = log.getGroup(groupId);
-      LogEntry entry = source.readSuccessor(position.index(), position.term());
+      LogEntry entry = log.readSuccessor(groupId, position.index(), position.term(), sources);
+      if (entry == null && isTermCommitted) {
+        entry = readFirstEntryOfTerm(source, position.index() + 1, position.term() + 1);
+      }
       if (entry != null
           && entry.index() <= supersededLogs.getLastUsableIndex(log)
           && !isDiscarded(source, entry.term())) {
@@ -330,5 +345,17 @@ public final class GroupSalvage {
       }
     }
     return null;
+  }
+
+  /** Returns null unless {@code index} has the empty entry that starts {@code term}. */
+  private static @Nullable LogEntry readFirstEntryOfTerm(
+      ScannedGroup source, long index, long term) {
+    LogEntry entry = source.readEntry(index);
+    return entry != null
+            && entry.term() == term
+            && entry.kind() == ReplicaLog.DATA_ENTRY
+            && entry.payload().length == 0
+        ? entry
+        : null;
   }
 }

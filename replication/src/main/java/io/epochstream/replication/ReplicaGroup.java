@@ -3,8 +3,9 @@ package io.epochstream.replication;
 /** This node's replica of one Raft group. All calls and callbacks are on the shard loop. */
 public interface ReplicaGroup {
   /**
-   * Appends {@code entry} to the log. Valid between {@link
-   * ReplicatedStateMachine#onLeadershipGained} and {@link ReplicatedStateMachine#onLeadershipLost}.
+   * Appends {@code entry} to the log. It must not be empty, which marks the start of a term. Valid
+   * between {@link ReplicatedStateMachine#onLeadershipGained} and {@link
+   * ReplicatedStateMachine#onLeadershipLost}.
    *
    * <p>Within that interval the applied entries are exactly a prefix of the proposed ones, in order
    * and as the same array instances. If an entry cannot be appended, leadership is reported lost.

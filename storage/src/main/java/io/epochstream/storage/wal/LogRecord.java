@@ -1,6 +1,7 @@
 package io.epochstream.storage.wal;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
     Type(int code) {
       this.code = (byte) code;
     }
+  }
+
+  /** Supplies the payloads that intact copies of an entry have. */
+  interface PayloadSource {
+    List<byte[]> listPayloads(int groupId, long index);
   }
 
   static LogRecord ofIndex(Type type, int groupId, long index) {
@@ -92,6 +98,32 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
       if (type.code == code) {
         return new LogRecord(
             type, buffer.getInt(), buffer.getLong(), buffer.getLong(), buffer.getInt(), payload);
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Like {@link #readRecord}, but replaces a damaged payload with the one from {@code copies} that
+   * matches the record's checksum.
+   */
+  static @Nullable LogRecord reconstructRecord(ByteBuffer input, long salt, PayloadSource copies) {
+    ByteBuffer stored = input.slice();
+    LogRecord record = readRecord(input, salt);
+    if (record != null || stored.remaining() < HEADER_BYTES) {
+      return record;
+    }
+    int payloadLength = stored.position(Integer.BYTES).getInt();
+    if (stored.get() != Type.ENTRY.code || payloadLength > stored.limit() - HEADER_BYTES) {
+      return null;
+    }
+    for (byte[] payload : copies.listPayloads(stored.getInt(), stored.getLong())) {
+      if (payload.length == payloadLength) {
+        ByteBuffer candidate = ByteBuffer.allocate(HEADER_BYTES + payloadLength);
+        record = readRecord(candidate.put(stored.slice(0, HEADER_BYTES)).put(payload).flip(), salt);
+        if (record != null) {
+          return record;
+        }
       }
     }
     return null;

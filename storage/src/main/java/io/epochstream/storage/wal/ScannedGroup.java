@@ -9,6 +9,8 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the intact blocks of a {@link ScannedLog} hold of one group. */
@@ -100,6 +102,11 @@ public final class ScannedGroup {
    * gap may hide a truncation, so only an entry of the same term is known to continue across one.
    */
   public @Nullable LogEntry readSuccessor(long index, long term) {
+    return readSuccessor(index, term, gapIndex -> true);
+  }
+
+  /** Also continues across each gap, counted from 0, for which {@code mayHideChange} is false. */
+  @Nullable LogEntry readSuccessor(long index, long term, IntPredicate mayHideChange) {
     Slot previous = slots.get(index);
     Slot next = slots.get(index + 1);
     if (next == null || next.location() == null) {
@@ -110,8 +117,15 @@ public final class ScannedGroup {
             || next.term() == term
             || (previous != null
                 && previous.term() == term
-                && previous.gapCount() == next.gapCount());
+                && previous.gapCount() <= next.gapCount()
+                && IntStream.range(previous.gapCount(), next.gapCount()).noneMatch(mayHideChange));
     return isSuccessor ? next.location().readEntry() : null;
+  }
+
+  /** Reads the entry at {@code index}, or returns null if no intact block has it. */
+  public @Nullable LogEntry readEntry(long index) {
+    EntryLocation location = findLocation(index);
+    return location == null ? null : location.readEntry();
   }
 
   /**

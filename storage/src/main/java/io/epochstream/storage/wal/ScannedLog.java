@@ -6,10 +6,14 @@ import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.ZeroFillingFile;
 import java.io.Closeable;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The intact blocks of a log that may be damaged anywhere. It changes no file. All methods block.
@@ -17,10 +21,14 @@ import java.util.TreeMap;
 public final class ScannedLog implements Closeable {
   private final List<DiskFile> files = new ArrayList<>();
   private final SortedMap<Integer, ScannedGroup> groups = new TreeMap<>();
+  private final Map<Integer, DamagedRange> rangesByGapIndex = new HashMap<>();
   private final boolean isAbsent;
   private long endPosition = -1;
   private int gapCount;
   private boolean hasRecoveredHeader;
+
+  /** A gap that lies within one segment. */
+  private record DamagedRange(Segment segment, long startOffset, long endOffset) {}
 
   /** Throws {@link IllegalStateException} if a segment does not belong to {@code owner}. */
   public ScannedLog(Disk disk, StorageOwner owner) {
@@ -67,9 +75,40 @@ public final class ScannedLog implements Closeable {
     return groups.getOrDefault(groupId, new ScannedGroup());
   }
 
+  /**
+   * Like {@link ScannedGroup#readSuccessor(long, long)}, but also continues across gaps whose
+   * records can be reconstructed from {@code copies} and change no entry of {@code groupId}.
+   */
+  public @Nullable LogEntry readSuccessor(
+      int groupId, long index, long term, List<ScannedLog> copies) {
+    return getGroup(groupId)
+        .readSuccessor(index, term, gapIndex -> mayHideChange(gapIndex, groupId, copies));
+  }
+
   @Override
   public void close() {
     files.forEach(DiskFile::close);
+  }
+
+  private boolean mayHideChange(int gapIndex, int groupId, List<ScannedLog> copies) {
+    DamagedRange range = rangesByGapIndex.get(gapIndex);
+    if (range == null) {
+      return true;
+    }
+    LogRecord.PayloadSource payloads =
+        (recordGroupId, index) ->
+            copies.stream()
+                .map(copy -> copy.getGroup(recordGroupId).readEntry(index))
+                .filter(Objects::nonNull)
+                .map(LogEntry::payload)
+                .toList();
+    List<LogRecord> records =
+        range.segment().reconstructRecords(range.startOffset(), range.endOffset(), payloads);
+    return records == null
+        || records.stream()
+            .anyMatch(
+                record ->
+                    record.groupId() == groupId && record.type() != LogRecord.Type.HARD_STATE);
   }
 
   /** A block of the segment should end at {@code knownPosition}. */
@@ -99,7 +138,13 @@ public final class ScannedLog implements Closeable {
         offset = segment.findBlockAfter(offset, fileSize);
         continue;
       }
-      gapCount += segment.basePosition + offset == endPosition ? 0 : 1;
+      long expectedOffset = endPosition - segment.basePosition;
+      if (offset != expectedOffset) {
+        if (expectedOffset >= Segment.HEADER_BYTES) {
+          rangesByGapIndex.put(gapCount, new DamagedRange(segment, expectedOffset, offset));
+        }
+        gapCount++;
+      }
       long position = segment.basePosition + offset + Segment.BLOCK_HEADER_BYTES;
       for (LogRecord record : block.records()) {
         groups

@@ -283,6 +283,31 @@ final class Segment {
         : null;
   }
 
+  /**
+   * Returns all records of the damaged blocks in {@code [startOffset, endOffset)}, or null if a
+   * header is damaged or {@code copies} lacks a damaged payload.
+   */
+  @Nullable List<LogRecord> reconstructRecords(
+      long startOffset, long endOffset, LogRecord.PayloadSource copies) {
+    List<LogRecord> records = new ArrayList<>();
+    for (long offset = startOffset; offset != endOffset; ) {
+      BlockHeader header = readBlockHeader(offset, endOffset);
+      long bodyOffset = offset + BLOCK_HEADER_BYTES;
+      if (header == null || bodyOffset + header.recordBytes() + header.paddingBytes() > endOffset) {
+        return null;
+      }
+      for (ByteBuffer body = readBytes(bodyOffset, header.recordBytes()); body.hasRemaining(); ) {
+        LogRecord record = LogRecord.reconstructRecord(body, salt, copies);
+        if (record == null) {
+          return null;
+        }
+        records.add(record);
+      }
+      offset = bodyOffset + header.recordBytes() + header.paddingBytes();
+    }
+    return records;
+  }
+
   /** Returns the offset of the first valid block header above {@code offset}, or -1. */
   long findBlockAfter(long offset, long fileSize) {
     for (long start = Disk.alignUp(offset + 1, Disk.MIN_BLOCK_BYTES);
