@@ -221,6 +221,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [dbos-long-step](dbos-long-step.md) | A DBOS step could not run for over an hour |
 | [dbos-nested-step](dbos-nested-step.md) | A nested DBOS step duplicated its records and fenced the recovery |
 | [dbos-recovery-limit](dbos-recovery-limit.md) | A DBOS workflow past its recovery limit got no end marker |
+| [dbos-step-in-plain-step](dbos-step-in-plain-step.md) | Steps inside a plain DBOS step failed, lost records or blocked the stream |
 | [dbos-unserializable-result](dbos-unserializable-result.md) | An unserializable DBOS result blocked the next step |
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
 | [dbos-zombie-step](dbos-zombie-step.md) | A DBOS zombie's next step fenced its successor |
@@ -237,6 +238,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [drain-without-target](drain-without-target.md) | A drain was accepted although only dead machines could take its replicas |
 | [early-continuation](early-continuation.md) | Valid text was refused before its preceding attempt opened |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
+| [emptied-node-blocks-history-selection](emptied-node-blocks-history-selection.md) | An emptied node blocked the selection of the stopped history |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [escaped-record-heap](escaped-record-heap.md) | A record of control characters exhausted a small heap |
@@ -310,6 +312,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [producer-row-size](producer-row-size.md) | One producer's row could exceed a snapshot's frame |
 | [provisional-incomplete-character](provisional-incomplete-character.md) | The provisional view omitted an incomplete character |
 | [provisional-split-character](provisional-split-character.md) | The provisional view altered a character that two attempts split |
+| [queued-split-after-discard](queued-split-after-discard.md) | A queued split crashed a node that had discarded the log |
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [recover-ineffective-after-restore](recover-ineffective-after-restore.md) | `cluster recover` needed two runs after a restore across a forced recovery |
 | [recover-misses-child-shard](recover-misses-child-shard.md) | The child of a missed split needed a second `cluster recover` |
@@ -339,6 +342,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [restore-across-forced-recovery](restore-across-forced-recovery.md) | A restore from before a forced recovery replaced moved shards and stopped the others |
 | [restore-merges-two-logs](restore-merges-two-logs.md) | A restored replica appended a later log to its own |
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
+| [restored-node-awaits-removed-voters](restored-node-awaits-removed-voters.md) | A restored node waits for removed voters |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
 | [reused-forced-term](reused-forced-term.md) | A second forced recovery from one backup reuses the terms of the first |
 | [reused-id-invalid-part](reused-id-invalid-part.md) | A stopped answer that reused a call id replayed as an invalid message |
@@ -359,6 +363,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-reports-moved-shard](salvage-reports-moved-shard.md) | A salvage reported a moved shard like a lost one |
 | [salvage-sources](salvage-sources.md) | A salvage rolled a node back to an old quarantine entry |
 | [salvage-split-replay](salvage-split-replay.md) | A salvage could not replay a shard that had split |
+| [salvage-term-change](salvage-term-change.md) | A salvage dropped intact entries after a leader change |
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
 | [salvage-twice-replaced-log](salvage-twice-replaced-log.md) | A replaced log overrode a peer's log after two salvages by 0.2.0 |
 | [salvage-waiting-shard](salvage-waiting-shard.md) | A repeated salvage can ignore the damaged state of a shard that never ran |
@@ -394,6 +399,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
 | [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
+| [stopped-node-stops-restored-node](stopped-node-stops-restored-node.md) | A stopped node stopped a restored node that started late |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
