@@ -216,7 +216,7 @@ final class ClusterApi {
     }
   }
 
-  /** A node that refuses the connection itself answers in plain text, as a proxy may. */
+  /** A node refuses a connection without TLS in plain text, as a proxy may any request. */
   private static String readErrorDetail(HttpResponse<InputStream> response) throws IOException {
     if (response.headers().allValues("Content-Type").contains("application/problem+json")) {
       return formatProblem(parseBody(response.body()));

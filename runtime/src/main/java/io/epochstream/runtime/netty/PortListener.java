@@ -69,14 +69,23 @@ public final class PortListener implements AutoCloseable {
 
   static ByteBuf createRefusal(ByteBuf requestStart, String status, String detail) {
     boolean isHead = requestStart.toString(US_ASCII).startsWith("HEAD");
+    boolean isUnavailable = status.startsWith("503");
+    String body =
+        isUnavailable
+            ? "{\"status\":503,\"title\":\"Service Unavailable\",\"code\":\"UNAVAILABLE\",\"detail\":\""
+                + detail.replace("\\", "\\\\").replace("\"", "\\\"")
+                + "\"}\n"
+            : detail + "\n";
     String response =
         "HTTP/1.1 "
             + status
-            + (status.startsWith("503") ? "\r\nRetry-After: 1" : "")
-            + "\r\nConnection: close\r\nContent-Type: text/plain\r\nContent-Length: "
-            + (detail.length() + 1)
+            + (isUnavailable ? "\r\nRetry-After: 1" : "")
+            + "\r\nConnection: close\r\nContent-Type: "
+            + (isUnavailable ? "application/problem+json" : "text/plain")
+            + "\r\nContent-Length: "
+            + body.length()
             + "\r\n\r\n"
-            + (isHead ? "" : detail + "\n");
+            + (isHead ? "" : body);
     return Unpooled.copiedBuffer(response, US_ASCII);
   }
 

@@ -77,6 +77,8 @@ class ClusterDiscoveryTest {
                     assertThat(sendRequest(url, "GET", "/readyz", "").body())
                         .contains(seeds.get(1) + "] did not answer"));
         assertThat(sendRequest(url, "GET", "/readyz", "").statusCode()).isEqualTo(503);
+        assertThat(sendRequest(url, "GET", "/v1/stream/s", "").body())
+            .contains("\"status\":503", "\"code\":\"UNAVAILABLE\"");
         assertThat(sendRequest(url, "GET", "/healthz", "").statusCode()).isEqualTo(200);
       }
       cluster.startNode(0);
