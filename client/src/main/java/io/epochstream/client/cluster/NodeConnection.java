@@ -23,6 +23,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** Exceeds the ping interval, so that an idle connection needs no heartbeat. */
   private static final int HEARTBEAT_AFTER_TICKS = 30;
 
+  /** With this many TTL renewals in flight, further ones overtake no other request. */
+  private static final int RENEWAL_WINDOW_REQUESTS = WireProtocol.WINDOW_REQUESTS / 4;
+
   private final EventLoop loop;
   private final long helloNanos;
   private final Topology topology;
@@ -44,8 +49,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final HeldAppends heldAppends;
   private final LivenessMonitor liveness;
 
-  /** By id. Those from {@link #nextUnsentId} on form the send queue. */
+  /** By id. The unsent ones from {@link #nextUnsentId} on form the send queue. */
   private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
+
+  /** The TTL renewals in the send queue, oldest first. */
+  private final Set<PendingRequest> queuedRenewals = new LinkedHashSet<>(0);
 
   private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>(0);
   private final LongSet standbyIds = new LongOpenHashSet(0);
@@ -53,6 +61,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private long nextUnsentId;
   private long nextSubscriptionId;
   private int inFlightCount;
+  private int inFlightRenewalCount;
   private long inFlightBytes;
   private int largestInFlightBytes;
   private int largestPayloadBytes;
@@ -141,6 +150,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     request.sent = false;
     request.id = nextRequestId++;
     requests.put(request.id, request);
+    if (request.isTtlRenewal()) {
+      queuedRenewals.add(request);
+    }
     flushTimer.addRequest(request.startNanos, mayLinger);
     flushTimer.addQueuedBytes(request.getCostBytes());
   }
@@ -168,6 +180,13 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       requests.remove(request.id);
     }
     request.connection = null;
+    if (request.isTtlRenewal()) {
+      if (request.sent) {
+        inFlightRenewalCount--;
+      } else {
+        queuedRenewals.remove(request);
+      }
+    }
     if (request.sent) {
       inFlightBytes -= request.getCostBytes();
       if (--inFlightCount == 0) {
@@ -230,6 +249,12 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   private void flushMessages() {
     encoder.setTime(flushTimer.startFlush());
+    // A renewal has no order with other requests, and the send queue can outlast its TTL.
+    while (!queuedRenewals.isEmpty()
+        && inFlightRenewalCount < RENEWAL_WINDOW_REQUESTS
+        && isReady()) {
+      writeRequest(queuedRenewals.iterator().next());
+    }
     for (; nextUnsentId < nextRequestId && isReady(); nextUnsentId++) {
       windowFull =
           inFlightCount >= WireProtocol.WINDOW_REQUESTS
@@ -238,25 +263,33 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         break;
       }
       PendingRequest request = requests.get(nextUnsentId);
-      if (request != null) {
-        RequestPipeline pipeline = request.pipeline;
-        liveness.expectReply();
-        if (!encoder.writeRequest(
-            request.id,
-            request.buildRequest(),
-            pipeline.getRoutingHash(),
-            pipeline.needsForwarding())) {
-          refuseOversizedRequest(request.id);
-          continue;
-        }
-        request.sent = true;
-        inFlightCount++;
-        inFlightBytes += request.getCostBytes();
-        largestInFlightBytes = Math.max(largestInFlightBytes, request.getCostBytes());
-        largestPayloadBytes = Math.max(largestPayloadBytes, request.getPayloadBytes());
+      if (request != null && !request.sent) {
+        writeRequest(request);
       }
     }
     encoder.flush();
+  }
+
+  private void writeRequest(PendingRequest request) {
+    if (request.isTtlRenewal()) {
+      queuedRenewals.remove(request);
+    }
+    RequestPipeline pipeline = request.pipeline;
+    liveness.expectReply();
+    if (!encoder.writeRequest(
+        request.id,
+        request.buildRequest(),
+        pipeline.getRoutingHash(),
+        pipeline.needsForwarding())) {
+      refuseOversizedRequest(request.id);
+      return;
+    }
+    request.sent = true;
+    inFlightCount++;
+    inFlightRenewalCount += request.isTtlRenewal() ? 1 : 0;
+    inFlightBytes += request.getCostBytes();
+    largestInFlightBytes = Math.max(largestInFlightBytes, request.getCostBytes());
+    largestPayloadBytes = Math.max(largestPayloadBytes, request.getPayloadBytes());
   }
 
   /** Answers locally, because the node would close the connection and the request be resent. */

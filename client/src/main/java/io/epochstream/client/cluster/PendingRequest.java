@@ -143,10 +143,14 @@ final class PendingRequest {
    * behind a page. After a timeout, its repetition would wait behind that page and time out too.
    */
   boolean mayBeReceivingPage() {
-    return (request instanceof Query || request instanceof Command.RenewTtl)
+    return (request instanceof Query || isTtlRenewal())
         && sent
         && connection != null
         && connection.isReceivingFrame();
+  }
+
+  boolean isTtlRenewal() {
+    return request instanceof Command.RenewTtl;
   }
 
   boolean isOpen() {

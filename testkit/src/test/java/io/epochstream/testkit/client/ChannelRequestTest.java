@@ -169,6 +169,49 @@ class ChannelRequestTest extends ChannelFixture {
   }
 
   @Test
+  void boundedNumberOfRenewalsBypassesAFullSendWindow() {
+    openAttempt();
+    cluster.script = request -> ScriptedCluster.NO_RESPONSE;
+    overfillSendWindow();
+
+    sendRenewals(WireProtocol.WINDOW_REQUESTS);
+    cluster.runForMillis(50);
+
+    assertThat(countReceivedRequests(Command.RenewTtl.class)).isEqualTo(4096);
+    assertThat(countReceivedRequests(Query.Describe.class)).isEqualTo(WireProtocol.WINDOW_REQUESTS);
+  }
+
+  @Test
+  void renewalsCompleteWhileTheSendWindowStaysFull() {
+    openAttempt();
+    cluster.script = request -> request instanceof Query ? ScriptedCluster.NO_RESPONSE : null;
+    overfillSendWindow();
+
+    sendRenewals(10_000);
+    cluster.runForMillis(200);
+
+    assertThat(responses).hasSize(10_000).containsOnly(new Response.Done());
+    assertThat(countReceivedRequests(Command.RenewTtl.class)).isEqualTo(10_000);
+  }
+
+  private void overfillSendWindow() {
+    for (int i = 0; i < WireProtocol.WINDOW_REQUESTS + 100; i++) {
+      sendRequests(new Query.Describe("other" + i));
+    }
+    cluster.runForMillis(50);
+  }
+
+  private void sendRenewals(int renewalCount) {
+    for (int i = 0; i < renewalCount; i++) {
+      sendRequests(new Command.RenewTtl("s" + i));
+    }
+  }
+
+  private long countReceivedRequests(Class<?> requestType) {
+    return cluster.requests.stream().filter(requestType::isInstance).count();
+  }
+
+  @Test
   void serverRefusesRequestsBeyondItsBoundButAcceptsOutcomes() {
     client =
         cluster.createClient(
