@@ -34,9 +34,11 @@ final class AttemptEndpoint {
   private static final int OPERATION_BYTES = 768;
 
   private final ContentKindCache kindCache;
+  private final BatchPacer pacer;
 
-  AttemptEndpoint(ContentKindCache kindCache) {
+  AttemptEndpoint(ContentKindCache kindCache, BatchPacer pacer) {
     this.kindCache = kindCache;
+    this.pacer = pacer;
   }
 
   void executeOperation(HttpExchange exchange, String operation) {
@@ -59,6 +61,10 @@ final class AttemptEndpoint {
   }
 
   void executeBatch(HttpExchange exchange) {
+    pacer.submitBatch(exchange, () -> startBatch(exchange));
+  }
+
+  private void startBatch(HttpExchange exchange) {
     Batch batch =
         new Batch(
             exchange,

@@ -81,7 +81,8 @@ public final class HttpGateway {
     SseContext sseContext = new SseContext(loop, flushScheduler, saturation, outputBudget);
     EventEncoder encoder = new EventEncoder(loop);
 
-    AttemptEndpoint attempts = new AttemptEndpoint(new ContentKindCache(loop, channel));
+    AttemptEndpoint attempts =
+        new AttemptEndpoint(new ContentKindCache(loop, channel), new BatchPacer(loop));
     for (String operation : AttemptCommandParser.OPERATION_NAMES) {
       putRoute(
           HttpMethod.POST,

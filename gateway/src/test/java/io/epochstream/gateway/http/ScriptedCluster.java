@@ -16,6 +16,7 @@ final class ScriptedCluster extends ManualLoop implements ClusterChannel {
   final ArrayDeque<Consumer<Response>> callbacks = new ArrayDeque<>();
   final List<Request> requests = new ArrayList<>();
   final List<Subscriber> subscribers = new ArrayList<>();
+  Consumer<Request> requestListener = request -> {};
 
   void sendResponse(Response response) {
     callbacks.remove().accept(response);
@@ -25,6 +26,7 @@ final class ScriptedCluster extends ManualLoop implements ClusterChannel {
   public void send(Request request, Consumer<Response> callback) {
     requests.add(request);
     callbacks.add(callback);
+    requestListener.accept(request);
   }
 
   @Override

@@ -1,0 +1,128 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.testsupport.KnownIssues;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each batch advances the manual clock by {@link #batchDuration} when it starts. */
+class BatchPacerTest extends HttpConnectionFixture {
+  private static final int LARGE_PADDING_BYTES = 17 << 10;
+  private static final long TTL_MS = 2_000;
+
+  private final List<EmbeddedChannel> writerSockets = new ArrayList<>();
+  private final List<String> startedStreams = new ArrayList<>();
+  private final List<Long> renewalTimesMs = new ArrayList<>();
+  private Duration batchDuration = Duration.ofMillis(10);
+
+  @BeforeEach
+  void recordRequests() {
+    cluster.requestListener =
+        request -> {
+          if (request instanceof Command.Abort abort) {
+            startedStreams.add(abort.stream());
+            cluster.advanceClocks(batchDuration.toNanos());
+          } else if (request instanceof Command.RenewTtl) {
+            renewalTimesMs.add(cluster.currentTimeMillis());
+          }
+        };
+  }
+
+  @AfterEach
+  void closeWriterSockets() {
+    writerSockets.forEach(EmbeddedChannel::finishAndReleaseAll);
+  }
+
+  @Test
+  void tailRenewsDuringABurstOfLargeBatches() {
+    assertThat(measureRenewalIntervalMs(LARGE_PADDING_BYTES)).isLessThan(TTL_MS / 2 + 100);
+  }
+
+  @Test
+  void tailRenewsDuringABurstOfSmallBatches() throws Exception {
+    long intervalMs = measureRenewalIntervalMs(/* paddingBytes= */ 0);
+
+    KnownIssues.expectFailure(
+        "A short TTL can pass under an HTTP tail of an overloaded node",
+        () -> assertThat(intervalMs).isLessThan(TTL_MS));
+  }
+
+  @Test
+  void smallBatchOvertakesQueuedOnesAndADisconnectCancelsOne() {
+    sendBatches(4, LARGE_PADDING_BYTES);
+    writerSockets.get(2).close();
+    sendText(encodeBatch("small", /* paddingBytes= */ 0));
+    cluster.advanceTime(Duration.ZERO);
+
+    assertThat(startedStreams).containsExactly("w0", "w1", "small", "w3");
+  }
+
+  @Test
+  void queuedBatchIsRefusedAfterItsTimeoutAndNeverStarts() {
+    batchDuration = Duration.ofSeconds(1);
+    sendBatches(10, LARGE_PADDING_BYTES);
+    assertThat(sendText(encodeBatch("late", LARGE_PADDING_BYTES))).isEmpty();
+    cluster.advanceTime(Duration.ZERO);
+
+    assertThat(readText()).startsWith("HTTP/1.1 429");
+    assertThat(startedStreams).isNotEmpty().doesNotContain("late");
+    sendText(encodeBatch("next", LARGE_PADDING_BYTES));
+    assertThat(startedStreams).endsWith("next");
+  }
+
+  @Test
+  void queueTimeoutDoesNotRefuseAStartedBatch() {
+    sendBatches(2, LARGE_PADDING_BYTES);
+    sendText(encodeBatch("queued", LARGE_PADDING_BYTES) + encodeBatch("pipelined", 0));
+    cluster.advanceTime(Duration.ZERO);
+    cluster.advanceTime(Duration.ofSeconds(6));
+
+    assertThat(startedStreams).containsExactly("w0", "w1", "queued");
+    assertThat(readText()).isEmpty();
+  }
+
+  private long measureRenewalIntervalMs(int paddingBytes) {
+    Expiry expiry = new Expiry(TTL_MS, Expiry.UNSET);
+    var stream = new StreamInfo("s", 1, "application/json", 0, 0, false, null, expiry, "", 0, 0);
+    openTail().onChange(new StreamChange.Snapshot(stream, List.of()));
+
+    sendBatches(300, paddingBytes);
+    cluster.advanceTime(Duration.ZERO);
+
+    assertThat(startedStreams).isEqualTo(IntStream.range(0, 300).mapToObj(i -> "w" + i).toList());
+    return renewalTimesMs.stream().filter(timeMs -> timeMs > 0).findFirst().orElseThrow();
+  }
+
+  /** Delivers each batch on its own connection, and like one poll runs no timer meanwhile. */
+  private void sendBatches(int batchCount, int paddingBytes) {
+    for (int i = 0; i < batchCount; i++) {
+      EmbeddedChannel writerSocket = new EmbeddedChannel();
+      writerSockets.add(writerSocket);
+      gateway.installHandlers(writerSocket.pipeline());
+      writerSocket.writeInbound(Unpooled.copiedBuffer(encodeBatch("w" + i, paddingBytes), UTF_8));
+    }
+  }
+
+  private static String encodeBatch(String stream, int paddingBytes) {
+    String body =
+        """
+        {"operations":[{"op":"abort","stream":"%s","epoch":[0,1,1],"writer":"w"}]}%s
+        """
+            .formatted(stream, " ".repeat(paddingBytes));
+    return "POST /v1/attempts/batch HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s"
+        .formatted(body.length(), body);
+  }
+}
