@@ -393,6 +393,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [standbys-displace-readers](standbys-displace-readers.md) | Standby subscriptions took the memory of readers and requests |
 | [standbys-multiply-leader-traffic](standbys-multiply-leader-traffic.md) | After a restart, standby subscriptions received every record from the leader |
 | [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
+| [starting-node-error-code](starting-node-error-code.md) | A starting node's 503 had no `code` |
 | [starved-open](starved-open.md) | Newer opens starved the oldest of a short queue |
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
@@ -425,6 +426,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
 | [ttl-renewal-timer](ttl-renewal-timer.md) | A stream expired under a reader on a slow link |
 | [ttl-renewals-per-slow-frame](ttl-renewals-per-slow-frame.md) | Each slow upload renewed the TTL of every reader on its connection |
+| [ttl-under-gateway-overload](ttl-under-gateway-overload.md) | Streams expired under the HTTP tails of an overloaded gateway |
 | [two-writable-histories](two-writable-histories.md) | Two halves of a cluster accepted writes after a lost removal |
 | [typescript-merged-appends](typescript-merged-appends.md) | The TypeScript writer merged appends past the request limit |
 | [typescript-slow-transfers](typescript-slow-transfers.md) | Large requests and pages failed on slow links |
