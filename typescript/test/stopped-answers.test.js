@@ -632,3 +632,105 @@ test.each([1e18, 2 ** 60, -1e20])("the tool input %d stays a number", async (amo
   await chat.sendMessage({ text: "?" });
   expect(chat.lastMessage.parts.at(-1).input).toEqual({ amount });
 });
+
+const NEXT_REQUEST = [
+  { ...CALL, toolCallId: "next" },
+  { ...APPROVAL_REQUEST, toolCallId: "next", approvalId: "next" },
+];
+
+/** Reads an answer with two approval requests to its end, responds to the first, and stops the answer. */
+async function stopAfterStreamEnd({ approved = true, usesSavedMessages = false } = {}) {
+  const startAnswer = vi.fn(async ({ continuedMessage }) => {
+    const stream = `stopped/${crypto.randomUUID()}`;
+    const chunks = continuedMessage
+      ? FINAL_ANSWER
+      : [START_STEP, CALL, APPROVAL_REQUEST, ...NEXT_REQUEST, FINISH];
+    await commitRecords(client, stream, [0, 1, 1], chunks, { close: true });
+    return { stream };
+  });
+  const findAnswer = () => startAnswer.mock.results[0].value;
+  let chat = createPlainChat({ client, startAnswer, findAnswer });
+  await chat.sendMessage({ text: "?" });
+  if (usesSavedMessages) {
+    chat = createPlainChat({ client, startAnswer }, { messages: chat.messages });
+  }
+  await chat.addToolApprovalResponse({ id: "approval", approved });
+  chat.transport.markAnswerStopped(chat.id);
+  return { chat, startAnswer };
+}
+
+test.each([
+  ["an approved call", {}, "output-error"],
+  ["a denied call", { approved: false }, "output-denied"],
+  ["a saved message's approved call", { usesSavedMessages: true }, "output-error"],
+  ["an approved call after a failed startAnswer", { failsOnce: true }, "output-error"],
+])("after a stop after the stream's end, the next answer ends %s", async (_, options, expectedState) => {
+  const { chat, startAnswer } = await stopAfterStreamEnd(options);
+  await chat.addToolApprovalResponse({ id: "next", approved: true });
+  if (options.failsOnce) {
+    startAnswer.mockRejectedValueOnce(new Error("startAnswer failed"));
+    await chat.sendMessage();
+    expect(chat.status).toBe("error");
+  }
+  await chat.sendMessage();
+  const { messages, continuedMessage } = startAnswer.mock.lastCall[0];
+  const expectedStates = [expectedState, "approval-responded"];
+  expect(getToolStates({ lastMessage: continuedMessage })).toEqual(expectedStates);
+  expect(messages.at(-1)).toEqual(continuedMessage);
+  expect(getToolStates(chat)).toEqual(expectedStates);
+  await validateUIMessages({ messages });
+});
+
+test("a new approval of a request that a replay has reopened after a stop is sent", async () => {
+  const { chat, startAnswer } = await stopAfterStreamEnd();
+  await chat.resumeStream();
+  expect(getToolStates(chat)).toEqual(["approval-requested", "approval-requested"]);
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await chat.sendMessage();
+  const { continuedMessage } = startAnswer.mock.lastCall[0];
+  expect(getToolStates({ lastMessage: continuedMessage })[0]).toBe("approval-responded");
+});
+
+test("a stop after the stream's end shows an approved call as ended", async () => {
+  const { chat } = await stopAfterStreamEnd();
+  await expectFailure("A Stop after the stream's end still shows a call as approved", () =>
+    expect(getToolStates(chat)).toEqual(["output-error", "approval-requested"]),
+  );
+});
+
+test("an approval before another page's stop is not sent", async () => {
+  const answer = await startOpenAnswer([CALL, APPROVAL_REQUEST, FINISH_STEP]);
+  await expect.poll(() => getToolStates(answer.chat)).toEqual(["approval-requested"]);
+  const startAnswer = vi.fn().mockRejectedValue(new Error("startAnswer has no second answer"));
+  const secondChat = createPlainChat(
+    { client, startAnswer, findAnswer: () => ({ stream: answer.stream }) },
+    { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses },
+  );
+  const resumed = secondChat.resumeStream();
+  await expect.poll(() => getToolStates(secondChat)).toEqual(["approval-requested"]);
+  await secondChat.addToolApprovalResponse({ id: "approval", approved: true });
+  await stopOpenAnswer(answer);
+  await resumed;
+  expect(startAnswer).not.toHaveBeenCalled();
+  expect(getToolStates(secondChat)).toEqual(["output-error"]);
+});
+
+test("an approval after a stop and a reload is sent", async () => {
+  const { stream, chat } = await startOpenAnswer([CALL, APPROVAL_REQUEST, FINISH_STEP]);
+  await expect.poll(() => getToolStates(chat)).toEqual(["approval-requested"]);
+  const toolResults = chat.transport.markAnswerStopped(chat.id);
+  await chat.stop();
+  const startAnswer = vi.fn().mockRejectedValue(new Error("startAnswer has no second answer"));
+  const reloadedChat = createPlainChat(
+    { client, startAnswer, findAnswer: () => ({ stream }) },
+    { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses },
+  );
+  const resumed = reloadedChat.resumeStream();
+  await expect.poll(() => getToolStates(reloadedChat)).toEqual(["approval-requested"]);
+  await reloadedChat.addToolApprovalResponse({ id: "approval", approved: true });
+  await commitRecords(client, stream, [0, 3, 1], [{ type: "abort", toolResults }], { close: true });
+  await resumed;
+  await expectFailure("An approval after a Stop and a reload is discarded", () =>
+    expect(startAnswer).toHaveBeenCalledOnce(),
+  );
+});

@@ -5,7 +5,7 @@ import { EpochStreamError } from "../error.js";
 import { isIntegerText } from "../json.js";
 import { waitForBackoff } from "../node-pool.js";
 import type { ReadOptions } from "../reader.js";
-import { createStoppedResult } from "./answer-writer.js";
+import { createStoppedResult, STOPPED_TOOL_TEXT } from "./answer-writer.js";
 import { ChunkSequencer } from "./chunk-sequencer.js";
 import { type Chunk, convertMessage, mergeDeltas } from "./chunks.js";
 import { joinToolCallPages } from "./page-joiner.js";
@@ -63,6 +63,10 @@ interface AnswerState {
   isStopRequested: boolean;
   /** The approvals that had a response at the stop. Absent unless the answer is stopped. */
   stoppedApprovalIds?: Set<string>;
+  /** The approvals whose calls had a response but no result at a stop. The next answer to start ends those calls. */
+  approvalIdsToEnd?: Set<string>;
+  /** The results that `startAnswer` received in `continuedMessage`, and that the page's message lacks. */
+  initialResults?: Chunk[];
   /** Absent until the read has started. */
   getPageResults?: () => PageToolResult[];
 }
@@ -91,12 +95,17 @@ export class EpochStreamChatTransport<
    * which a replay restores the calls that this page has completed.
    */
   markAnswerStopped(chatId: string): PageToolResult[] {
-    const state = this.#answerStates.get(chatId);
-    if (state !== undefined) {
-      state.isStopRequested = true;
-      state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
-    }
-    return state?.getPageResults?.() ?? [];
+    const state: AnswerState = this.#answerStates.get(chatId) ?? { isStopRequested: false };
+    this.#answerStates.set(chatId, state);
+    state.isStopRequested = true;
+    state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
+    const parts = this.#options.getMessages?.(chatId).flatMap((message) => message.parts) ?? [];
+    state.approvalIdsToEnd = new Set(
+      parts.flatMap((part) =>
+        "toolCallId" in part && part.state === "approval-responded" ? part.approval.id : [],
+      ),
+    );
+    return state.getPageResults?.() ?? [];
   }
 
   /**
@@ -114,12 +123,21 @@ export class EpochStreamChatTransport<
   }
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
-    const state: AnswerState = { isStopRequested: false };
+    const approvalIdsToEnd = this.#answerStates.get(request.chatId)?.approvalIdsToEnd;
+    const state: AnswerState = { isStopRequested: false, approvalIdsToEnd };
     this.#answerStates.set(request.chatId, state);
-    const continuedMessage = findContinuedMessage(request);
+    let { messages } = request;
+    let continuedMessage = findContinuedMessage(request);
+    // No chunk could end these calls if the stop followed the end of the read.
+    if (continuedMessage && approvalIdsToEnd?.size) {
+      const { message, results } = endRespondedCalls(continuedMessage, approvalIdsToEnd);
+      messages = messages.map((original) => (original === continuedMessage ? message : original));
+      continuedMessage = message;
+      state.initialResults = results;
+    }
     const answerId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const answer = await this.#callBackend("startAnswer", request.abortSignal, () =>
-      this.#options.startAnswer({ ...request, answerId, continuedMessage }),
+      this.#options.startAnswer({ ...request, messages, answerId, continuedMessage }),
     );
     checkAnswer("startAnswer", answer);
     state.stream = answer.stream;
@@ -222,6 +240,11 @@ export class EpochStreamChatTransport<
       const message = adapter?.removeApprovalResponses(continuedMessage) ?? continuedMessage;
       yield* convertMessage(message).map(adaptChunk);
     }
+    if (!isReplay) {
+      yield* state.initialResults ?? [];
+    }
+    // Those calls have ended, or a replay reopens their requests for a new response.
+    state.approvalIdsToEnd = undefined;
     let isFinished = false;
     let firstOffset: number | undefined;
     const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber };
@@ -291,6 +314,28 @@ function closeStoppedApprovals(
     }
   }
   return { results, hasResponseAfterStop };
+}
+
+/** Returns a copy of `message` in which the open calls of `approvalIds` are stopped, and the equivalent chunks. */
+function endRespondedCalls<Message extends UIMessage>(
+  message: Message,
+  approvalIds: Set<string>,
+): { message: Message; results: Chunk[] } {
+  const results: Chunk[] = [];
+  const parts = message.parts.map((part) => {
+    if (
+      !("toolCallId" in part) ||
+      part.state !== "approval-responded" ||
+      !approvalIds.has(part.approval.id)
+    ) {
+      return part;
+    }
+    results.push(createStoppedResult(part.toolCallId, part.approval.approved));
+    return part.approval.approved
+      ? { ...part, state: "output-error", errorText: STOPPED_TOOL_TEXT }
+      : { ...part, state: "output-denied" };
+  });
+  return { message: { ...message, parts }, results };
 }
 
 /** Mirrors the SDK's choice of the message that it applies the answer's chunks to. */

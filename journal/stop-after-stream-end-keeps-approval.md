@@ -1,0 +1,16 @@
+# A Stop after the stream's end kept an earlier approval
+
+An independent model-run test of the chat transport approved one of two requests, pressed Stop after the stream's end, and approved the other.
+Both tools ran.
+
+**Cause.** The transport ended approved calls only at the stream's `end` event, which had passed.
+
+**Fix.** `markAnswerStopped` records the calls that have a response and no result, also in a page that has read no answer. If the next request
+continues their message, `startAnswer` receives them as ended, and the answer's first chunks end them in the page. The record outlasts a failed
+`startAnswer`. A replay clears it, because it reopens the requests.
+
+**Still open.** The page shows the call as `approval-responded` until that request, because a transport changes a message only through an open
+stream. The record is in memory, so an application that saves the page's own messages and reloads them restores the approval.
+
+**Test.** `stopped-answers.test.js`, "after a stop after the stream's end, the next answer ends", and the expected failure
+"a stop after the stream's end shows an approved call as ended".
