@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
     })
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 500;
+  private static final int MAX_CHANGE_SEND_COUNT = 10;
 
   record Progress(List<Integer> nodeIds, int remainingReplicaCount, boolean complete) {}
 
@@ -227,11 +228,29 @@ final class ClusterCommand {
       throws IOException, InterruptedException {
     String parameter = nodeIds.stream().map(String::valueOf).collect(Collectors.joining(","));
     JsonNode result =
-        new ClusterApi(options).sendRequest("POST", "/v1/cluster/" + action + "?node=" + parameter);
+        sendChange(new ClusterApi(options), "/v1/cluster/" + action + "?node=" + parameter);
     Iterable<JsonNode> changes = result.isArray() ? result : List.of(result);
     for (JsonNode change : changes) {
       options.printResult(
           change, "Node " + change.path("nodeId") + " is " + change.path("state").asText());
+    }
+  }
+
+  /** Resends after a 503, with which a node answers at once during the controller's election. */
+  private static JsonNode sendChange(ClusterApi api, String path)
+      throws IOException, InterruptedException {
+    for (int sendCount = 1; ; sendCount++) {
+      try {
+        return api.sendRequest("POST", path);
+      } catch (ClusterApi.RefusedException e) {
+        if (e.status != 503 && sendCount > 1) {
+          throw new IOException("the result is unknown; the resent request got " + e.getMessage());
+        }
+        if (e.status != 503 || sendCount == MAX_CHANGE_SEND_COUNT) {
+          throw e;
+        }
+      }
+      Thread.sleep(POLL_INTERVAL_MS);
     }
   }
 

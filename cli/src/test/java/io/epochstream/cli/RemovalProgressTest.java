@@ -21,15 +21,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code cluster remove} against a server with scripted statuses. */
 final class RemovalProgressTest {
-  @Test
+  /** The first {@code refusalCount} requests get 503, as during the controller's election. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
   @Timeout(60)
-  void mapFromBeforeTheJoinDoesNotCompleteARemoval() throws IOException {
+  void mapFromBeforeTheJoinDoesNotCompleteARemoval(int refusalCount) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
     Queue<ClusterStatus> statuses =
         new ConcurrentLinkedQueue<>(
             List.of(createStatus(3, 4), createStatus(4, 4), createStatus(3, 3)));
@@ -38,6 +43,11 @@ final class RemovalProgressTest {
     server.createContext(
         "/",
         exchange -> {
+          if (requestCount.incrementAndGet() <= refusalCount) {
+            exchange.sendResponseHeaders(503, -1);
+            exchange.close();
+            return;
+          }
           byte[] body =
               OutputOptions.MAPPER.writeValueAsBytes(
                   exchange.getRequestURI().getPath().equals("/v1/cluster")
