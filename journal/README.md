@@ -203,6 +203,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [close-and-reset](close-and-reset.md) | A close that races with a reset |
 | [close-drops-legacy-outcomes](close-drops-legacy-outcomes.md) | A close dropped another producer's outcomes from before the upgrade |
 | [closed-stream-outcomes](closed-stream-outcomes.md) | A close forgot recent outcomes |
+| [cluster-change-during-election](cluster-change-during-election.md) | `cluster remove` failed during the controller's election |
 | [compaction-heap](compaction-heap.md) | Compaction of compressible records exhausted the heap |
 | [compaction-space](compaction-space.md) | Compaction used the last free byte |
 | [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |

@@ -10,3 +10,10 @@
 - **Cost:** those commands fail with `UNAVAILABLE`, where they could have succeeded after a failover.
 - **Limit:** the copy can still apply after a command that the caller issues after the failure.
 - **Test:** `ResendSafetyTest.commandBehindAbandonedOneIsNotSent`, and the workload now checks unacknowledged appends too.
+
+**Regression.** An independent model-run test found that the fix traversed the whole queue for each abandoned request. At 5,000 pipelined appends per
+second to a shard that was down, the client's loop stalled for over a minute. The traversal now continues where it stopped
+(`ResendSafetyTest.timeoutsOfManyPipelinedAppendsDoNotHangTheClient`).
+
+**Still open.** That test also reordered pipelined HTTP appends, as in 0.2.0: the gateway starts a connection's next request after the 503 of an abandoned one.
+Closing the connection after that 503 was not tried. `HttpConnectionTest.pipelinedAppendBehindAnAbandonedOneIsNotSent` is the expected failure.

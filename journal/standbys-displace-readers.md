@@ -18,3 +18,6 @@ during a backlog. Renewals for a shard without a leader can fill the 2 MiB, whic
 
 **Tests.** `SessionGuardTest`, from `standbySubscriptionsDoNotDisplaceAReader` to `refusedRenewalsBackOff`, `ConnectionBudgetTest.standbysHaveASeparatePool`
 and `FailoverTest.newLeaderDiscardsItsUnansweredReads`. On real processes, 24 of 24 new readers got their record.
+
+**Still open.** A second independent test filled the pool of 256 MiB nodes with 30,000 idle readers. Another client with a backlog then lost 10 of 24 streams
+during a node's pause. A share per connection was not tried. `RequestMemoryTest.standbysOfOneConnectionLeaveCapacityForAnother` is the expected failure.

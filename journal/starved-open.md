@@ -23,6 +23,8 @@ because its open stayed at the head. The client now recognizes that refusal by i
 Merely using LIFO behind such a head still let 360 of those streams delay the others by 18 s, as a second test showed. Two rules that did not
 know the cause brought the starvation back: moving a refused open to the tail, and LIFO after every refusal.
 
+A third test found that the attempt's records were then uploaded with each resend, 507 MB in 20 s. Only the open is now resent.
+
 **Cost.** In an overload, a new attempt can wait about 3 s behind older ones, instead of 1 s.
 
 **Still open.** The oldest attempts of a longer queue get only spare capacity. Both seeds passed with the fix, but 66202686 failed again after unrelated

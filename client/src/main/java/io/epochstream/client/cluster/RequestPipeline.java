@@ -62,6 +62,12 @@ final class RequestPipeline {
   /** Whether {@link #resendNeeded} is set for a request that must not overtake its predecessor. */
   private boolean hasWaitingRequest;
 
+  /** Whether the last resend stopped after an open whose stream is overloaded. */
+  private boolean resentOnlyOpen;
+
+  /** The last request that {@link #abandonRequest} found unable to overtake its predecessors. */
+  private @Nullable PendingRequest lastOrderedRequest;
+
   /** When the pipeline started, or last finished a request that others were waiting for. */
   private long progressNanos;
 
@@ -221,9 +227,7 @@ final class RequestPipeline {
   /** Slows the resends after the leader has refused {@code request} as {@code OVERLOADED}. */
   void onOverloaded(PendingRequest request) {
     resendScheduler.onOverloaded();
-    if (requireNonNull(request.lastOverload)
-        .detail()
-        .startsWith(Response.Refused.STREAM_OVERLOAD_PREFIX)) {
+    if (hasStreamOverload(request)) {
       // The shard has capacity, so this stream must not occupy or narrow the pacer's window.
       resendScheduler.onOpenRefused();
       requireResendAfterBackoff(request);
@@ -244,6 +248,11 @@ final class RequestPipeline {
     }
   }
 
+  private static boolean hasStreamOverload(PendingRequest request) {
+    return request.lastOverload != null
+        && request.lastOverload.detail().startsWith(Response.Refused.STREAM_OVERLOAD_PREFIX);
+  }
+
   /** Stops sending until {@link #updateRoute} has resent the unfinished requests. */
   void requireResend() {
     resendNeeded = true;
@@ -252,7 +261,7 @@ final class RequestPipeline {
   /** Requires a resend of {@code request}, and delays it unless a resend is already pending. */
   void requireResendAfterBackoff(PendingRequest request) {
     if (!resendNeeded
-        || ((resendScheduler.isPaced() || request.bound || hasWaitingRequest)
+        || ((resendScheduler.isPaced() || resentOnlyOpen || request.bound || hasWaitingRequest)
             && !resendScheduler.isBackingOff())) {
       resendNeeded = true;
       resendScheduler.startBackoff();
@@ -300,6 +309,11 @@ final class RequestPipeline {
     resendNeeded = false;
     hasWaitingRequest = false;
     hasRetainedRequests = false;
+    PendingRequest first = requests.getFirst();
+    resentOnlyOpen =
+        first.isOpen()
+            && hasStreamOverload(first)
+            && Iterables.all(requests, other -> other.dependsOn(first));
     PendingRequest previous = null;
     for (PendingRequest request : requests) {
       request.heldRefusal = null;
@@ -318,7 +332,7 @@ final class RequestPipeline {
         }
         previous = request;
       }
-      resendNeeded |= resendScheduler.isPaced();
+      resendNeeded |= resendScheduler.isPaced() || resentOnlyOpen;
     }
   }
 
@@ -401,16 +415,26 @@ final class RequestPipeline {
    */
   void abandonRequest(PendingRequest request, Response.Refused refusal) {
     failRequest(request, refusal);
+    PendingRequest last = requireNonNull(requests.peekLast());
     if (!request.maybeApplied
         || tracker.ownedByNode
-        || requireNonNull(requests.peekLast()).dispatched) {
+        || last.dispatched
+        || PREDECESSOR_ABANDONED.equals(last.finalResponse)) {
       return;
     }
     boolean mayOvertake = false;
-    PendingRequest previous = request;
-    for (PendingRequest next = request.nextInQueue; next != null; next = next.nextInQueue) {
+    // A request that is still unsent follows this one, so the previous traversal can continue.
+    PendingRequest previous =
+        lastOrderedRequest != null
+                && !lastOrderedRequest.dispatched
+                && lastOrderedRequest.finalResponse == null
+            ? lastOrderedRequest
+            : request;
+    for (PendingRequest next = previous.nextInQueue; next != null; next = next.nextInQueue) {
       mayOvertake |= !next.mayFollow(previous, /* independentCallers= */ false);
-      if (mayOvertake && !next.dispatched && next.finalResponse == null) {
+      if (!mayOvertake) {
+        lastOrderedRequest = next;
+      } else if (!next.dispatched && next.finalResponse == null) {
         tracker.completeRequest(next, PREDECESSOR_ABANDONED);
       }
       previous = next;
@@ -437,6 +461,9 @@ final class RequestPipeline {
    */
   boolean removeFinishedRequests() {
     boolean hasRemoved = requests.removeFinishedRequests(tracker);
+    if (lastOrderedRequest != null && lastOrderedRequest.finalResponse != null) {
+      lastOrderedRequest = null;
+    }
     if (hasRemoved) {
       resendScheduler.stopPacing();
     }

@@ -104,6 +104,27 @@ class RequestPipelineTest {
         () -> assertThat(overtakingRequests).isEmpty());
   }
 
+  /** The leader refuses every append until the open succeeds, so each resend is wasted. */
+  @Test
+  void appendsAreNotResentWhileTheirStreamIsOverloaded() {
+    shard.sendRequests(OPEN, APPEND);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(
+        new Response.Refused(
+            ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted"),
+        createRefusal(ErrorCode.NOT_OPEN));
+    shard.awaitBackoff();
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
+
+    leader.sendResponses(
+        new Response.Refused(
+            ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted"));
+    assertThat(leader.getUnansweredRequests()).isEmpty();
+    shard.awaitBackoff();
+    leader.sendResponses(OPENED);
+    assertThat(leader.getUnansweredRequests()).containsExactly(APPEND);
+  }
+
   @Test
   void commitIsSentWhileOpensOfItsStreamAreRefused() {
     AttemptId laterAttempt =

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -119,6 +120,20 @@ class ResendSafetyTest {
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)
         .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+  }
+
+  /** A traversal of the queue for each abandoned append would block the loop for minutes. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void timeoutsOfManyPipelinedAppendsDoNotHangTheClient() {
+    int appendCount = 200_000;
+    for (int sequence = 0; sequence < appendCount; sequence++) {
+      shard.sendRequests(createAppend("p", 0, sequence));
+    }
+    shard.sendRequests(CLOSE);
+    shard.runMillis(1300);
+
+    assertThat(shard.results).hasSize(appendCount + 1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -11,6 +12,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ReceiveBudget;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
@@ -37,6 +39,22 @@ class HttpConnectionTest extends HttpConnectionFixture {
 
     assertThat(readText())
         .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 404", "HTTP/1.1 413", "99999999999");
+  }
+
+  /** After {@code UNAVAILABLE}, a copy of the first append can still reach the leader. */
+  @Test
+  void pipelinedAppendBehindAnAbandonedOneIsNotSent() throws Exception {
+    String head =
+        "POST /v1/stream/s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 1\r\n\r\n";
+    sendText(head + "1" + head + "2");
+    assertThat(cluster.requests).singleElement().isInstanceOf(Command.PlainAppend.class);
+
+    cluster.sendResponse(new Response.Refused(ErrorCode.UNAVAILABLE, "no result after 3000 ms"));
+    assertThat(readText()).startsWith("HTTP/1.1 503");
+
+    KnownIssues.expectFailure(
+        "A partition can reorder pipelined HTTP appends",
+        () -> assertThat(cluster.requests).hasSize(1));
   }
 
   @ParameterizedTest
