@@ -9,6 +9,7 @@ stream, although the records were in the reset run's.
 
 **Fix.** Before it returns the stream of a root that has been reset, the lookup searches the child's predecessors, successors and descendants for a stamp that
 names a run of the root's workflow. If none of them wrote, the child still gets the original root's stream.
+A [later fix](descendant-stamp-after-end.md) skips runs that were created after the child's end.
 
 **Cost.** One more `describe` in the lookup of an ended child without a stamp. If its root has been reset, the lookup reads those histories up to the first such stamp, without a bound.
 

@@ -8,7 +8,6 @@ An independent model-run test of the Temporal plugins found this in both. It was
 
 **Fix.** The worker refuses those writes itself with `FENCED`. It repeats the abort after each retryable failure, until it shuts down.
 
-**Cost.** One pending request for each attempt that times out during an outage. The abort of an attempt that fails before its timeout is still sent once. If it is
-lost, the retry's first write withdraws the records, or the resolver does after the activity has closed.
+**Cost.** One pending request for each attempt that times out during an outage. A [later fix](lost-failure-abort.md) covers an attempt that fails before its timeout.
 
 **Tests.** `AttemptLimitsTest.timeoutDuringAnOutageRefusesWritesAndWithdrawsTheAttemptAfterwards`, and one test for each part in `temporal-failures.test.js`.

@@ -407,3 +407,37 @@ test.concurrent("a worker repeats the abort of a timed-out attempt after an outa
 
   await expect.poll(() => outcomes).toEqual(["failed", "failed"]);
 });
+
+test.concurrent("an attempt that fails during an outage is withdrawn by its timeout", async (context) => {
+  const { expect, scripts, startWorker, startWorkflow, createLatch, listAttemptStates, testId } =
+    await createFixture(context);
+  const [staged, abortFailed] = [createLatch(), createLatch()];
+  const workerPlugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX });
+  const openAttempt = workerPlugin.client.openAttempt.bind(workerPlugin.client);
+  let writer;
+  workerPlugin.client.openAttempt = async (options) => (writer = await openAttempt(options));
+  await startWorker({ plugins: [workerPlugin] });
+  scripts.model = async () => {
+    await write("partial");
+    await staged;
+    writer.abort = () => {
+      delete writer.abort;
+      abortFailed.release();
+      return Promise.reject(createUnavailableError("injected outage that exceeds writeTimeoutMs"));
+    };
+    throw new Error("injected failure");
+  };
+  await startWorkflow([
+    [
+      "activity",
+      "model",
+      { taskQueue: testId, startToCloseTimeout: FAULTY_ACTIVITY_TIMEOUT, retry: { initialInterval: "10m" } },
+    ],
+  ]);
+  await expect.poll(listAttemptStates).toHaveLength(1);
+
+  staged.release();
+  await abortFailed;
+
+  await expect.poll(listAttemptStates, { timeout: 15_000 }).toEqual([]);
+});

@@ -1,12 +1,14 @@
 // No execution gets the stream, the records or the end marker of another one.
+import { Context } from "@temporalio/activity";
 import { setTimeout as waitForDelay } from "node:timers/promises";
-import { test } from "vitest";
+import { test, vi } from "vitest";
 import { CandidateSearch } from "../dist/temporal/candidate-search.js";
 import { HistoryReader } from "../dist/temporal/history-reader.js";
 import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
 import { StreamLocator } from "../dist/temporal/stream-locator.js";
 import { WorkflowStreams } from "../dist/temporal/workflow-streams.js";
 import { expectFailure } from "./support/known-issues.js";
+import { commitRecords } from "./support/streams.js";
 import { createFixture, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 import { followStream } from "./support/transcript.js";
 
@@ -898,6 +900,197 @@ test.concurrent(
     await fixture.waitForStream(writtenName, { nextOffset: 1 });
     await expectFailure("A worker of 0.2.0 does not write to an inherited child's stream", () =>
       fixture.expect(name).toBe(writtenName),
+    );
+  },
+);
+
+test.concurrent("a child's running activity writes while Temporal is unreachable", async (context) => {
+  const { expect, scripts, startExecution, temporalClient, createLatch } =
+    await createOwnershipFixture(context);
+  const testEnded = createLatch();
+  let activity;
+  scripts.model = () => {
+    activity = Context.current().info;
+    return testEnded;
+  };
+  await startExecution([["child", ["model"]]]);
+  await expect.poll(() => activity).toBeDefined();
+  let service = temporalClient.workflowService;
+  // A worker reads the task from the activity's header, without a request.
+  const history = Object.assign(new HistoryReader(() => service), { getScheduledEventId: async () => 5 });
+  const streams = new WorkflowStreams(plugin.client, history, { streamPrefix: STREAM_PREFIX });
+  const run = { namespace: "default", ...activity.workflowExecution };
+  const openAndAbortAttempt = async (attempt) =>
+    void (await (await streams.openAttempt(run, { ...activity, attempt })).abort());
+  await openAndAbortAttempt(1);
+
+  service = new Proxy({}, { get: () => () => Promise.reject(new Error("injected outage of Temporal")) });
+  const error = await openAndAbortAttempt(2).catch((error) => error);
+
+  expect(error?.message).toBeOneOf([undefined, "injected outage of Temporal"]);
+  expect(error).toBeUndefined();
+});
+
+test.concurrent(
+  "a reset run gets the records of a child that started after the reset point",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, getHandle, temporalClient, testId } = fixture;
+    const branch = [["abandonedChild", [["waitForSignal"], "child"]]];
+    const listEvents = async (attributes) =>
+      (await getHandle().fetchHistory()).events.filter((event) => event[attributes]);
+    const listChildStarts = () => listEvents("childWorkflowExecutionStartedEventAttributes");
+    await fixture.startExecution(["root", ["parallel", branch, branch], ["waitForSignal"]]);
+    await expect.poll(listChildStarts).toHaveLength(2);
+    const [firstStart, secondStart] = await listChildStarts();
+    await getHandle().terminate();
+    const { runId } = await temporalClient.workflowService.resetWorkflowExecution({
+      namespace: "default",
+      workflowExecution: { workflowId: testId },
+      // Selects the task that the first child's start scheduled. Both children were initiated before it.
+      workflowTaskFinishEventId: firstStart.eventId.add(2),
+      requestId: crypto.randomUUID(),
+    });
+    await expect.poll(listChildStarts).toHaveLength(2);
+    const name = await fixture.getStreamName(runId);
+    const { workflowId } = secondStart.childWorkflowExecutionStartedEventAttributes.workflowExecution;
+
+    await temporalClient.workflow.getHandle(workflowId).signal("resume");
+    await expect.poll(() => listEvents("childWorkflowExecutionCompletedEventAttributes")).toHaveLength(1);
+
+    const childName = await plugin.getStreamName(temporalClient, { workflowId });
+    expect(childName).toBe(name);
+  },
+);
+
+test.concurrent(
+  "an ended child keeps its stream after its abandoned child writes to a reset's",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, temporalClient } = fixture;
+    const { runId, child, completeChild } = await startRootWithWaitingChild(fixture, [
+      ["child", ["answer"]],
+      ["abandonedChild", [["waitForSignal"], "later"]],
+    ]);
+    await completeChild();
+    await fixture.getHandle().terminate();
+    await fixture.getStreamName(await fixture.resetRun(runId, "findLast"));
+    expect(await plugin.getStreamName(temporalClient, child)).toBe(baseName);
+
+    const grandchild = temporalClient.workflow.getHandle(`${child.workflowId}#2`);
+    await grandchild.signal("resume");
+    await grandchild.result();
+
+    const name = await plugin.getStreamName(temporalClient, child);
+    expect(name).toBe(baseName);
+  },
+);
+
+test.concurrent("an inherited child writes to a second reset of the same base run", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { runId, child, completeChild } = await startRootWithWaitingChild(fixture, ["child"]);
+  await fixture.getStreamName(await fixture.resetRun(runId, "findLast"));
+  await fixture.getHandle().terminate();
+  const resetRunId = await fixture.resetRun(runId, "findLast");
+
+  await completeChild();
+
+  const resetName = await fixture.getStreamName(resetRunId);
+  const name = await plugin.getStreamName(fixture.temporalClient, child);
+  await expectFailure("An inherited child misses an end between two resets of one run", () =>
+    fixture.expect(name).toBe(resetName),
+  );
+});
+
+test.concurrent("an inherited child's reset run keeps its stream despite a copied stamp", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, temporalClient, testId } = fixture;
+  const runId = await fixture.startExecution([
+    ["abandonedChild", ["first", ["waitForSignal"], "second"]],
+    "root",
+    ["waitForSignal"],
+  ]);
+  await fixture.waitForStream(fixture.baseName, { nextOffset: 2 });
+  const child = temporalClient.workflow.getHandle(`${testId}#1`);
+  await expect
+    .poll(async () => (await child.fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes)
+    .toBeTruthy();
+  const { eventId } = (await child.fetchHistory()).events.at(-1);
+  await fixture.getHandle().terminate();
+  const resetName = await fixture.getStreamName(await fixture.resetRun(runId, "findLast"));
+  await child.signal("resume");
+  await child.result();
+  await temporalClient.workflowService.resetWorkflowExecution({
+    namespace: "default",
+    workflowExecution: { workflowId: child.workflowId },
+    workflowTaskFinishEventId: eventId,
+    resetReapplyExcludeTypes: [RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL],
+    requestId: crypto.randomUUID(),
+  });
+  expect(await plugin.getStreamName(temporalClient, child)).toBe(resetName);
+
+  await child.terminate();
+
+  const name = await plugin.getStreamName(temporalClient, child);
+  await expectFailure("An inherited child's reset run follows a copied stamp", () =>
+    expect(name).toBe(resetName),
+  );
+});
+
+test.concurrent(
+  "the lookup of a child does not describe each run before its root's reset",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, temporalClient, testId } = fixture;
+    const successorCount = 8;
+    let steps = ["root", ["waitForSignal"]];
+    for (let index = 0; index < successorCount; index++) {
+      steps = [["continueAsNew", steps]];
+    }
+    const runId = await fixture.startExecution([["abandonedChild", [["waitForSignal"]]], ...steps]);
+    await fixture.waitForStream(baseName, { nextOffset: 1 });
+    await fixture.resetRun(runId, "findLast");
+    await fixture.waitForStream(baseName, { nextOffset: 2 });
+    const history = new HistoryReader(() => temporalClient.workflowService);
+    const streams = new WorkflowStreams(plugin.client, history, { streamPrefix: STREAM_PREFIX });
+    const child = { namespace: "default", workflowId: `${testId}#1`, runId: "" };
+    // Fills the caches. Each writing attempt of the child makes the same search.
+    await streams.getStreamName(child);
+    const describeRun = vi.spyOn(history, "describeRun");
+
+    expect(await streams.getStreamName(child)).toBe(baseName);
+
+    expect(describeRun.mock.calls.length).toBeLessThan(successorCount);
+  },
+);
+
+test.concurrent(
+  "a reset run keeps the stream that its child wrote to under release 0.2.0",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, temporalClient, testId } = fixture;
+    const runId = await fixture.startExecution(["root", ["waitForSignal"], ["child", [["waitForSignal"]]]]);
+    await fixture.waitForStream(baseName, { nextOffset: 1 });
+    await expect
+      .poll(
+        async () =>
+          (await fixture.getHandle().fetchHistory()).events.at(-4)?.activityTaskCompletedEventAttributes,
+      )
+      .toBeTruthy();
+    await fixture.getHandle().terminate();
+    const resetRunId = await fixture.resetRun(runId, "findLast");
+    await fixture.getHandle().signal("resume");
+    const child = temporalClient.workflow.getHandle(`${testId}#1`);
+    await expect.poll(() => child.describe()).toBeDefined();
+    // In release 0.2.0, a child's write leaves the reference of the stream at the terminated run.
+    await commitRecords(plugin.client, baseName, [1, 0, 1], ["child"], {
+      producer: `child/${(await child.describe()).runId}`,
+    });
+
+    const name = await fixture.getStreamName(resetRunId);
+
+    await expectFailure("An upgrade ends the stream that a reset run shared under release 0.2.0", () =>
+      expect(name).toBe(baseName),
     );
   },
 );

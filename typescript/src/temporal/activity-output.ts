@@ -78,8 +78,9 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
       if (this.#writer === undefined) {
         throw error;
       }
-      // The retry or the resolver repeats a lost abort.
-      this.#writer.then((writer) => writer.abort()).catch(() => {});
+      this.#writer
+        .then((writer) => writer.abort().catch(() => this.#delivery.retryAbort(this.#getRun(), writer.id)))
+        .catch(() => {});
       throw error instanceof CompleteAsyncError
         ? createUsageFailure("an activity that writes to a stream cannot complete asynchronously")
         : error;

@@ -20,6 +20,14 @@ export interface RunInfo {
   parent: Run | undefined;
   /** The first run ids of the children that a reset run's base run started before the reset point. */
   inheritedChildRunIds: string[];
+  /** The `initiationKey` of each child that was initiated but not yet started at the reset point. */
+  pendingInitiationKeys: Set<string>;
+  /** Identifies a child's StartChildWorkflowExecutionInitiated event within its parent's history. */
+  initiationKey: string;
+  /** The run that wrote the first event. A reset run shares it with its base run. */
+  originalRunId: string;
+  /** The time of the run's first own event. */
+  createdAtMs: number;
 }
 
 export interface RunStatus {
@@ -83,6 +91,8 @@ export class HistoryReader {
   readonly #getService: () => WorkflowService;
   readonly #runs = new PromiseCache<RunInfo>();
   readonly #runEnds = new PromiseCache<RunEnd | undefined>();
+  /** The arguments for which `findEndBefore` followed a reset and found no end. */
+  readonly #searchesWithoutEnd = new PromiseCache<void>();
   readonly #namespaceIds = new PromiseCache<string>();
   readonly #namespaceIdsByRun = new PromiseCache<string>();
 
@@ -206,20 +216,32 @@ export class HistoryReader {
    * terminated continues in the latest reset run of the runs so far. Temporal links no earlier one.
    */
   async findEndBefore(earlierRun: Run, runNumber: number, maxRunCount: number): Promise<RunEnd | undefined> {
+    const searchKey = `${earlierRun.runId}/${runNumber}/${maxRunCount}`;
+    if (this.#searchesWithoutEnd.has(searchKey)) {
+      return undefined;
+    }
+    let isCacheable = false;
     const visitedRuns: Run[] = [];
     for (let run: Run | undefined = earlierRun; run !== undefined && visitedRuns.length < maxRunCount;) {
       visitedRuns.push(run);
       const end = await this.#findRunEnd(run);
       if (end === undefined || end.taskId > runNumber) {
+        // A run below `runNumber` has ended, even if a stale read does not show that.
+        isCacheable &&= (await this.getRunInfo(run)).runNumber >= runNumber;
         break;
       }
       if (end.isCausedByReset) {
+        // A further reset links only to a run above `runNumber`, so it cannot add an end before it.
+        isCacheable = runNumber !== Infinity;
         run = await this.#findResetRun(visitedRuns, (await this.getRunInfo(run)).runNumber);
       } else if (end.nextRunId === "") {
         return end;
       } else {
         run = { ...earlierRun, runId: end.nextRunId };
       }
+    }
+    if (isCacheable) {
+      await this.#searchesWithoutEnd.getOrLoad(searchKey, () => Promise.resolve());
     }
     return undefined;
   }
@@ -280,27 +302,31 @@ export class HistoryReader {
    */
   async findInheritingRun(root: Run, child: Run): Promise<Run | undefined> {
     let run = await this.findCurrentRun(root);
-    const { runNumber: rootRunNumber } = await this.getRunInfo(root);
+    const { runNumber: rootRunNumber, originalRunId } = await this.getRunInfo(root);
     while (run !== undefined && (await this.getRunInfo(run)).runNumber > rootRunNumber) {
-      const { inheritedChildRunIds, previousRunId } = await this.getRunInfo(run);
-      if (
-        inheritedChildRunIds.length > 0 &&
-        inheritedChildRunIds.includes(await this.#getTopChildRunId(child))
-      ) {
-        return run;
+      const info = await this.getRunInfo(run);
+      const { inheritedChildRunIds, pendingInitiationKeys, previousRunId } = info;
+      if (inheritedChildRunIds.length > 0 || pendingInitiationKeys.size > 0) {
+        const { firstRunId, initiationKey } = await this.#getTopChildInfo(child);
+        if (
+          inheritedChildRunIds.includes(firstRunId) ||
+          (info.originalRunId === originalRunId && pendingInitiationKeys.has(initiationKey))
+        ) {
+          return run;
+        }
       }
       run = previousRunId === "" ? undefined : { ...run, runId: previousRunId };
     }
     return undefined;
   }
 
-  /** Resolves to the first run id of the root's child that is `child` or its ancestor. */
-  async #getTopChildRunId(child: Run): Promise<string> {
+  /** Resolves to the properties of the root's child that is `child` or its ancestor. */
+  async #getTopChildInfo(child: Run): Promise<RunInfo> {
     let info = await this.getRunInfo(child);
     while (info.parent && (await this.getRunInfo(info.parent)).parent) {
       info = await this.getRunInfo(info.parent);
     }
-    return info.firstRunId;
+    return info;
   }
 
   /**
@@ -328,18 +354,24 @@ export class HistoryReader {
   /**
    * Resolves to the run of the root's workflow that the nearest stamp in the predecessors, successors and
    * descendants of `child` names. Searches only if `root` was reset, because no other run can be named otherwise.
+   * Skips a reset run that was created after the end of `child`, and so has inherited only its descendants.
    */
   async findOwnerInRelatedRuns(root: Run, child: Run): Promise<Run | undefined> {
     if ((await this.describeRun(root)).resetRunId === "") {
       return undefined;
     }
+    const end = await this.findEndBefore(child, Infinity, MAX_BASE_RUNS).catch(ignoreNotFound);
+    const endedAtMs = end?.endedAtMs ?? Infinity;
     const runsById = new Map([[child.runId, child]]);
     for (const next of runsById.values()) {
       for await (const event of this.readEventsInReverse(next)) {
         const ownerId = findOwnerId(readStamp(event));
         if (ownerId !== undefined && ownerId !== SELF_OWNER) {
           const owner = { ...root, runId: ownerId };
-          return (await this.findRunInfo(owner)) && owner;
+          const info = await this.findRunInfo(owner);
+          if (info === undefined || info.createdAtMs <= endedAtMs) {
+            return info && owner;
+          }
         }
         const started = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
         if (started) {
@@ -465,6 +497,7 @@ export class HistoryReader {
     const started = firstOwnEvent.workflowExecutionStartedEventAttributes!;
     const isReset = started.originalExecutionRunId !== run.runId;
     const inheritedChildRunIds: string[] = [];
+    const pendingInitiations = new Map<number, string>();
     if (isReset) {
       for await (const event of events) {
         if (event.workflowTaskFailedEventAttributes?.newRunId === run.runId) {
@@ -474,6 +507,16 @@ export class HistoryReader {
         const child = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
         if (child) {
           inheritedChildRunIds.push(child.runId!);
+        }
+        const initiated = event.startChildWorkflowExecutionInitiatedEventAttributes;
+        const startResult =
+          event.childWorkflowExecutionStartedEventAttributes ??
+          event.startChildWorkflowExecutionFailedEventAttributes;
+        if (initiated) {
+          const eventId = Number(event.eventId);
+          pendingInitiations.set(eventId, formatInitiationKey(eventId, initiated.workflowId!));
+        } else if (startResult) {
+          pendingInitiations.delete(Number(startResult.initiatedEventId));
         }
       }
     }
@@ -491,8 +534,16 @@ export class HistoryReader {
       root: root ? { namespace: run.namespace, workflowId: root.workflowId!, runId: root.runId! } : undefined,
       parent: root ? { ...run, workflowId: parent.workflowId!, runId: parent.runId! } : undefined,
       inheritedChildRunIds,
+      pendingInitiationKeys: new Set(pendingInitiations.values()),
+      initiationKey: formatInitiationKey(Number(started.parentInitiatedEventId), run.workflowId),
+      originalRunId: started.originalExecutionRunId!,
+      createdAtMs: toMilliseconds(firstOwnEvent.eventTime!),
     };
   }
+}
+
+function formatInitiationKey(initiatedEventId: number, childWorkflowId: string): string {
+  return `${initiatedEventId}/${childWorkflowId}`;
 }
 
 function toRunEnd(runId: string, event: HistoryEvent): RunEnd | undefined {

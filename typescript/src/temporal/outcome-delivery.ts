@@ -93,6 +93,11 @@ export class OutcomeDelivery {
     };
   }
 
+  /** Repeats the abort of the failed `attempt`, whose retry may start much later. */
+  retryAbort(run: Run, attempt: WriterId): void {
+    this.#startTask(run, () => this.#abortWithRetries(attempt));
+  }
+
   /** Commits or aborts a prepared attempt, once the state of `run` decides it. */
   settleAttempt(run: Run, activity: Info, attempt: WriterId, stamp: ResultStamp): void {
     const returnedAtMs = Date.now();

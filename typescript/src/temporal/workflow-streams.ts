@@ -5,6 +5,7 @@ import type { EpochStreamClient } from "../client.js";
 import { hasCode } from "../error.js";
 import { waitForDelay } from "../node-pool.js";
 import { DEFAULT_PRODUCER, type StreamDescription } from "../stream-admin.js";
+import { awaitCallback } from "../timeout.js";
 import { decodeHeader, type TaskPosition } from "./header.js";
 import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
@@ -28,6 +29,8 @@ const MAX_CLAIM_RETRIES = 20;
 const CLAIM_RETRY_INTERVAL_MS = 500;
 /** The cluster cannot extend a timeout, so the worker applies that of an activity. */
 const ACTIVITY_ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000;
+/** Bounds how long an unreachable Temporal server delays a child's write to its root's open stream. */
+const ROOT_READ_TIMEOUT_MS = 2_000;
 
 /** Maps Temporal runs to streams, producers and epochs. */
 export class WorkflowStreams {
@@ -51,7 +54,7 @@ export class WorkflowStreams {
    */
   async openAttempt(run: Run, activity: Info, header: Payload | undefined): Promise<AttemptWriter> {
     const { runNumber, firstRunId, root } = await this.#history.getRunInfo(run);
-    const owner = await this.#getOwner(run);
+    const owner = await this.#getOwner(run, (root) => this.#hasReachedEndWithTimeout(root));
     const { task, concurrentTasks, abandonedRange }: TaskPosition = header
       ? decodeHeader(header)
       : { task: await this.#history.getScheduledEventId(run, activity.activityId), concurrentTasks: [] };
@@ -159,8 +162,11 @@ export class WorkflowStreams {
     return (await this.#history.findRunInfo(owner)) ? owner : run;
   }
 
-  /** Returns the run whose stream `run` writes to. A child that outlives its root owns one. */
-  async #getOwner(run: Run): Promise<Run> {
+  /**
+   * Returns the run whose stream `run` writes to. A child that outlives its root owns one.
+   * Calls `hasReachedEnd` for a root whose stream has not ended.
+   */
+  async #getOwner(run: Run, hasReachedEnd = (root: Run) => this.#locator.hasReachedEnd(root)): Promise<Run> {
     const { root } = await this.#history.getRunInfo(run);
     if (this.#separateChildStreams || !root || !(await this.#history.findRunInfo(root))) {
       return run;
@@ -175,10 +181,7 @@ export class WorkflowStreams {
     }
     const hasStreamEnded = await this.#hasRootEnded(root, await rootRequest);
     // If a reset precedes the close, the stream of an ended root stays open until the reset run needs one.
-    if (
-      !(hasStreamEnded || (await this.#locator.hasReachedEnd(root))) ||
-      !(await this.#isRunOrSuccessorRunning(run))
-    ) {
+    if (!(hasStreamEnded || (await hasReachedEnd(root))) || !(await this.#isRunOrSuccessorRunning(run))) {
       return root;
     }
     // Temporal delivers the result of an inherited child to the reset run.
@@ -187,6 +190,15 @@ export class WorkflowStreams {
       return resetRun;
     }
     return hasStreamEnded ? run : root;
+  }
+
+  /** A failed or late read counts as no end, so the child stays in the stream of `root`. */
+  #hasReachedEndWithTimeout(root: Run): Promise<boolean> {
+    return awaitCallback(
+      this.#locator.hasReachedEnd(root),
+      ROOT_READ_TIMEOUT_MS,
+      () => new Error(`Temporal did not describe the root within ${ROOT_READ_TIMEOUT_MS} ms`),
+    ).catch(() => false);
   }
 
   async #hasRootEnded(root: Run, rootStream: StreamDescription | undefined): Promise<boolean> {

@@ -157,7 +157,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   private synchronized void abortOutput() {
     if (writer != null) {
-      streams.abortAttempt(writer.getId());
+      streams.abortWithRetries(writer.getId());
     }
   }
 

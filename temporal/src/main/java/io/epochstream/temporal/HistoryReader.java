@@ -28,9 +28,11 @@ import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -67,6 +69,10 @@ final class HistoryReader {
   private final Cache<RunReference, RunEnd> runEnds =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
+  /** The arguments for which {@link #findEndBefore} followed a reset and found no end. */
+  private final Cache<SearchKey, Boolean> searchesWithoutEnd =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
+
   /** Entries expire before a namespace can be deleted and created again, with another id. */
   private final Cache<String, String> namespaceIds =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
@@ -81,6 +87,13 @@ final class HistoryReader {
    * @param parent the run that started a child workflow, or null
    * @param inheritedChildRunIds the first run ids of the children that a reset run's base run
    *     started before the reset point
+   * @param pendingInitiationKeys the {@code initiationKey} of each child that was initiated but not
+   *     yet started at the reset point
+   * @param initiationKey identifies a child's StartChildWorkflowExecutionInitiated event within its
+   *     parent's history
+   * @param originalRunId the run that wrote the first event. A reset run shares it with its base
+   *     run
+   * @param createdAtMs the time of the run's first own event
    */
   record RunInfo(
       long runNumber,
@@ -89,7 +102,11 @@ final class HistoryReader {
       String previousRunId,
       @Nullable RunReference root,
       @Nullable RunReference parent,
-      Set<String> inheritedChildRunIds) {}
+      Set<String> inheritedChildRunIds,
+      Set<String> pendingInitiationKeys,
+      String initiationKey,
+      String originalRunId,
+      long createdAtMs) {}
 
   /**
    * The writer id in a stamp.
@@ -98,6 +115,8 @@ final class HistoryReader {
    *     later stamps
    */
   record StampedWriter(String writer, boolean precedesReset) {}
+
+  private record SearchKey(RunReference earlierRun, long runNumber, int maxRunCount) {}
 
   private record Page(History history, ByteString nextPageToken) {}
 
@@ -175,20 +194,32 @@ final class HistoryReader {
 
   /** Returns the end of the runs from {@code earlierRun} on, if it precedes {@code runNumber}. */
   Optional<RunEnd> findEndBefore(RunReference earlierRun, long runNumber, int maxRunCount) {
+    SearchKey searchKey = new SearchKey(earlierRun, runNumber, maxRunCount);
+    if (searchesWithoutEnd.getIfPresent(searchKey) != null) {
+      return Optional.empty();
+    }
+    boolean isCacheable = false;
     Deque<RunReference> visitedRuns = new ArrayDeque<>();
     for (RunReference run = earlierRun; run != null && visitedRuns.size() < maxRunCount; ) {
       visitedRuns.push(run);
       RunEnd end = findRunEnd(run).orElse(null);
       if (end == null || end.taskId() > runNumber) {
+        // A run below runNumber has ended, even if a stale read does not show that.
+        isCacheable = isCacheable && getRunInfo(run).runNumber() >= runNumber;
         break;
       }
       if (end.isCausedByReset()) {
+        // A further reset links only to a run above runNumber, so it cannot add an end before it.
+        isCacheable = runNumber != Long.MAX_VALUE;
         run = findResetRun(visitedRuns, getRunInfo(run).runNumber()).orElse(null);
       } else if (end.nextRunId().isEmpty()) {
         return Optional.of(end);
       } else {
         run = run.withRunId(end.nextRunId());
       }
+    }
+    if (isCacheable) {
+      searchesWithoutEnd.put(searchKey, true);
     }
     return Optional.empty();
   }
@@ -259,22 +290,26 @@ final class HistoryReader {
     long rootRunNumber = getRunInfo(root).runNumber();
     while (run != null && getRunInfo(run).runNumber() > rootRunNumber) {
       RunInfo info = getRunInfo(run);
-      if (!info.inheritedChildRunIds().isEmpty()
-          && info.inheritedChildRunIds().contains(getTopChildRunId(child))) {
-        return Optional.of(run);
+      if (!info.inheritedChildRunIds().isEmpty() || !info.pendingInitiationKeys().isEmpty()) {
+        RunInfo topChild = getTopChildInfo(child);
+        if (info.inheritedChildRunIds().contains(topChild.firstRunId())
+            || (info.originalRunId().equals(getRunInfo(root).originalRunId())
+                && info.pendingInitiationKeys().contains(topChild.initiationKey()))) {
+          return Optional.of(run);
+        }
       }
       run = info.previousRunId().isEmpty() ? null : run.withRunId(info.previousRunId());
     }
     return Optional.empty();
   }
 
-  /** Returns the first run id of the root's child that is {@code child} or its ancestor. */
-  private String getTopChildRunId(RunReference child) {
+  /** Returns the properties of the root's child that is {@code child} or its ancestor. */
+  private RunInfo getTopChildInfo(RunReference child) {
     RunInfo info = getRunInfo(child);
     while (info.parent() != null && getRunInfo(info.parent()).parent() != null) {
       info = getRunInfo(info.parent());
     }
-    return info.firstRunId();
+    return info;
   }
 
   /**
@@ -306,12 +341,17 @@ final class HistoryReader {
   /**
    * Returns the run of the root's workflow that the nearest stamp in the predecessors, successors
    * and descendants of {@code child} names. Searches only if {@code root} was reset, because no
-   * other run can be named otherwise.
+   * other run can be named otherwise. Skips a reset run that was created after the end of {@code
+   * child}, and so has inherited only its descendants.
    */
   Optional<RunReference> findOwnerInRelatedRuns(RunReference root, RunReference child) {
     if (describeRun(root).getWorkflowExtendedInfo().getResetRunId().isEmpty()) {
       return Optional.empty();
     }
+    long endedAtMs =
+        findRetained(() -> findEndBefore(child, Long.MAX_VALUE, MAX_BASE_RUNS))
+            .flatMap(end -> end.map(RunEnd::endedAtMs))
+            .orElse(Long.MAX_VALUE);
     Queue<RunReference> pendingRuns = new ArrayDeque<>(List.of(child));
     Set<RunReference> visitedRuns = new HashSet<>();
     while (!pendingRuns.isEmpty()) {
@@ -324,8 +364,11 @@ final class HistoryReader {
         String ownerId =
             CompletionStamp.findWriter(event).flatMap(CompletionStamp::findOwnerId).orElse(null);
         if (ownerId != null && !ownerId.equals(CompletionStamp.SELF_OWNER)) {
-          return Optional.of(root.withRunId(ownerId))
-              .filter(owner -> findRunInfo(owner).isPresent());
+          RunReference owner = root.withRunId(ownerId);
+          Optional<RunInfo> info = findRunInfo(owner);
+          if (info.isEmpty() || info.get().createdAtMs() <= endedAtMs) {
+            return info.map(found -> owner);
+          }
         }
         if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
           pendingRuns.add(
@@ -459,6 +502,7 @@ final class HistoryReader {
         firstOwnEvent.getWorkflowExecutionStartedEventAttributes();
     boolean isReset = !started.getOriginalExecutionRunId().equals(run.runId());
     Set<String> inheritedChildRunIds = new HashSet<>();
+    Map<Long, String> pendingInitiations = new HashMap<>();
     while (isReset && events.hasNext()) {
       HistoryEvent event = events.next();
       if (event.getWorkflowTaskFailedEventAttributes().getNewRunId().equals(run.runId())) {
@@ -471,6 +515,16 @@ final class HistoryReader {
                 .getChildWorkflowExecutionStartedEventAttributes()
                 .getWorkflowExecution()
                 .getRunId());
+        pendingInitiations.remove(
+            event.getChildWorkflowExecutionStartedEventAttributes().getInitiatedEventId());
+      } else if (event.hasStartChildWorkflowExecutionFailedEventAttributes()) {
+        pendingInitiations.remove(
+            event.getStartChildWorkflowExecutionFailedEventAttributes().getInitiatedEventId());
+      } else if (event.hasStartChildWorkflowExecutionInitiatedEventAttributes()) {
+        String workflowId =
+            event.getStartChildWorkflowExecutionInitiatedEventAttributes().getWorkflowId();
+        pendingInitiations.put(
+            event.getEventId(), formatInitiationKey(event.getEventId(), workflowId));
       }
     }
     checkState(firstOwnEvent.getTaskId() > 0, "the first event of %s has no task id", run);
@@ -487,7 +541,15 @@ final class HistoryReader {
         root == null
             ? null
             : new RunReference(run.namespace(), started.getParentWorkflowExecution()),
-        Set.copyOf(inheritedChildRunIds));
+        Set.copyOf(inheritedChildRunIds),
+        Set.copyOf(pendingInitiations.values()),
+        formatInitiationKey(started.getParentInitiatedEventId(), run.workflowId()),
+        started.getOriginalExecutionRunId(),
+        Timestamps.toMillis(firstOwnEvent.getEventTime()));
+  }
+
+  private static String formatInitiationKey(long initiatedEventId, String childWorkflowId) {
+    return initiatedEventId + "/" + childWorkflowId;
   }
 
   private Iterator<HistoryEvent> readEvents(RunReference run) {

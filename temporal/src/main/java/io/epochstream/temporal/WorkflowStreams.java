@@ -2,6 +2,7 @@ package io.epochstream.temporal;
 
 import static io.epochstream.temporal.CompletionStamp.OWNER_SEPARATOR;
 import static io.epochstream.temporal.CompletionStamp.SELF_OWNER;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableRangeSet;
@@ -26,10 +27,15 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +54,9 @@ final class WorkflowStreams implements AutoCloseable {
   private static final int MAX_CLAIM_RETRIES = 20;
   private static final Duration CLAIM_RETRY_INTERVAL = Duration.ofMillis(500);
   private static final long ABORT_RETRY_INTERVAL_MS = 1000;
+
+  /** Bounds how long an unreachable Temporal server delays a child's write to an open stream. */
+  private static final Duration ROOT_READ_TIMEOUT = Duration.ofSeconds(2);
 
   /** The cluster cannot extend a timeout, so {@link ActivityTimer} applies that of an activity. */
   private static final Duration ACTIVITY_ATTEMPT_TIMEOUT = Duration.ofDays(3650);
@@ -79,7 +88,8 @@ final class WorkflowStreams implements AutoCloseable {
 
   /**
    * Applies activity timeouts, which no resolver repeats, so it neither queues nor discards. An
-   * attempt uses at most two threads, and only once it has reached its timeout.
+   * attempt uses at most two threads, and only once it has reached its timeout. Also runs the read
+   * of {@link #hasReachedEndWithTimeout}.
    */
   private final ExecutorService timeoutExecutor =
       Executors.newCachedThreadPool(
@@ -108,7 +118,9 @@ final class WorkflowStreams implements AutoCloseable {
     var description = history.describeRun(execution).getWorkflowExecutionInfo();
     RunReference run = execution.withRunId(description.getExecution().getRunId());
     RunReference owner =
-        description.hasCloseTime() ? getOwnerOfClosedRun(run) : getOwner(locator, run);
+        description.hasCloseTime()
+            ? getOwnerOfClosedRun(run)
+            : getOwner(locator, run, this::hasReachedEnd);
     String name = locateStreamWithRetries(owner);
     locator.checkStreamNotReplacedByReset(owner);
     // The workflow may have ended before its stream existed.
@@ -187,7 +199,7 @@ final class WorkflowStreams implements AutoCloseable {
       long startedAtMs,
       Duration timeout) {
     HistoryReader.RunInfo info = history.getRunInfo(run);
-    RunReference owner = getOwner(locator, run);
+    RunReference owner = getOwner(locator, run, this::hasReachedEndWithTimeout);
     String chainProducer =
         owner.equals(run) ? AttemptId.DEFAULT_PRODUCER : "child/" + info.firstRunId();
     AttemptSpec.Builder attempt =
@@ -218,7 +230,7 @@ final class WorkflowStreams implements AutoCloseable {
             .flatMap(found -> found)
             .orElse(null);
     if (stamp == null) {
-      RunReference owner = getOwner(locator, run);
+      RunReference owner = getOwner(locator, run, this::hasReachedEnd);
       return owner.equals(root)
           ? HistoryReader.findRetained(() -> history.findOwnerInRelatedRuns(root, run))
               .flatMap(found -> found)
@@ -244,8 +256,10 @@ final class WorkflowStreams implements AutoCloseable {
 
   /**
    * Returns the run whose stream {@code run} writes to. A child that outlives its root owns one.
+   * Calls {@code hasReachedEnd} for a root whose stream has not ended.
    */
-  private RunReference getOwner(StreamLocator locator, RunReference run) {
+  private RunReference getOwner(
+      StreamLocator locator, RunReference run, Predicate<RunReference> hasReachedEnd) {
     RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
     // This process may have cached the root's history before another one found it deleted.
     if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run)) {
@@ -253,9 +267,7 @@ final class WorkflowStreams implements AutoCloseable {
     }
     boolean hasStreamEnded = hasRootEnded(locator, root);
     // If a reset precedes the close, the stream stays open until the reset run needs one.
-    boolean hasEnded =
-        hasStreamEnded
-            || HistoryReader.findRetained(() -> locator.hasReachedEnd(root)).orElse(false);
+    boolean hasEnded = hasStreamEnded || hasReachedEnd.test(root);
     if (!hasEnded || !isRunOrSuccessorRunning(locator, run)) {
       return root;
     }
@@ -264,6 +276,25 @@ final class WorkflowStreams implements AutoCloseable {
         .flatMap(found -> found)
         .filter(resetRun -> !hasRootEnded(locator, resetRun))
         .orElse(hasStreamEnded ? run : root);
+  }
+
+  private boolean hasReachedEnd(RunReference root) {
+    return HistoryReader.findRetained(() -> locator.hasReachedEnd(root)).orElse(false);
+  }
+
+  /** A failed or late read counts as no end, so the child stays in the stream of {@code root}. */
+  private boolean hasReachedEndWithTimeout(RunReference root) {
+    try {
+      Future<Boolean> result = timeoutExecutor.submit(() -> hasReachedEnd(root));
+      try {
+        return requireNonNull(Uninterruptibles.getUninterruptibly(result, ROOT_READ_TIMEOUT));
+      } finally {
+        result.cancel(/* mayInterruptIfRunning= */ true);
+      }
+    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
+      LOG.debug("The status of the root {} was not read", root, e);
+      return false;
+    }
   }
 
   private boolean hasRootEnded(StreamLocator locator, RunReference root) {

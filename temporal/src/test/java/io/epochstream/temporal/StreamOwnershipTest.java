@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.FencedException;
@@ -26,8 +27,10 @@ import io.grpc.MethodDescriptor;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
+import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
@@ -38,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -676,6 +680,104 @@ class StreamOwnershipTest extends OwnershipTestBase {
     assertThat(readStream(worker.getStreamName(currentRun)))
         .containsExactly("child", "reset", "end:completed");
     assertThat(readStream(baseName)).containsExactly("root", "end:terminated");
+  }
+
+  @Test
+  void childWritesWhileTemporalDoesNotDescribeItsRoot() {
+    AtomicBoolean isBlocked = new AtomicBoolean();
+    CountDownLatch written = new CountDownLatch(1);
+    replaceWorker(
+        createPluginBuilder().streamNamer(streamNamer).runResolver(false),
+        TestInterceptors.rewriteRequests(
+            DescribeWorkflowExecutionRequest.class,
+            request -> {
+              if (isBlocked.get() && request.getExecution().getWorkflowId().equals(workflowId)) {
+                Uninterruptibles.awaitUninterruptibly(written);
+              }
+              return request;
+            }));
+    worker.addScript("main", () -> Workflow.await(() -> false));
+    worker.start();
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecord(ACTIVITY, "root");
+    isBlocked.set(true);
+
+    try {
+      writeChildRecord(child);
+    } finally {
+      written.countDown();
+    }
+
+    poll()
+        .untilAsserted(
+            () -> assertThat(readCommittedRecords(baseName)).containsExactly("root", "child"));
+  }
+
+  @Test
+  void endedChildKeepsItsStreamAfterItsDescendantWritesToAResetRun() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    WorkflowExecution grandchild = startAbandonedChild(child.getWorkflowId());
+    worker.getClient().newUntypedWorkflowStub(child.getWorkflowId()).terminate("test");
+    writeRecord(ACTIVITY, "root");
+    endRun("terminated");
+    String resetName = worker.getStreamName(resetCurrentRun(/* usesLastTask= */ true));
+
+    writeRecordAndTerminate(grandchild);
+
+    assertThat(worker.getStreamName(grandchild)).isEqualTo(resetName);
+    assertThat(worker.getStreamName(child)).isEqualTo(baseName);
+  }
+
+  @Test
+  void resetRunGetsTheRecordsOfAChildThatWasStartingAtTheResetPoint() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    writeRecord(ACTIVITY, "root");
+    var options =
+        ChildWorkflowOptions.newBuilder()
+            .setParentClosePolicy(ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON)
+            .build();
+    worker.addScript(
+        "start children",
+        () -> {
+          for (int index = 0; index < 2; index++) {
+            Workflow.newUntypedChildWorkflowStub(Workflow.getInfo().getWorkflowType(), options)
+                .executeAsync(Void.class, "main");
+          }
+        });
+    worker.getClient().newUntypedWorkflowStub(workflowId).signal("runInSignal", "start children");
+    List<HistoryEvent> childStarts =
+        poll()
+            .until(
+                () ->
+                    worker
+                        .getClient()
+                        .streamHistory(workflowId)
+                        .filter(HistoryEvent::hasChildWorkflowExecutionStartedEventAttributes)
+                        .toList(),
+                events -> events.size() == 2);
+    endRun("terminated");
+    var request =
+        ResetWorkflowExecutionRequest.newBuilder()
+            .setNamespace("default")
+            .setWorkflowExecution(currentRun)
+            // Selects the task that the first child's start scheduled.
+            .setWorkflowTaskFinishEventId(childStarts.get(0).getEventId() + 2)
+            .setRequestId(UUID.randomUUID().toString());
+    var service = worker.getClient().getWorkflowServiceStubs().blockingStub();
+    String runId = service.resetWorkflowExecution(request.build()).getRunId();
+    String resetName = worker.getStreamName(currentRun.toBuilder().setRunId(runId).build());
+    WorkflowExecution child =
+        childStarts.get(1).getChildWorkflowExecutionStartedEventAttributes().getWorkflowExecution();
+
+    writeRecordAndTerminate(child);
+
+    assertThat(worker.getStreamName(child)).isEqualTo(resetName);
+    poll()
+        .untilAsserted(() -> assertThat(readCommittedRecords(resetName)).containsExactly("child"));
   }
 
   @Test
