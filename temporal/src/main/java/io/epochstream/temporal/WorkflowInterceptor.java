@@ -204,7 +204,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                         && input.getOptions().getCancellationType()
                             != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
                         && (failure.getCause() instanceof CanceledFailure
-                            || scope.isCancelRequested());
+                            || failure instanceof CanceledFailure
+                            || (isCompleted(failure) && scope.isCancelRequested()));
                 updateTaskOutput(
                     receivingTask -> {
                       if (isCompleted(failure) && !mayBeCanceled) {

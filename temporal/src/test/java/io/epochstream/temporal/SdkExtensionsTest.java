@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
@@ -29,12 +30,15 @@ import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -170,6 +174,61 @@ class SdkExtensionsTest extends TemporalTestBase {
     resumed.countDown();
     waitForCommit("abandoned");
     workflow.terminate("the test has finished");
+  }
+
+  @Test
+  @ResourceLock(RESOLVER_LOCK)
+  void failedActivityInACanceledScopeIsWithdrawnBeforeItsSuccessor() throws Exception {
+    CompletableFuture<byte[]> taskToken = new CompletableFuture<>();
+    CountDownLatch taskStarted = new CountDownLatch(1);
+    CountDownLatch eventsBuffered = new CountDownLatch(1);
+    CountDownLatch cleanupRead = new CountDownLatch(1);
+    worker.addScript("cleanup", () -> EpochStream.write("cleanup"));
+    worker.addScript(
+        "partial",
+        () -> {
+          taskToken.complete(Activity.getExecutionContext().getTaskToken());
+          EpochStream.write("partial");
+          awaitLatch(cleanupRead);
+        });
+    var options =
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(2))
+            .setRetryOptions(NO_RETRY)
+            .setCancellationType(ActivityCancellationType.ABANDON)
+            .build();
+
+    var workflow =
+        startWorkflow(
+            builder -> builder.setWorkflowTaskTimeout(Duration.ofMinutes(1)),
+            () -> {
+              var stub = Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options);
+              Promise<Void> result = Async.procedure(stub::runScript, "partial");
+              Workflow.sleep(1);
+              // Blocks this task, so that the next one receives both the cancellation and the
+              // failure.
+              taskStarted.countDown();
+              awaitLatch(eventsBuffered);
+              checkState(result.getFailure() != null, "the activity must fail");
+              Workflow.newDetachedCancellationScope(() -> TestWorker.runActivity("cleanup")).run();
+            });
+    List<String> items;
+    try (var reader = openProvisionalReader()) {
+      readUntil(reader, "partial");
+      awaitLatch(taskStarted);
+      workflow.cancel();
+      // Like a dead worker's timeout, this closes the activity without an abort.
+      worker
+          .getClient()
+          .newActivityCompletionClient()
+          .completeExceptionally(taskToken.get(), new IllegalStateException("injected failure"));
+      eventsBuffered.countDown();
+      items = readUntil(reader, "cleanup");
+    }
+    cleanupRead.countDown();
+
+    assertThat(readStream()).containsExactly("cleanup", "end:canceled");
+    assertThat(items).containsExactly("withdraw", "cleanup");
   }
 
   private static LocalActivityOptions.Builder createLocalOptions(RetryOptions retryOptions) {
