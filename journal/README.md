@@ -182,6 +182,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [altered-machine-name](altered-machine-name.md) | A new machine can be taken for one whose stored name has U+FFFD |
 | [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
+| [approval-after-stop-and-reload](approval-after-stop-and-reload.md) | An approval after a Stop and a reload is discarded |
 | [approval-after-stop](approval-after-stop.md) | An approval in a stopped answer was never sent |
 | [approval-before-stream-end-is-not-sent](approval-before-stream-end-is-not-sent.md) | An approval between a Stop and the stream's end is not sent |
 | [argument-locale](argument-locale.md) | Non-ASCII arguments in the POSIX locale |
@@ -198,6 +199,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [child-of-reset-run](child-of-reset-run.md) | A reset run got a child's result without its records |
 | [child-stamp-of-other-stream](child-stamp-of-other-stream.md) | A child's later write hid the deletion of its root's records |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
+| [child-write-in-temporal-outage](child-write-in-temporal-outage.md) | An outage of Temporal failed a child's write |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
 | [client-call-results](client-call-results.md) | Five calls with wrong results |
 | [close-and-reset](close-and-reset.md) | A close that races with a reset |
@@ -231,6 +233,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [delete-before-end-and-reset](delete-before-end-and-reset.md) | A run whose stream was deleted while it ran got a later reset's records |
 | [deleted-child-stream](deleted-child-stream.md) | An ended child whose stream was deleted got its root's stream |
 | [deposed-leader-write](deposed-leader-write.md) | A deposed leader logs a superseded write |
+| [descendant-stamp-after-end](descendant-stamp-after-end.md) | A descendant's write after a reset changed the stream of an ended child |
+| [describes-after-root-reset](describes-after-root-reset.md) | After a reset, each write of a child described many runs of its root |
 | [dev-damaged-map](dev-damaged-map.md) | `dev` did not restart with a damaged map on its first node |
 | [discarded-workflow-task](discarded-workflow-task.md) | Output of a discarded workflow task |
 | [diverged-histories](diverged-histories.md) | Nodes could not tell to which history a peer belongs |
@@ -241,6 +245,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [emptied-node-blocks-history-selection](emptied-node-blocks-history-selection.md) | An emptied node blocked the selection of the stopped history |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
+| [end-between-two-resets](end-between-two-resets.md) | An inherited child misses an end between two resets of one run |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [escaped-record-heap](escaped-record-heap.md) | A record of control characters exhausted a small heap |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
@@ -260,6 +265,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [future-start-after-delete](future-start-after-delete.md) | A zombie with a wrong clock entered a deleted name |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
 | [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
+| [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run follows a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
@@ -273,6 +279,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
 | [long-run-chains](long-run-chains.md) | A write read every run since the previous write |
 | [lost-child-acknowledges-writes](lost-child-acknowledges-writes.md) | A returning child of a lost split serves requests before it is replaced |
+| [lost-failure-abort](lost-failure-abort.md) | An attempt that failed during an outage stayed provisional |
 | [lost-join](lost-join.md) | Two nodes shared an id after a forced recovery |
 | [lost-move](lost-move.md) | The voters of a lost move replaced the forced history |
 | [lost-plans](lost-plans.md) | The controller gave the id of a running shard to another range |
@@ -394,8 +401,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [standbys-displace-readers](standbys-displace-readers.md) | Standby subscriptions took the memory of readers and requests |
 | [standbys-multiply-leader-traffic](standbys-multiply-leader-traffic.md) | After a restart, standby subscriptions received every record from the leader |
 | [start-exit-code](start-exit-code.md) | A disk error at the start had the exit code of a wrong setting |
+| [starting-child-at-reset-point](starting-child-at-reset-point.md) | A reset run lacked the records of a child that was starting at the reset point |
 | [starting-node-error-code](starting-node-error-code.md) | A starting node's 503 had no `code` |
 | [starved-open](starved-open.md) | Newer opens starved the oldest of a short queue |
+| [stop-after-stream-end-keeps-approval](stop-after-stream-end-keeps-approval.md) | A Stop after the stream's end kept an earlier approval |
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
@@ -445,6 +454,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [unstamped-foreign-segment](unstamped-foreign-segment.md) | A salvage can accept a foreign segment that 0.1.0 wrote |
 | [unused-name-outage](unused-name-outage.md) | An unused name on an unavailable shard |
 | [upgrade-closing-outcomes](upgrade-closing-outcomes.md) | A closing commit forgot its producer's outcomes after an upgrade |
+| [upgrade-ends-shared-reset-stream](upgrade-ends-shared-reset-stream.md) | An upgrade ends the stream that a reset run shared under release 0.2.0 |
 | [upgrade-outcome-order](upgrade-outcome-order.md) | A producer's old outcomes displaced a newer commit after an upgrade |
 | [upload-bursts](upload-bursts.md) | A burst of uploads on new connections was reset, or exhausted the heap |
 | [waiting-snapshot-pin](waiting-snapshot-pin.md) | A snapshot that waited for space blocked its source's compaction |

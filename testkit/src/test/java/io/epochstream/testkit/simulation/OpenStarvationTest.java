@@ -30,18 +30,28 @@ class OpenStarvationTest {
    */
   @Test
   void slowDiskWithASmallMemoryBudgetKeepsTheWaitBound() throws Exception {
-    List<String> failures =
-        Stream.concat(
-                Stream.of(66202686, 66208411).map(seed -> Simulation.runSeed(seed, null).failure()),
-                Stream.of(1, 2, 3, 4)
-                    .map(seed -> findViolation(seed, 16 << 10, Duration.ofMillis(40))))
+    List<String> seedFailures =
+        Stream.of(66202686, 66208411)
+            .map(seed -> Simulation.runSeed(seed, null).failure())
+            .filter(Objects::nonNull)
+            .toList();
+    List<String> slowerDiskFailures =
+        Stream.of(1, 2, 3, 4)
+            .map(seed -> findViolation(seed, 16 << 10, Duration.ofMillis(40)))
             .filter(Objects::nonNull)
             .toList();
 
-    assertThat(failures).allMatch(failure -> failure.contains("has waited over 3500 ms"));
+    assertThat(seedFailures)
+        .allMatch(failure -> failure.contains("has waited over 3500 ms for Open"));
+    assertThat(slowerDiskFailures)
+        .allSatisfy(
+            failure ->
+                assertThat(failure).containsPattern("has waited over 3500 ms for (Open|Append)"));
     KnownIssues.expectFailure(
         "An open can wait over 3.5 s with a slow disk and little memory",
-        () -> assertThat(failures).isEmpty());
+        () ->
+            assertThat(Stream.concat(seedFailures.stream(), slowerDiskFailures.stream()))
+                .noneMatch(failure -> failure.contains("for Open")));
   }
 
   private static String findViolation(long seed, long memoryBudgetBytes, Duration diskLatency) {
