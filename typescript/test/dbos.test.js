@@ -318,3 +318,40 @@ test.concurrent("a workflow that is deleted with a prepared attempt gets an end 
     context.expect(transcript).toEqual(["end:unknown"]),
   );
 });
+
+test.concurrent("a recovery continues if a zombie's nested commit precedes its abort", async (context) => {
+  const { reader, startWorker, startResolver } = await createFixture(context, "optionalInPlainStep");
+  const zombie = startWorker("killed", "pause before checkpoint");
+  await zombie.waitForMessage("prepared");
+  const worker = startWorker("recovered", "delay predecessor outcome");
+  await worker.waitForMessage("decided");
+  zombie.kill("SIGCONT");
+  await reader.waitForCommit("tool");
+  worker.send("resume");
+  await worker.waitForMessage("returned");
+  startResolver({ sweepIdleThresholdMs: 100 });
+  context.expect(await reader.transcript).toEqual(["tool", "recovered 2", "end:completed"]);
+});
+
+test.concurrent.for([
+  ["outside the workflow's async context", "callbackInPlainStep", ["tool"]],
+  ["that arrives just before the next step's abort", "lateCommitInPlainStep", ["tool", "summary"]],
+])(
+  "a workflow continues after a timed-out nested commit %s",
+  async ([, scenario, expectedRecords], context) => {
+    const { reader, startWorker, startResolver } = await createFixture(context, scenario);
+    await startWorker().waitForMessage("returned");
+    startResolver({ sweepIdleThresholdMs: 100 });
+    context.expect(await reader.transcript).toEqual([...expectedRecords, "end:completed"]);
+  },
+);
+
+test.concurrent("a nested step commits after its caller has returned", async (context) => {
+  const { reader, startWorker, startResolver } = await createFixture(context, "unawaitedInPlainStep");
+  await startWorker().waitForMessage("returned");
+  startResolver({ sweepIdleThresholdMs: 100 });
+  const transcript = await reader.transcript;
+  await expectFailure("A nested DBOS step that outlives its caller fails", () =>
+    context.expect(transcript).toEqual(["model", "tool", "end:completed"]),
+  );
+});

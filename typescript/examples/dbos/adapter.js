@@ -1,6 +1,6 @@
 // Connects DBOS to epochstream. docs/adapting-an-engine.md explains each choice.
 /** @import { DBOSClient, StepConfig } from "@dbos-inc/dbos-sdk" */
-/** @import { EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
+/** @import { AttemptWriter, EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
 import { AsyncLocalStorage } from "node:async_hooks";
 import { DBOS } from "@dbos-inc/dbos-sdk";
 import { assertStillOwnsWorkflow } from "@dbos-inc/dbos-sdk/datasource";
@@ -16,6 +16,7 @@ const END_REASONS = {
   MAX_RECOVERY_ATTEMPTS_EXCEEDED: "failed",
 };
 const CREATION_RETRY_DELAY_MS = 1000;
+const MAX_PREPARE_RETRIES = 16;
 const CONCURRENT_OPEN_CODES = ["FENCED", "STREAM_CLOSED", "WRITER_CONFLICT"];
 /** A step id that never has a checkpoint. */
 const UNUSED_STEP_ID = Number.MAX_SAFE_INTEGER;
@@ -217,7 +218,7 @@ export async function openWorkflowStream(client, dbos, stream) {
   const resolveEarlierRuns = async () => {
     try {
       const writer = await openAttempt(0, ++resolutionAttemptCount, UNUSED_STEP_ID, []);
-      await writer.prepare().finally(() => writer.abort().catch(logLostOutcome));
+      await prepareAttempt(writer).finally(() => writer.abort().catch(logLostOutcome));
     } catch (error) {
       earlierRunResolution = undefined;
       throw error;
@@ -243,7 +244,8 @@ export async function openWorkflowStream(client, dbos, stream) {
         callerAttempt.close ||= close;
         return result;
       }
-      const isNested = DBOS.isInStep();
+      // DBOS does the same outside the workflow's async context, such as in a job queue's callback.
+      const isNested = !DBOS.isInWorkflow();
       const task = ++taskCount;
       const concurrentTasks = [...pendingTasks];
       const runAttempt = async () => {
@@ -260,7 +262,7 @@ export async function openWorkflowStream(client, dbos, stream) {
           const result = await callerAttempts.run(attempts, step, attempt.write);
           // A prepared attempt of a deleted workflow has no outcome, and would block the end marker.
           await assertStillOwnsWorkflow(workflow.workflowID);
-          await writer.prepare({ close: attempt.close });
+          await prepareAttempt(writer, { close: attempt.close });
           return { result, writerId: writer.id };
         } catch (error) {
           await writer.abort().catch(logLostOutcome);
@@ -283,6 +285,27 @@ export async function openWorkflowStream(client, dbos, stream) {
       }
     },
   };
+}
+
+/**
+ * Retries `prepare` after `OUTCOME_CONFLICT`. A nested step commits without a checkpoint, so a zombie's
+ * or a timed-out commit can precede the abort that `prepare` sends. That predecessor is then decided.
+ *
+ * @param {AttemptWriter} writer
+ * @param {{ close?: boolean }} [options]
+ */
+async function prepareAttempt(writer, options) {
+  for (let retryCount = 0; ; retryCount++) {
+    try {
+      return await writer.prepare(options);
+    } catch (error) {
+      const isConflict = error instanceof EpochStreamError && error.code === "OUTCOME_CONFLICT";
+      if (!isConflict || retryCount === MAX_PREPARE_RETRIES) {
+        throw error;
+      }
+      DBOS.logger.warn(`Retrying prepare, because a predecessor was decided concurrently: ${error}`);
+    }
+  }
 }
 
 /** @param {unknown} error */

@@ -1,4 +1,5 @@
 // A DBOS process for dbos.test.js. Its records start with `label`, and it injects `fault` into its first step.
+import { AsyncLocalStorage } from "node:async_hooks";
 import { EventEmitter, once } from "node:events";
 import { setTimeout } from "node:timers/promises";
 import { DBOS, DBOSClient } from "@dbos-inc/dbos-sdk";
@@ -11,6 +12,8 @@ const { systemDatabaseUrl, urls, stream, scenario, label, fault, maxRecoveryAtte
 const client = new EpochStreamClient({ urls });
 const dbos = await DBOSClient.create({ systemDatabaseUrl });
 const RETRIES = { retriesAllowed: true, intervalSeconds: 0.01 };
+// Has the effect of a process-wide job queue, whose callbacks run outside the workflow's async context.
+const runInRootContext = AsyncLocalStorage.snapshot();
 
 const openAttempt = client.openAttempt.bind(client);
 let failureCount = fault === "fail first opens" ? 2 : 0;
@@ -38,6 +41,17 @@ if (fault === "kill before commit") {
   client.admin.deliverOutcome = () => process.kill(process.pid, "SIGKILL");
 } else if (fault === "drop commits") {
   client.admin.deliverOutcome = async () => {};
+} else if (fault === "delay predecessor outcome") {
+  client.openAttempt = (options) =>
+    openAttempt({
+      ...options,
+      async getOutcome(attempt) {
+        const outcome = await options.getOutcome(attempt);
+        process.send("decided");
+        await once(process, "message");
+        return outcome;
+      },
+    });
 } else if (fault === "kill with clock ahead") {
   // Has the effect of a Postgres clock that was 10 minutes ahead at this execution's dequeue.
   const getWorkflow = dbos.getWorkflow.bind(dbos);
@@ -190,6 +204,48 @@ const scenarios = {
     };
     await DBOS.runStep(callModel, { name: "first" });
     await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+  },
+  async unawaitedInPlainStep(output) {
+    const runTurn = async () => {
+      const events = new EventEmitter();
+      let tool;
+      const callModel = async (write) => {
+        await write("model");
+        tool = output.runStep((write) => once(events, "returned").then(() => write("tool")), {
+          name: "tool",
+        });
+      };
+      await output.runStep(callModel, { name: "model" });
+      events.emit("returned");
+      await tool;
+    };
+    await DBOS.runStep(runTurn, { name: "first" });
+  },
+  async callbackInPlainStep(output) {
+    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
+    client.admin.deliverOutcome = async () => {
+      client.admin.deliverOutcome = deliverOutcome;
+      throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
+    };
+    const callTool = () => output.runStep((write) => write("tool"), { name: "tool" });
+    await DBOS.runStep(() => runInRootContext(callTool), { name: "first", ...RETRIES });
+  },
+  async lateCommitInPlainStep(output) {
+    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
+    // The first commit throws, and arrives between the next step's IN_DOUBT reply and its abort.
+    client.admin.deliverOutcome = async (...commitArguments) => {
+      client.admin.deliverOutcome = deliverOutcome;
+      client.openAttempt = (options) =>
+        openAttempt({
+          ...options,
+          getOutcome: (attempt) => deliverOutcome(...commitArguments).then(() => options.getOutcome(attempt)),
+        });
+      throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
+    };
+    const callTool = () => output.runStep((write) => write("tool"), { name: "tool" });
+    await DBOS.runStep(callTool, { name: "first" }).catch(() =>
+      output.runStep((write) => write("summary"), { name: "second" }),
+    );
   },
   async finallyBlock(output) {
     const writeAndBlock = async (write) => {
