@@ -15,3 +15,6 @@ It is not skipped, because it may hold the only copy of some records, and not tr
 over the entry's valid one. The step now keeps a valid identity. If neither copy is valid, the entry stops a salvage after a relocation, as above.
 
 **Tests.** `DataDirectoryTest` and `SalvageReportTest.namesQuarantineEntryWithUnknownStamp`.
+
+A further independent test damaged `formatVersion` in an interrupted entry's copy, which stopped the start. That copy now counts as invalid
+(`DataDirectoryTest.validIdentityReplacesACopyWithADamagedFormatVersion`).

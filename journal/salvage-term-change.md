@@ -21,3 +21,9 @@ entry is intact. On real processes of 0.2.0, with paused nodes and then flipped 
 the earlier term has only one entry.
 
 **Test.** `SalvageTermChangeTest`, which also checks that a replaced entry is not continued.
+
+**Regression.** An independent model-run test joined two histories through the proof by a committed entry, because an earlier salvage of the peers had lost that
+entry. The replicas then differed. That proof now also requires the source's own last known term to match (`storedStateIsNotContinuedByAnotherHistory`).
+
+**Also open.** That test showed that a second salvage stops at a term change which the first one crossed, because `SupersededLogs` lacks the new proofs.
+No fix was tried. It is an expected failure in `SalvageTermChangeTest`.

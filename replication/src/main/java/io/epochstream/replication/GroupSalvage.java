@@ -335,7 +335,10 @@ public final class GroupSalvage {
     for (ScannedLog log : sources) {
       ScannedGroup source = log.getGroup(groupId);
       LogEntry entry = log.readSuccessor(groupId, position.index(), position.term(), sources);
-      if (entry == null && isTermCommitted) {
+      // A source whose own earlier term differs may continue a history that lost that entry.
+      if (entry == null
+          && isTermCommitted
+          && source.estimateTerm(position.index()) == position.term()) {
         entry = readFirstEntryOfTerm(source, position.index() + 1, position.term() + 1);
       }
       if (entry != null

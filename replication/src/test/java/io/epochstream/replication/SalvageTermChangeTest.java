@@ -59,6 +59,34 @@ class SalvageTermChangeTest {
   }
 
   @Test
+  void secondSalvageRetainsTheTermChangeThatTheFirstContinued() throws Exception {
+    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "old");
+    log.appendToOtherGroup(1, "first").appendEntry(3, 2, "").appendEntry(4, 2, "new");
+    ScannedLog replaced = log.scanDamagedCopy("first");
+    assertThat(findLastPosition(replaced)).isEqualTo(new LogPosition(2, 4));
+    // The damaged block stands for the first salvage's output.
+    ScannedLog current =
+        new LogBuilder()
+            .appendEntry(1, 1, "output")
+            .appendToOtherGroup(1, "later")
+            .scanDamagedCopy("output");
+    GroupSalvage salvage =
+        new GroupSalvage(
+            GROUP_ID,
+            new NodeLogs(List.of(current), List.of(replaced), Set.of()),
+            Map.of(),
+            List.of(),
+            new Membership(List.of(1), List.of()),
+            0);
+
+    LogPosition last = salvage.createPlan(replaced, new MemoryKeyValueStore(), 0).last();
+
+    KnownIssues.expectFailure(
+        "A repeated salvage can omit entries that the first retained",
+        () -> assertThat(last).isEqualTo(new LogPosition(2, 4)));
+  }
+
+  @Test
   void entryThatTheNextLeaderReplacedInAGapIsNotContinued() {
     LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
     log.replaceEntry(2, 2, "", "adjacent").appendEntry(3, 2, "record");
@@ -95,6 +123,27 @@ class SalvageTermChangeTest {
     KnownIssues.expectFailure(
         "A salvage can omit intact entries after a leader change",
         () -> assertThat(last).isEqualTo(new LogPosition(3, 4)));
+  }
+
+  /** A salvage of the other nodes lost term 2, and the group continued from a log of term 1. */
+  @Test
+  void storedStateIsNotContinuedByAnotherHistory() throws Exception {
+    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 2, "");
+    ScannedLog local = log.appendEntry(3, 2, "acknowledged").scanDamagedCopy();
+    LogBuilder peer = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
+    peer.appendEntry(3, 1, "uncommitted").appendEntry(4, 3, "").appendEntry(5, 3, "new");
+    GroupSalvage salvage =
+        new GroupSalvage(
+            GROUP_ID,
+            createNodeLogs(local),
+            Map.of(local, new GroupSalvage.StoredState(3, /* isAlwaysRetained= */ true)),
+            List.of(createNodeLogs(peer.scanDamagedCopy())),
+            new Membership(List.of(1, 2, 3), List.of()),
+            0);
+
+    LogPosition last = salvage.createPlan(local, new MemoryKeyValueStore(), 3).last();
+
+    assertThat(last).isEqualTo(new LogPosition(2, 3));
   }
 
   private static LogPosition findLastPosition(ScannedLog local, ScannedLog... peers) {

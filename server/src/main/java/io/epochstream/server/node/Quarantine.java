@@ -126,11 +126,20 @@ final class Quarantine {
     // The identity names the stamps that the files may have, and a later start drops them.
     byte[] identity = new FileDisk(dataDirectory).readFile(NodeIdentity.FILE_NAME);
     var entryDisk = new FileDisk(entry);
-    if (identity != null && NodeIdentity.readFrom(entryDisk) == null) {
+    if (identity != null && !hasValidIdentity(entryDisk)) {
       entryDisk.replaceFile(NodeIdentity.FILE_NAME, identity);
     }
     DataDirectory.moveLogAndStore(dataDirectory, entry);
     return renameEntry(entry, MoreFiles.getNameWithoutExtension(entry));
+  }
+
+  private static boolean hasValidIdentity(FileDisk entryDisk) {
+    try {
+      return NodeIdentity.readFrom(entryDisk) != null;
+    } catch (IllegalStateException e) {
+      // The checksum does not cover formatVersion.
+      return false;
+    }
   }
 
   private Path renameEntry(Path entry, String name) throws IOException {

@@ -1,6 +1,7 @@
 package io.epochstream.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import java.io.IOException;
@@ -33,6 +34,20 @@ class DataDirectoryTest {
     new DataDirectory(node).close();
 
     assertThat(node.resolve("quarantine/salvaged-0001/node.json")).hasContent(identity);
+  }
+
+  @Test
+  void validIdentityReplacesACopyWithADamagedFormatVersion(@TempDir Path directory)
+      throws Exception {
+    EmbeddedCluster.start(directory, 1, "--io-threads=1").close();
+    Path node = DirectoryFixtures.listNodeDirectories(directory, 1).get(0);
+    String identity = Files.readString(node.resolve(NodeIdentity.FILE_NAME));
+    Path entry = Files.createDirectories(node.resolve("quarantine/salvaged-0001.incomplete"));
+    Files.writeString(
+        entry.resolve(NodeIdentity.FILE_NAME),
+        identity.replaceFirst("\"formatVersion\" : \\d+", "\"formatVersion\" : 0"));
+
+    assertThatCode(() -> new DataDirectory(node).close()).doesNotThrowAnyException();
   }
 
   @Test
