@@ -5,6 +5,6 @@ An independent model-run test of the operator's tools had seen the same with `dr
 
 **Cause.** A node asks each of the controller's voters once and then answers 503, and the CLI never resent a change.
 
-**Fix.** The CLI sends it up to 10 times, 500 ms apart. If a resend gets another refusal, it reports the result as unknown, because an earlier copy may have applied.
+**Fix.** The CLI sends it up to 10 times, 500 ms apart, each time to the next URL. If a resend gets another refusal, it reports the result as unknown, because an earlier copy may have applied.
 
 **Test.** `RemovalProgressTest`, with two refusals.

@@ -166,6 +166,9 @@ final class ClusterApi {
         String detail = readErrorDetail(response);
         var refusal = new RefusedException(status, detail);
         if (!isIdempotent || !refusal.isTransient() || sendCount == maxSendCount) {
+          if (refusal.isTransient()) {
+            urlIndex = (urlIndex + 1) % urls.size();
+          }
           throw maybeApplied && (!isIdempotent || mayHideEarlierCopy(status, detail))
               ? new RefusedException(
                   status, "the result is unknown; the resent request got " + detail)

@@ -23,6 +23,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +71,45 @@ final class RemovalProgressTest {
     assertThat(output.toString())
         .matches("Node 4 is REMOVING\\R[1-9] replicas remain\\RComplete\\R");
     assertThat(statuses).isEmpty();
+  }
+
+  /** A node that is still starting answers every change with 503. */
+  @Test
+  @Timeout(60)
+  void changeIsResentToTheNextUrl() throws Exception {
+    HttpServer startingNode = startServer(503);
+    HttpServer readyNode = startServer(200);
+    String urls =
+        "127.0.0.1:%d,127.0.0.1:%d"
+            .formatted(startingNode.getAddress().getPort(), readyNode.getAddress().getPort());
+    StringWriter output = new StringWriter();
+    try {
+      CommandLines.createCommandLine(new ClusterCommand())
+          .setOut(new PrintWriter(output))
+          .setErr(new PrintWriter(output))
+          .execute("remove", "--no-wait", "--url=" + urls, "4");
+    } finally {
+      startingNode.stop(0);
+      readyNode.stop(0);
+    }
+
+    assertThat(output.toString()).containsAnyOf("HTTP 503", "Node 4 is REMOVING");
+    assertThat(output.toString()).contains("Node 4 is REMOVING");
+  }
+
+  private static HttpServer startServer(int status) throws IOException {
+    byte[] body = OutputOptions.MAPPER.writeValueAsBytes(Map.of("nodeId", 4, "state", "REMOVING"));
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(status, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    return server;
   }
 
   private static ClusterStatus createStatus(int localNodeCount, int controllerNodeCount) {
