@@ -220,11 +220,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
 | [custom-failure-converter](custom-failure-converter.md) | A custom failure converter committed a failed local activity |
 | [damage-in-different-shards](damage-in-different-shards.md) | One damaged record on each of two nodes stops other shards |
+| [dbos-callback-step](dbos-callback-step.md) | A DBOS step outside the workflow's async context ignored a lost commit |
 | [dbos-deleted-workflow](dbos-deleted-workflow.md) | A deleted DBOS workflow got no end marker |
+| [dbos-late-nested-commit](dbos-late-nested-commit.md) | A late nested DBOS commit failed the next step |
 | [dbos-long-step](dbos-long-step.md) | A DBOS step could not run for over an hour |
 | [dbos-nested-step](dbos-nested-step.md) | A nested DBOS step duplicated its records and fenced the recovery |
 | [dbos-recovery-limit](dbos-recovery-limit.md) | A DBOS workflow past its recovery limit got no end marker |
 | [dbos-step-in-plain-step](dbos-step-in-plain-step.md) | Steps inside a plain DBOS step failed, lost records or blocked the stream |
+| [dbos-unawaited-nested-step](dbos-unawaited-nested-step.md) | A nested DBOS step that outlives its caller fails |
 | [dbos-unserializable-result](dbos-unserializable-result.md) | An unserializable DBOS result blocked the next step |
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
 | [dbos-zombie-step](dbos-zombie-step.md) | A DBOS zombie's next step fenced its successor |
@@ -274,6 +277,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [large-tests](large-tests.md) | The large tests in CI |
 | [last-copy](last-copy.md) | A returning replica could discard the last copy |
 | [late-activity-timeout](late-activity-timeout.md) | An unreachable Temporal server delayed an activity's timeout |
+| [late-node-copies-lost-history](late-node-copies-lost-history.md) | A restored node that starts late copies a lost history into the forced one |
 | [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
@@ -291,6 +295,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
+| [new-message-restores-stopped-approval](new-message-restores-stopped-approval.md) | A new message restores an approval from before a Stop |
 | [new-segment-stall](new-segment-stall.md) | A new log segment counted as a disk stall |
 | [nginx-long-urls](nginx-long-urls.md) | nginx refused a tail of 100 streams |
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
@@ -300,11 +305,13 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
+| [outage-fails-child-of-continued-root](outage-fails-child-of-continued-root.md) | An outage of Temporal fails the write of a continued root's child |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
 | [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
 | [output-in-other-histories](output-in-other-histories.md) | Output in the histories of children and reset runs |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
 | [overtaken-open](overtaken-open.md) | A pipelined open overtakes a refused one |
+| [parallel-opens-resend-records](parallel-opens-resend-records.md) | Parallel attempts on an overloaded stream resend their records |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
 | [partial-removal](partial-removal.md) | A refused removal removed its first node |
 | [partial-resend-text](partial-resend-text.md) | A partial resend stored invalid UTF-8 |
@@ -324,6 +331,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [recover-ineffective-after-restore](recover-ineffective-after-restore.md) | `cluster recover` needed two runs after a restore across a forced recovery |
 | [recover-misses-child-shard](recover-misses-child-shard.md) | The child of a missed split needed a second `cluster recover` |
+| [relay-root-hides-other-history](relay-root-hides-other-history.md) | Two histories accept writes while one relay root cannot reach the other history |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
@@ -391,6 +399,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |
+| [slow-temporal-misroutes-child-write](slow-temporal-misroutes-child-write.md) | An inherited child writes to the old stream if Temporal is slow |
 | [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refuses a small backlog that fits |
 | [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
@@ -408,9 +417,12 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
+| [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ends an approved call of an earlier answer |
 | [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
+| [stopped-node-isolates-restored-nodes](stopped-node-isolates-restored-nodes.md) | A stopped node makes a restored cluster refuse peer sessions until a restart |
 | [stopped-node-stops-restored-node](stopped-node-stops-restored-node.md) | A stopped node stopped a restored node that started late |
+| [stopped-root-hides-resumed-history](stopped-root-hides-resumed-history.md) | Two histories accept writes while the resumed one's relay root is stopped |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |

@@ -734,3 +734,45 @@ test("an approval after a stop and a reload is sent", async () => {
     expect(startAnswer).toHaveBeenCalledOnce(),
   );
 });
+
+/** Approves the first answer's second request, and returns the states that `startAnswer` receives. */
+async function continueFirstAnswer(chat, startAnswer) {
+  await chat.addToolApprovalResponse({ id: "next", approved: true });
+  await chat.sendMessage();
+  const { continuedMessage } = startAnswer.mock.lastCall[0];
+  expect(continuedMessage.id).toBe(chat.messages[1].id);
+  return getToolStates({ lastMessage: continuedMessage });
+}
+
+async function startClosedAnswer(chunks) {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], chunks, { close: true });
+  return { stream };
+}
+
+test("a stopped call stays ended after an answer to another message", async () => {
+  const { chat, startAnswer } = await stopAfterStreamEnd();
+  startAnswer.mockImplementation(() => startClosedAnswer(FINAL_ANSWER));
+  await chat.sendMessage({ text: "?" });
+  const states = await continueFirstAnswer(chat, startAnswer);
+  await expectFailure("A new message restores an approval from before a Stop", () =>
+    expect(states).toEqual(["output-error", "approval-responded"]),
+  );
+});
+
+test("a stop keeps the approval of an earlier answer", async () => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockImplementationOnce(() =>
+      startClosedAnswer([START_STEP, CALL, APPROVAL_REQUEST, ...NEXT_REQUEST, FINISH]),
+    );
+  const chat = createPlainChat({ client, startAnswer });
+  await chat.sendMessage({ text: "?" });
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await chat.sendMessage({ text: "?" });
+  chat.transport.markAnswerStopped(chat.id);
+  const states = await continueFirstAnswer(chat, startAnswer);
+  await expectFailure("A Stop ends an approved call of an earlier answer", () =>
+    expect(states).toEqual(["approval-responded", "approval-responded"]),
+  );
+});

@@ -1094,3 +1094,73 @@ test.concurrent(
     );
   },
 );
+
+/** Opens attempts of `child` with the caches of a separate worker, whose calls to Temporal can fail. */
+async function createChildWriter({ temporalClient }, child) {
+  const run = { namespace: "default", workflowId: child.workflowId, runId: (await child.describe()).runId };
+  let service = temporalClient.workflowService;
+  // A worker reads the task from the activity's header, without a request.
+  const history = Object.assign(new HistoryReader(() => service), { getScheduledEventId: async () => 5 });
+  const streams = new WorkflowStreams(plugin.client, history, { streamPrefix: STREAM_PREFIX });
+  let attemptCount = 0;
+  return {
+    startOutage() {
+      service = new Proxy({}, { get: () => () => Promise.reject(new Error("injected outage of Temporal")) });
+    },
+    /** Resolves to the attempt's stream, or to undefined if the outage fails the open. */
+    async openAndAbortAttempt() {
+      const activity = { attempt: ++attemptCount, currentAttemptScheduledTimestampMs: Date.now() };
+      const writer = await streams.openAttempt(run, activity).catch((error) => {
+        if (error.message !== "injected outage of Temporal") {
+          throw error;
+        }
+      });
+      await writer?.abort();
+      return writer?.id.stream;
+    },
+  };
+}
+
+test.concurrent(
+  "an inherited child avoids its root's old stream while Temporal is unreachable",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName } = fixture;
+    const { runId, child } = await startRootWithWaitingChild(fixture, []);
+    const { startOutage, openAndAbortAttempt } = await createChildWriter(fixture, child);
+    expect(await openAndAbortAttempt()).toBe(baseName);
+    await fixture.getHandle().terminate();
+    await fixture.resetRun(runId, "findLast");
+
+    startOutage();
+    const name = await openAndAbortAttempt();
+
+    await expectFailure("An inherited child writes to the old stream if Temporal is slow", () =>
+      expect(name).not.toBe(baseName),
+    );
+  },
+);
+
+test.concurrent("a child of a continued root writes while Temporal is unreachable", async (context) => {
+  const fixture = await createOwnershipFixture(context);
+  const { expect, baseName, temporalClient, testId } = fixture;
+  await fixture.startExecution([
+    ["abandonedChild", [["waitForSignal"]]],
+    "first run",
+    ["waitForSignal"],
+    ["continueAsNew", ["second run", ["waitForSignal"]]],
+  ]);
+  await fixture.waitForStream(baseName, { nextOffset: 1 });
+  const child = temporalClient.workflow.getHandle(`${testId}#1`);
+  const { startOutage, openAndAbortAttempt } = await createChildWriter(fixture, child);
+  expect(await openAndAbortAttempt()).toBe(baseName);
+  await fixture.getHandle().signal("resume");
+  await fixture.waitForStream(baseName, { nextOffset: 2 });
+
+  startOutage();
+  const name = await openAndAbortAttempt();
+
+  await expectFailure("An outage of Temporal fails the write of a continued root's child", () =>
+    expect(name).toBe(baseName),
+  );
+});

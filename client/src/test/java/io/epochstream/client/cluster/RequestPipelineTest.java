@@ -126,6 +126,25 @@ class RequestPipelineTest {
   }
 
   @Test
+  void appendsOfParallelAttemptsAreNotResentWhileTheirStreamIsOverloaded() throws Exception {
+    AttemptId otherAttempt = new AttemptId(STREAM, "other", new Epoch(1, 1, 1), "writer");
+    shard.sendRequests(
+        OPEN, APPEND, new Command.Open(otherAttempt, 1, List.of(), 0, "text/plain", ""));
+    Response overload =
+        new Response.Refused(
+            ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted");
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(overload, createRefusal(ErrorCode.NOT_OPEN), overload);
+    shard.awaitBackoff();
+    List<Request> resentRequests = leader.getUnansweredRequests();
+    assertThat(resentRequests).contains(OPEN);
+
+    KnownIssues.expectFailure(
+        "Parallel attempts on an overloaded stream resend their records",
+        () -> assertThat(resentRequests).doesNotContain(APPEND));
+  }
+
+  @Test
   void commitIsSentWhileOpensOfItsStreamAreRefused() {
     AttemptId laterAttempt =
         new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, 2, 1), "writer");

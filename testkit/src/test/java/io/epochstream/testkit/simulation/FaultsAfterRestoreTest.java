@@ -147,6 +147,38 @@ class FaultsAfterRestoreTest {
     }
   }
 
+  /** Node 4 opens a peer session with node 5 while both wait for node 1, their relay parent. */
+  @Test
+  void lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory() throws Exception {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      cluster.runFor(Duration.ofSeconds(3));
+      List<NodeStorage> backups = copyStorage(cluster);
+      addNode(cluster);
+      cluster.nodes.forEach(SimulatedNode::kill);
+      for (int i = 1; i < backups.size(); i++) {
+        cluster.nodes.get(i).replaceStorage(backups.get(i));
+      }
+      startAndForceNodes(cluster, cluster.nodes.subList(1, 3));
+      ClusterFixture.setIsolated(cluster, cluster.getNode(1), true);
+
+      cluster.getNode(4).start();
+      cluster.runFor(Duration.ofMillis(600));
+      cluster.getNode(5).start();
+      cluster.runFor(Duration.ofSeconds(25));
+      cluster.getNode(4).runOnControlPlane(ControlPlane::forceBlockedReplicas);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(cluster.nodes)
+          .filteredOn(FaultsAfterRestoreTest::isStopped)
+          .containsExactly(cluster.getNode(5));
+      KnownIssues.expectFailure(
+          "A restored node that starts late copies a lost history into the forced one",
+          () ->
+              assertThat(cluster.getNode(3).getGroupStatuses())
+                  .noneMatch(status -> status.membership().contains(5)));
+    }
+  }
+
   /** These delays make node 1 discard a log while its split waits for a write to the store. */
   @Test
   void restoredNodeReplaysASplitAfterAForcedRecovery() throws Exception {
