@@ -311,6 +311,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [output-in-other-histories](output-in-other-histories.md) | Output in the histories of children and reset runs |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
 | [overtaken-open](overtaken-open.md) | A pipelined open overtakes a refused one |
+| [page-read-waits-past-ttl](page-read-waits-past-ttl.md) | A short TTL can pass while a page read waits in an overloaded node |
 | [parallel-opens-resend-records](parallel-opens-resend-records.md) | Parallel attempts on an overloaded stream resend their records |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
 | [partial-removal](partial-removal.md) | A refused removal removed its first node |

@@ -13,6 +13,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -192,6 +193,24 @@ class ChannelRequestTest extends ChannelFixture {
 
     assertThat(responses).hasSize(10_000).containsOnly(new Response.Done());
     assertThat(countReceivedRequests(Command.RenewTtl.class)).isEqualTo(10_000);
+  }
+
+  @Test
+  void readRestartsATtlWhileTheSendWindowStaysFull() throws Exception {
+    openAttempt();
+    cluster.script = request -> request instanceof Query ? ScriptedCluster.NO_RESPONSE : null;
+    overfillSendWindow();
+
+    sendRequests(
+        new Query.Read("polled", /* incarnation= */ 0, /* offset= */ 0, /* maxBytes= */ 1024));
+    cluster.runForMillis(1000);
+
+    assertThat(countReceivedRequests(Query.Describe.class)).isEqualTo(WireProtocol.WINDOW_REQUESTS);
+    long restartCount =
+        countReceivedRequests(Query.Read.class) + countReceivedRequests(Command.RenewTtl.class);
+    KnownIssues.expectFailure(
+        "A short TTL can pass while a page read waits in an overloaded node",
+        () -> assertThat(restartCount).isPositive());
   }
 
   private void overfillSendWindow() {

@@ -47,7 +47,7 @@ class HistoryContactTest {
     forcedNodes.forEach(
         node -> ClusterFixture.setDisconnected(cluster, relayRoot, node.getHost(), true));
     laterNodes.forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     KnownIssues.expectFailure(
         "Two histories accept writes while one relay root cannot reach the other history",
@@ -65,7 +65,7 @@ class HistoryContactTest {
     assertThat(hasLeader(laterNodes)).isTrue();
 
     forcedNodes.forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     KnownIssues.expectFailure(
         "Two histories accept writes while the resumed one's relay root is stopped",
@@ -85,7 +85,7 @@ class HistoryContactTest {
     cluster.getNode(4).start();
     cluster.runFor(Duration.ofSeconds(10));
     cluster.getNode(4).kill();
-    cluster.runFor(Duration.ofSeconds(120));
+    cluster.runFor(Duration.ofMinutes(2));
 
     KnownIssues.expectFailure(
         "A stopped node makes a restored cluster refuse peer sessions until a restart",
