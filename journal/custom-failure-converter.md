@@ -9,7 +9,8 @@ it did not recognize an abandoned activity, and fenced it.
 **Fix.** After such an exception, the marker in the task's commands decides a local activity. Another activity counts as canceled if its scope is, unless
 it waits for its cancellation. A second independent test found three errors in the first version, all corrected: it required a failure marker with the last
 attempt's id, missed a top-level `CanceledFailure`, and reordered the undecodable result of an activity that had waited. A third test found that the second version
-took a timeout in a canceled scope for an abandonment, so the scope now counts only beside an unknown exception.
+took a timeout in a canceled scope for an abandonment, and a fourth that its correction missed an `ApplicationFailure`.
+The scope now counts beside any exception but an `ActivityFailure` or a `TimeoutFailure`.
 
 **Limit.** If external storage offloads even the marker's activity id, which has under 100 bytes, any failure marker in the task counts as that activity's.
 

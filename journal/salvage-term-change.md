@@ -24,6 +24,7 @@ the earlier term has only one entry.
 
 **Regression.** An independent model-run test joined two histories through the proof by a committed entry, because an earlier salvage of the peers had lost that
 entry. The replicas then differed. That proof now also requires the source's own last known term to match (`storedStateIsNotContinuedByAnotherHistory`).
+As a further test showed, a log that lost the whole earlier term is then not continued. Two histories can leave the same logs, so that stays an expected failure.
 
 **Also open.** That test showed that a second salvage stops at a term change which the first one crossed, because `SupersededLogs` lacks the new proofs.
 No fix was tried. It is an expected failure in `SalvageTermChangeTest`.

@@ -539,7 +539,10 @@ test.concurrent(
     for (let index = 0; index < 3; index++) {
       runId = await (index < 2 ? startExecution([["waitForSignal"]]) : resetRun(runId));
       names.push(await getStreamName(runId));
-      await getHandle().signal("resume");
+      // A reset reapplies the signal, so that run may already have completed.
+      if (index < 2) {
+        await getHandle().signal("resume");
+      }
       await getHandle().result();
       await waitForStream(await getStreamName(runId), { closed: true });
     }

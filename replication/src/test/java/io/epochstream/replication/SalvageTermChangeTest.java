@@ -146,6 +146,22 @@ class SalvageTermChangeTest {
     assertThat(last).isEqualTo(new LogPosition(2, 3));
   }
 
+  /** The local log has no intact entry of term 2, and the peer's log ends in that term. */
+  @Test
+  void logThatLostAWholeTermContinuesThePeersCopyOfThatTerm() throws Exception {
+    LogBuilder log = new LogBuilder().appendEntry(1, 1, "");
+    ScannedLog peer =
+        log.replaceEntry(2, 2, "", "adjacent").appendEntry(3, 2, "old").scanDamagedCopy();
+    log.appendEntry(4, 3, "").appendEntry(5, 3, "new");
+    assertThat(findLastPosition(log.scanDamagedCopy("old"), peer)).isEqualTo(new LogPosition(3, 5));
+
+    LogPosition last = findLastPosition(log.scanDamagedCopy("adjacent", "old"), peer);
+
+    KnownIssues.expectFailure(
+        "A salvage can omit intact entries after a leader change",
+        () -> assertThat(last).isEqualTo(new LogPosition(3, 5)));
+  }
+
   private static LogPosition findLastPosition(ScannedLog local, ScannedLog... peers) {
     return new GroupSalvage(
             GROUP_ID,

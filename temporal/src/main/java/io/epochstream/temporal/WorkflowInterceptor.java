@@ -12,8 +12,10 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.failure.ActivityFailure;
 import io.temporal.failure.CanceledFailure;
 import io.temporal.failure.TemporalFailure;
+import io.temporal.failure.TimeoutFailure;
 import io.temporal.internal.sync.DestroyWorkflowThreadError;
 import io.temporal.internal.sync.ReadOnlyException;
 import io.temporal.workflow.CancellationScope;
@@ -205,7 +207,9 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                             != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
                         && (failure.getCause() instanceof CanceledFailure
                             || failure instanceof CanceledFailure
-                            || (isCompleted(failure) && scope.isCancelRequested()));
+                            || (scope.isCancelRequested()
+                                && !(failure instanceof ActivityFailure
+                                    || failure instanceof TimeoutFailure)));
                 updateTaskOutput(
                     receivingTask -> {
                       if (isCompleted(failure) && !mayBeCanceled) {

@@ -22,6 +22,7 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.failure.ApplicationFailure;
 import io.temporal.failure.CanceledFailure;
 import io.temporal.failure.DefaultFailureConverter;
 import io.temporal.worker.WorkerFactoryOptions;
@@ -229,6 +230,51 @@ class SdkExtensionsTest extends TemporalTestBase {
 
     assertThat(readStream()).containsExactly("cleanup", "end:canceled");
     assertThat(items).containsExactly("withdraw", "cleanup");
+  }
+
+  @Test
+  void abandonedActivityWithAnApplicationFailureIsNotFenced() throws Exception {
+    useCustomFailureConverter(message -> ApplicationFailure.newFailure(message, "Domain"));
+    CountDownLatch written = new CountDownLatch(1);
+    CountDownLatch resumed = new CountDownLatch(1);
+    worker.addScript("await write", () -> awaitLatch(written));
+    worker.addScript(
+        "abandoned",
+        () -> {
+          EpochStream.write("abandoned");
+          awaitLatch(resumed);
+        });
+    var options =
+        ActivityOptions.newBuilder()
+            .setStartToCloseTimeout(Duration.ofMinutes(2))
+            .setRetryOptions(NO_RETRY)
+            .setCancellationType(ActivityCancellationType.ABANDON)
+            .build();
+
+    var workflow =
+        startWorkflow(
+            () -> {
+              var stub = Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options);
+              var scope =
+                  Workflow.newCancellationScope(
+                      () -> Async.procedure(stub::runScript, "abandoned"));
+              scope.run();
+              TestWorker.runActivity("await write");
+              scope.cancel();
+              Workflow.sleep(1);
+              EpochStream.write("workflow");
+              Workflow.await(() -> false);
+            });
+    List<String> items;
+    try (var reader = openProvisionalReader()) {
+      readUntil(reader, "abandoned");
+      written.countDown();
+      items = readUntil(reader, "workflow");
+    }
+    resumed.countDown();
+    workflow.terminate("the test has finished");
+
+    assertThat(items).doesNotContain("withdraw");
   }
 
   private static LocalActivityOptions.Builder createLocalOptions(RetryOptions retryOptions) {
