@@ -159,13 +159,21 @@ test.concurrent("an execution without output gets a stream after its id is reuse
 });
 
 test.concurrent("a reset run keeps its stream behind any number of deleted names", async (context) => {
-  const { expect, startExecution, resetRun, getHandle, getStreamName, waitForStream, expectTranscript } =
-    await createOwnershipFixture(context);
+  const {
+    expect,
+    startExecution,
+    signalAfterFirstTask,
+    resetRun,
+    getHandle,
+    getStreamName,
+    waitForStream,
+    expectTranscript,
+  } = await createOwnershipFixture(context);
   let runId = await startExecution([["waitForSignal"], "record"]);
   const earlierNames = [];
   while (earlierNames.length < 9) {
     earlierNames.push(await getStreamName(runId));
-    await getHandle().signal("resume");
+    await signalAfterFirstTask(runId);
     await waitForStream(earlierNames.at(-1), { closed: true });
     runId = await resetRun(runId);
   }
@@ -532,17 +540,21 @@ test.concurrent(
 test.concurrent(
   "the deleted empty stream of a reset run does not return as the first name",
   async (context) => {
-    const { expect, startExecution, resetRun, getHandle, getStreamName, waitForStream } =
-      await createOwnershipFixture(context);
+    const {
+      expect,
+      startExecution,
+      resetRun,
+      getHandle,
+      getStreamName,
+      waitForStream,
+      signalAfterFirstTask,
+    } = await createOwnershipFixture(context);
     const names = [];
     let runId;
     for (let index = 0; index < 3; index++) {
       runId = await (index < 2 ? startExecution([["waitForSignal"]]) : resetRun(runId));
       names.push(await getStreamName(runId));
-      // A reset reapplies the signal, so that run may already have completed.
-      if (index < 2) {
-        await getHandle().signal("resume");
-      }
+      await signalAfterFirstTask(runId);
       await getHandle().result();
       await waitForStream(await getStreamName(runId), { closed: true });
     }
