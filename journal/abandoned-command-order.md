@@ -15,5 +15,17 @@
 second to a shard that was down, the client's loop stalled for over a minute. The traversal now continues where it stopped
 (`ResendSafetyTest.timeoutsOfManyPipelinedAppendsDoNotHangTheClient`).
 
-**Still open.** That test also reordered pipelined HTTP appends, as in 0.2.0: the gateway starts a connection's next request after the 503 of an abandoned one.
-Closing the connection after that 503 was not tried. `HttpConnectionTest.pipelinedAppendBehindAnAbandonedOneIsNotSent` is the expected failure.
+**Pipelined HTTP appends.** That test also stored 2, 3, 4, 5, 1 over one HTTP connection, as 0.2.0 does: the gateway started the connection's next request
+after the 503 of an abandoned one. A write that the cluster answers with `UNAVAILABLE`, also inside a batch, or has not answered at all, now closes its connection
+after the response. The gateway cannot know whether a pipelined request is still in transit, so each such response costs its client a new connection.
+Tests: `HttpConnectionTest.pipelinedAppendBehindAnAbandonedOneIsNotSent` and `pipelinedDeleteBehindABatchWithAnAbandonedCommitIsNotSent`.
+
+**Still open.** The copy can apply after a command that the caller issues after the failure. `AbandonedCommandTest` is the expected failure.
+`Producer-Seq` or `Stream-Seq` prevents it for appends. None of these options was built:
+
+| Option | Assessment |
+| --- | --- |
+| Hold the stream's commands until the abandoned connection answers | A dead leader never answers. An HTTP caller's next request can reach another gateway |
+| Reset the connection before reporting the failure | It discards only what the sender's kernel still holds, not a copy at a paused leader, a relay or a proxy. It also makes the results of all other commands on that connection unknown |
+| A sequence number per client, which the shard checks | It needs replicated state per client. Requests through two gateways have no common client |
+| Each command has a deadline on the leader's clock, and its failure is reported only after it | It covers all callers, given a bound on clock drift. It changes the client protocol and the relay, and every failure then takes the whole timeout. The most promising |

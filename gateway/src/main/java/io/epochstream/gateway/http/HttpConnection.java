@@ -237,8 +237,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   void finishResponse(IncomingRequest request, LastHttpContent lastPart, long responseBytes) {
     releaseBody(request);
     closing |= !request.isKeepAlive();
-    if (closing && request.getRefusal() != null) {
-      // The client may still be sending this request.
+    if (closing
+        && (request.getRefusal() != null || (exchange != null && exchange.hasUnresolvedWrite()))) {
+      // The client may still be sending this request, or pipelined ones.
       queuedRequests.clear();
       decoder.removeFromPipeline();
       writeLastPart(lastPart, responseBytes)

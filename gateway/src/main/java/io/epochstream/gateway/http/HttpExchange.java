@@ -80,6 +80,7 @@ public final class HttpExchange {
   private boolean hasDeadline;
   private boolean admittedToCluster;
   private int unansweredRequestCount;
+  private boolean hasUnknownResult;
   private long stateBytes;
   private @Nullable Cancellable abandonedCharge;
 
@@ -217,7 +218,18 @@ public final class HttpExchange {
     connection.finishResponse(request, LastHttpContent.EMPTY_LAST_CONTENT, /* responseBytes= */ 0);
   }
 
+  /** Returns whether a command of this exchange can still reach its leader after the response. */
+  boolean hasUnresolvedWrite() {
+    return (hasUnknownResult || unansweredRequestCount > 0)
+        && !request.getMethod().equals(HttpMethod.GET)
+        && !request.getMethod().equals(HttpMethod.HEAD);
+  }
+
   private void setConnectionHeader() {
+    if (hasUnresolvedWrite()) {
+      // A pipelined request, which may not have arrived yet, could overtake that write.
+      request.disableKeepAlive();
+    }
     if (!request.isKeepAlive()) {
       getResponseHeaders().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.getHead().protocolVersion().isKeepAliveDefault()) {
@@ -282,6 +294,8 @@ public final class HttpExchange {
   Consumer<Response> trackClusterRequest(Consumer<Response> callback) {
     unansweredRequestCount++;
     return response -> {
+      hasUnknownResult |=
+          response instanceof Response.Refused refusal && refusal.code() == ErrorCode.UNAVAILABLE;
       if (--unansweredRequestCount == 0 && abandonedCharge != null) {
         abandonedCharge.cancel();
         abandonedCharge = null;

@@ -12,7 +12,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ReceiveBudget;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.HttpMethod;
@@ -43,18 +42,46 @@ class HttpConnectionTest extends HttpConnectionFixture {
 
   /** After {@code UNAVAILABLE}, a copy of the first append can still reach the leader. */
   @Test
-  void pipelinedAppendBehindAnAbandonedOneIsNotSent() throws Exception {
+  void pipelinedAppendBehindAnAbandonedOneIsNotSent() {
     String head =
         "POST /v1/stream/s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 1\r\n\r\n";
     sendText(head + "1" + head + "2");
     assertThat(cluster.requests).singleElement().isInstanceOf(Command.PlainAppend.class);
 
     cluster.sendResponse(new Response.Refused(ErrorCode.UNAVAILABLE, "no result after 3000 ms"));
-    assertThat(readText()).startsWith("HTTP/1.1 503");
 
-    KnownIssues.expectFailure(
-        "A partition can reorder pipelined HTTP appends",
-        () -> assertThat(cluster.requests).hasSize(1));
+    assertThat(readText()).startsWith("HTTP/1.1 503").containsIgnoringCase("Connection: close");
+    assertThat(cluster.requests).hasSize(1);
+  }
+
+  @Test
+  void pipelinedDeleteBehindABatchWithAnAbandonedCommitIsNotSent() {
+    String body =
+        """
+        {"operations":[{"op":"commit","stream":"s","producer":"p","epoch":[0,1,1],"writer":"w"}]}""";
+    sendText(
+        "POST /v1/attempts/batch HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: "
+            + body.length()
+            + "\r\n\r\n"
+            + body
+            + "DELETE /v1/stream/s HTTP/1.1\r\n\r\n");
+    assertThat(cluster.requests).singleElement().isInstanceOf(Command.Commit.class);
+
+    cluster.sendResponse(new Response.Refused(ErrorCode.UNAVAILABLE, "no result after 3000 ms"));
+
+    assertThat(readText()).startsWith("HTTP/1.1 200").containsIgnoringCase("Connection: close");
+    assertThat(cluster.requests).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"HEAD, UNAVAILABLE", "DELETE, OVERLOADED"})
+  void pipelinedRequestRunsAfterAFailureWithoutEffect(String method, ErrorCode code) {
+    sendText(method + " /v1/stream/s HTTP/1.1\r\n\r\nDELETE /v1/stream/s HTTP/1.1\r\n\r\n");
+
+    cluster.sendResponse(new Response.Refused(code, "scripted"));
+
+    assertThat(readText()).doesNotContainIgnoringCase("Connection: close");
+    assertThat(cluster.requests).hasSize(2);
   }
 
   @ParameterizedTest
