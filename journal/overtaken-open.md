@@ -10,6 +10,9 @@ concurrent. That ended the overtaking, and was not kept, because it caused two w
   and 0.26 s before. With the change, both reached the node's timeout of 5 s, and 2,824 and 1,024 of their 10,000 operations got 503.
 - Another producer's commit waits behind the held `open` while the first is refused. Outcomes must flow under overload, since they free memory.
 
+**Narrowed.** The [resend of a refused `open`](parallel-opens-resend-records.md) omits the opens that would fence it. Once it succeeds, the others are
+pipelined again, and commits of opened attempts never wait. Opens that are in flight together can still overtake each other.
+
 **Not built.**
 
 | Option | Assessment |

@@ -1,11 +1,15 @@
-# Parallel attempts on an overloaded stream resend their records
+# Parallel attempts on an overloaded stream resent their records
 
-**Open.** An independent model-run test of the Java client showed it on real processes. No fix was tried.
+**Found by** an independent model-run test of the Java client, on real processes.
 
-**Trigger.** The stream is at its limit of undecided attempts. Two attempts with 8 MB uploaded 969 MB in 20 s.
+**Symptom.** On a stream at its limit of undecided attempts, two attempts with 8 MB uploaded 969 MB in 20 s.
 
-**Cause.** `RequestPipeline` resends the open alone only if every queued request depends on it.
+**Cause.** `RequestPipeline` resent the open alone only if every queued request depended on it.
 
-**Fix left to try.** Skip the requests that depend on any refused open.
+**Fix.** After `OVERLOADED` for any open, `OpenDependencyFilter` omits from the next resend what needs an unfinished open. It also omits
+an open that would fence its producer's previous one, which would otherwise overtake the omitted records. The same run uploaded 978 MB before, and 1 MB after.
 
-**Test.** An expected failure in `RequestPipelineTest`.
+**Cost.** Those commands wait one more round trip, or a backoff of up to 200 ms while another open of the stream is still refused.
+
+**Tests.** `RequestPipelineTest.appendsOfParallelAttemptsAreNotResentWhileTheirStreamIsOverloaded`, `refusedOpenIsResentWithoutTheOpensThatWouldFenceIt`
+and `refusedOpenDelaysNoOpenOfAnEarlierOrConcurrentTask`.

@@ -124,6 +124,11 @@ final class PendingRequest {
     }
   }
 
+  /** Returns the request, which may lack the records of merged appends. */
+  Request getRequest() {
+    return request;
+  }
+
   Request buildRequest() {
     if (mergedBatches != null) {
       Command.Append first = (Command.Append) request;

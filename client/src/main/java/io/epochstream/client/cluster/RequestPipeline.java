@@ -62,7 +62,10 @@ final class RequestPipeline {
   /** Whether {@link #resendNeeded} is set for a request that must not overtake its predecessor. */
   private boolean hasWaitingRequest;
 
-  /** Whether the last resend stopped after an open whose stream is overloaded. */
+  /** Whether an open has been refused as {@code OVERLOADED} since the last resend. */
+  private boolean hasRefusedOpen;
+
+  /** Whether the last resend used an {@link OpenDependencyFilter}. */
   private boolean resentOnlyOpen;
 
   /** The last request that {@link #abandonRequest} found unable to overtake its predecessors. */
@@ -227,6 +230,7 @@ final class RequestPipeline {
   /** Slows the resends after the leader has refused {@code request} as {@code OVERLOADED}. */
   void onOverloaded(PendingRequest request) {
     resendScheduler.onOverloaded();
+    hasRefusedOpen |= request.isOpen();
     if (hasStreamOverload(request)) {
       // The shard has capacity, so this stream must not occupy or narrow the pacer's window.
       resendScheduler.onOpenRefused();
@@ -309,31 +313,30 @@ final class RequestPipeline {
     resendNeeded = false;
     hasWaitingRequest = false;
     hasRetainedRequests = false;
-    PendingRequest first = requests.getFirst();
-    resentOnlyOpen =
-        first.isOpen()
-            && hasStreamOverload(first)
-            && Iterables.all(requests, other -> other.dependsOn(first));
+    resentOnlyOpen = hasRefusedOpen;
+    hasRefusedOpen = false;
+    OpenDependencyFilter filter = resentOnlyOpen ? new OpenDependencyFilter() : null;
     PendingRequest previous = null;
     for (PendingRequest request : requests) {
       request.heldRefusal = null;
       if (request.finalResponse == null) {
         hasWaitingRequest |= previous != null && !request.mayFollow(previous, tracker.ownedByNode);
         resendNeeded |= hasWaitingRequest;
-        if (!resendNeeded) {
+        if (!resendNeeded && (filter == null || filter.admitRequest(request.getRequest()))) {
           attachedCount++;
           request.deferTimeouts(progressNanos);
           request.dispatched = true;
           request.forwarded = needsForwarding();
           leader.enqueueRequest(request, /* mayLinger= */ false);
-        } else if (!request.dispatched) {
+        } else if (resendNeeded && !request.dispatched) {
           // No later request has been dispatched either, so none holds a refusal.
-          return;
+          break;
         }
         previous = request;
       }
-      resendNeeded |= resendScheduler.isPaced() || resentOnlyOpen;
+      resendNeeded |= resendScheduler.isPaced();
     }
+    resendNeeded |= resentOnlyOpen;
   }
 
   /** Abandons the retained requests whose node has since been deposed or become silent. */

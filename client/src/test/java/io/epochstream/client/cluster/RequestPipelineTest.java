@@ -126,7 +126,7 @@ class RequestPipelineTest {
   }
 
   @Test
-  void appendsOfParallelAttemptsAreNotResentWhileTheirStreamIsOverloaded() throws Exception {
+  void appendsOfParallelAttemptsAreNotResentWhileTheirStreamIsOverloaded() {
     AttemptId otherAttempt = new AttemptId(STREAM, "other", new Epoch(1, 1, 1), "writer");
     shard.sendRequests(
         OPEN, APPEND, new Command.Open(otherAttempt, 1, List.of(), 0, "text/plain", ""));
@@ -136,12 +136,49 @@ class RequestPipelineTest {
     ScriptedNode leader = shard.getLeader();
     leader.sendResponses(overload, createRefusal(ErrorCode.NOT_OPEN), overload);
     shard.awaitBackoff();
-    List<Request> resentRequests = leader.getUnansweredRequests();
-    assertThat(resentRequests).contains(OPEN);
+    assertThat(leader.getUnansweredRequests()).hasSize(2).contains(OPEN).doesNotContain(APPEND);
 
-    KnownIssues.expectFailure(
-        "Parallel attempts on an overloaded stream resend their records",
-        () -> assertThat(resentRequests).doesNotContain(APPEND));
+    leader.sendResponses(OPENED, overload);
+    shard.awaitBackoff();
+    assertThat(leader.getUnansweredRequests()).hasSize(2).startsWith(APPEND);
+  }
+
+  @Test
+  void refusedOpenIsResentWithoutTheOpensThatWouldFenceIt() {
+    Command secondOpen = createTaskOpen(2, List.of());
+    Command thirdOpen = createTaskOpen(3, List.of());
+    shard.sendRequests(OPEN, APPEND, COMMIT, secondOpen);
+    ScriptedNode leader = shard.getLeader();
+    Response overload = createRefusal(ErrorCode.OVERLOADED);
+    Response notOpen = createRefusal(ErrorCode.NOT_OPEN);
+    leader.sendResponses(overload, notOpen, notOpen, overload);
+    shard.awaitBackoff();
+    shard.sendRequests(thirdOpen);
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
+
+    leader.sendResponses(OPENED);
+    assertThat(leader.getUnansweredRequests())
+        .containsExactly(APPEND, COMMIT, secondOpen, thirdOpen);
+  }
+
+  /** A retry has a higher memory limit than a new task, and its commit frees memory. */
+  @Test
+  void refusedOpenDelaysNoOpenOfAnEarlierOrConcurrentTask() {
+    Command earlierOpen = createTaskOpen(0, List.of());
+    Command concurrentOpen = createTaskOpen(2, List.of(0L, 1L));
+    shard.sendRequests(OPEN);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    shard.sendRequests(APPEND, concurrentOpen, earlierOpen);
+    shard.awaitBackoff();
+
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN, concurrentOpen, earlierOpen);
+  }
+
+  private static Command createTaskOpen(long task, List<Long> concurrentTasks) {
+    AttemptId attempt =
+        new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, task, 1), "writer");
+    return new Command.Open(attempt, 1, concurrentTasks, 0, "text/plain", "");
   }
 
   @Test
