@@ -47,7 +47,7 @@ class CopiedDirectoryTest {
     List<Path> nodes = listNodeDirectories(directory, 3);
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--io-threads=1")) {
       URI url = cluster.getUrls().get(0);
-      assertThat(sendRequest(url, "PUT", STREAM_PATH, "first").statusCode()).isEqualTo(201);
+      DirectoryFixtures.createStream(url, STREAM_PATH, "first");
       cluster.stopNode(1);
       replacePath(nodes.get(1), directory.resolve("backup"));
       cluster.startNode(1);
@@ -93,7 +93,7 @@ class CopiedDirectoryTest {
     List<Path> nodes = listNodeDirectories(directory, 3);
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--io-threads=1")) {
       URI url = cluster.getUrls().get(0);
-      assertThat(sendRequest(url, "PUT", STREAM_PATH, "first").statusCode()).isEqualTo(201);
+      DirectoryFixtures.createStream(url, STREAM_PATH, "first");
       for (int index = 0; index < 3; index++) {
         cluster.stopNode(index);
         replacePath(nodes.get(index), directory.resolve("backup"));
@@ -131,7 +131,7 @@ class CopiedDirectoryTest {
     List<Path> nodes = listNodeDirectories(directory, 3);
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--io-threads=1")) {
       List<URI> urls = cluster.getUrls().subList(0, 2);
-      assertThat(sendRequest(urls.get(0), "PUT", STREAM_PATH, "first").statusCode()).isEqualTo(201);
+      DirectoryFixtures.createStream(urls.get(0), STREAM_PATH, "first");
       cluster.stopNode(2);
       await()
           .atMost(TIMEOUT)

@@ -224,8 +224,7 @@ class DamagedDirectoryTest {
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       URI url = cluster.getUrls().get(0);
       cluster.stopNode(2);
-      assertThat(sendRequest(url, "PUT", "/v1/stream/late", "acknowledged").statusCode())
-          .isEqualTo(201);
+      DirectoryFixtures.createStream(url, "/v1/stream/late", "acknowledged");
       for (int i = 0; i < 2; i++) {
         cluster.stopNode(i);
         flipBit(nodes.get(i).resolve(LOG_FILE), formatRecord("own", i));
@@ -257,8 +256,7 @@ class DamagedDirectoryTest {
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       URI url = cluster.getUrls().get(0);
       cluster.stopNode(2);
-      assertThat(sendRequest(url, "PUT", "/v1/stream/late", "acknowledged").statusCode())
-          .isEqualTo(201);
+      DirectoryFixtures.createStream(url, "/v1/stream/late", "acknowledged");
       cluster.stopNode(0);
       cluster.stopNode(1);
       flipBit(nodes.get(0).resolve(LOG_FILE), formatRecord("own", 0));

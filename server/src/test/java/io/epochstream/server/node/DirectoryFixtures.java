@@ -45,11 +45,7 @@ final class DirectoryFixtures {
     try (EmbeddedCluster cluster =
         EmbeddedCluster.start(directory, nodeCount, "--io-threads=1", "--compression=false")) {
       for (int i = 0; i < STREAM_COUNT; i++) {
-        assertThat(
-                sendRequest(
-                        cluster.getUrls().get(0), "PUT", "/v1/stream/s" + i, formatRecord(text, i))
-                    .statusCode())
-            .isEqualTo(201);
+        createStream(cluster.getUrls().get(0), "/v1/stream/s" + i, formatRecord(text, i));
         // Gives each record its own block in every log, so that one flipped bit loses one record.
         await()
             .pollInterval(Duration.ofMillis(2))
@@ -60,6 +56,29 @@ final class DirectoryFixtures {
       copyDirectories(nodeDirectories, directory.resolve("crashed"));
     }
     return nodeDirectories;
+  }
+
+  /**
+   * Creates a new stream. Resends after 503, which follows an election or a pause of this JVM. Only
+   * a resend may find that the stream exists.
+   */
+  static void createStream(URI url, String target, String body) {
+    HttpResponse<String> response = sendRequest(url, "PUT", target, body);
+    if (response.statusCode() != 503) {
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(201);
+      return;
+    }
+    response = resendWhileUnavailable(url, "PUT", target, body);
+    assertThat(response.statusCode()).as(response.body()).isIn(200, 201);
+    assertThat(resendWhileUnavailable(url, "GET", target, "").body()).isEqualTo(body);
+  }
+
+  private static HttpResponse<String> resendWhileUnavailable(
+      URI url, String method, String target, String body) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> sendRequest(url, method, target, body), response -> response.statusCode() != 503);
   }
 
   private static boolean hasLaggingFollower(URI url) {

@@ -62,8 +62,7 @@ class LoweredLimitTest {
   void readsStreamAboveLoweredNameLimit(@TempDir Path directory) throws Exception {
     String target = "/v1/stream/" + STREAM;
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--io-threads=1")) {
-      assertThat(sendRequest(cluster.getUrls().get(0), "PUT", target, "x").statusCode())
-          .isEqualTo(201);
+      DirectoryFixtures.createStream(cluster.getUrls().get(0), target, "x");
     }
     List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 1);
 

@@ -286,8 +286,7 @@ class SalvageTest {
   }
 
   private static void createLateStream(URI url) {
-    assertThat(sendRequest(url, "PUT", "/v1/stream/late", "acknowledged").statusCode())
-        .isEqualTo(201);
+    DirectoryFixtures.createStream(url, "/v1/stream/late", "acknowledged");
   }
 
   private static void assertLateStreamIsServed(URI url) {
