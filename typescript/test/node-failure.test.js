@@ -31,6 +31,9 @@ test("a reader detects a paused node by its silence and moves to another", async
   );
   const readerNode = cluster.nodes.find((node) => eventsUrl.startsWith(`${node.httpUrl}/`));
   // A node that was starved of CPU time may already have ended an earlier connection.
+  for (const { message } of reader.retryErrors) {
+    expect(message).toMatch(/too little CPU time|cannot reach a majority|sent nothing for \d{4,} ms/);
+  }
   const earlierErrorCount = reader.retryErrors.length;
   process.kill(readerNode.pid, "SIGSTOP");
   try {

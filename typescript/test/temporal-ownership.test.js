@@ -623,6 +623,24 @@ test.concurrent(
   },
 );
 
+test.concurrent("a run that ended without a stream does not get the stream of its reset", async (context) => {
+  const { expect, baseName, startExecution, resetRun, getHandle, getStreamName, expectTranscript } =
+    await createOwnershipFixture(context);
+  const firstRunId = await startExecution([["waitForSignal"], "record"]);
+  await expect.poll(async () => (await getHandle().describe()).historyLength).toBeGreaterThanOrEqual(4);
+  await getHandle().terminate();
+  await resetRun(firstRunId);
+  await getHandle().signal("resume");
+  await expectTranscript(baseName, "record", "end:completed");
+
+  const name = await getStreamName(firstRunId);
+
+  await expectFailure("A run that ended without a stream gets the stream of a later reset", async () => {
+    expect(name).not.toBe(baseName);
+    await expectTranscript(name, "end:terminated");
+  });
+});
+
 test.concurrent(
   "a deleted stream without records does not return after its id is reused",
   async (context) => {

@@ -32,13 +32,17 @@ class SlowPeerLinkTest {
   void entryAboveCongestionLimitCommitsWithoutElection(int transferMs) throws Exception {
     startCluster();
     int electionCount = countElections();
+    long appliedIndex = cluster.getChecker(0).getHighestAppliedIndex();
 
     proposeEntry(transferMs);
     cluster.runMillis(transferMs + 1000);
 
     KnownIssues.expectFailure(
         "A transfer of over 1 s between nodes causes elections",
-        () -> assertThat(countElections()).isEqualTo(electionCount));
+        () -> {
+          assertThat(countElections()).isEqualTo(electionCount);
+          assertThat(cluster.getChecker(0).getHighestAppliedIndex()).isEqualTo(appliedIndex + 1);
+        });
   }
 
   @Test

@@ -207,6 +207,26 @@ class AttemptTextTest {
         () -> assertThat(responses).hasAtLeastOneElementOfType(Response.Refused.class));
   }
 
+  @Test
+  void attemptCannotCloseTheStreamInsideItsOwnCharacter() throws Exception {
+    expectMissingRefusal(new Command.Prepare(attempt.id(), 1, true), attempt.commit());
+  }
+
+  @Test
+  void continuationOfAbortedTextDoesNotCommit() throws Exception {
+    shard.execute(attempt.prepare(1), attempt.abort(), next.open());
+
+    expectMissingRefusal(createContinuation(), next.prepare(1), next.commit());
+  }
+
+  private void expectMissingRefusal(Command... commands) throws Exception {
+    List<Response> responses = Stream.of(commands).map(shard::call).toList();
+
+    KnownIssues.expectFailure(
+        ISSUE_TITLE,
+        () -> assertThat(responses).hasAtLeastOneElementOfType(Response.Refused.class));
+  }
+
   private AttemptId prepareOtherAttempt(String hexRecord) {
     AttemptId id = new AttemptId("chat", "other", next.id().epoch(), "w");
     shard.execute(

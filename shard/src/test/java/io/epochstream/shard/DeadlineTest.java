@@ -226,6 +226,17 @@ class DeadlineTest {
         () -> assertThat(errorCode).isNull());
   }
 
+  @Test
+  void fixedExpiryIsEarlyByAtMostTheFoundingError() {
+    long foundingErrorMs = TimeUnit.HOURS.toMillis(2);
+    correctClocksBriefly(foundingErrorMs);
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs - LATER_ERROR_MS + foundingErrorMs + 10_000));
+
+    shard.runFor(10_000 - 100);
+
+    assertThat(shard.getErrorCode(new Query.Describe("expiring"))).isNull();
+  }
+
   /** The first voter is 5.9 s behind the median. It counts only if the other two disagree. */
   @ParameterizedTest
   @CsvSource({"300000, 6900", "0, 1000"})

@@ -37,13 +37,15 @@ class UnknownVoterClockTest {
   /** A confirmed fast clock would fence the name for an hour after its correction. */
   @ParameterizedTest
   @ValueSource(longs = {-2, 2})
-  void wrongClockIsNotConfirmed(long errorHours) {
+  void wrongClockIsNotConfirmed(long errorHours) throws Exception {
     setClockError(errorHours * HOUR_MS);
     shard.runFor(2 * HOUR_MS);
     shard.runFor(2 * HOUR_MS);
 
     assertThat(deleteAndOpenZombie()).isEqualTo(ErrorCode.FENCED);
     if (errorHours > 0) {
+      ErrorCode code = shard.getErrorCode(attempt.open(shard.nowMs, 0));
+      KnownIssues.expectFailure(FAST_CLOCK_ISSUE, () -> assertThat(code).isNull());
       setClockError(0);
     }
     shard.execute(attempt.open(shard.nowMs, 0));

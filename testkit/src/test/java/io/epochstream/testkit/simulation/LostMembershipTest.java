@@ -63,23 +63,34 @@ class LostMembershipTest {
     assertRunningNodesAreMembers();
   }
 
-  @Test
-  void addressThatJoinsInBothHistoriesKeepsItsLaterId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addressThatJoinsInBothHistoriesKeepsItsLaterId(boolean hasForcedMap) {
     SimulatedNode node = addNode();
     restoreBackups();
     forceRestoredNodes();
     restartWithEmptyDisk(node);
     int nodeId = readNodeId(node);
 
-    rejoinLostNodes(List.of(staleNode), /* hasForcedMap= */ true);
+    rejoinLostNodes(List.of(staleNode), hasForcedMap);
 
     assertRunningNodesAreMembers();
     assertThat(cluster.fetchStatus().settled()).isTrue();
     restartWithEmptyDisk(node);
     assertThat(readNodeId(node)).isEqualTo(nodeId);
 
-    removeNode(4);
-    removeNode(nodeId);
+    if (hasForcedMap) {
+      removeNode(4);
+      removeNode(nodeId);
+    } else {
+      // PlacementObserver retains the discarded history's records, so it cannot settle.
+      requestRemoval(nodeId);
+      cluster.runFor(Duration.ofSeconds(20));
+      assertThat(requireNonNull(staleNode.findMap()).streamMembers().map(NodeRecord::id))
+          .containsExactly(1, 2, 3);
+      assertThat(node.getGroupStatuses()).isEmpty();
+      assertThat(cluster.fetchStatus().settled()).isTrue();
+    }
     restartWithEmptyDisk(node);
     assertThat(readNodeId(node)).isEqualTo(nodeId);
     assertThat(node.isReady()).isTrue();

@@ -28,6 +28,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Nodes 1 and 3 are restored from before some splits of shards 1 to 3, and forced to recover. Node
@@ -130,41 +132,49 @@ class LostSplitTest {
     assertSettledWithShards(1, 4, 2, 5, 3);
   }
 
-  @Test
-  void lostSplitIsDroppedIfAnotherRangeHasItsId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostSplitIsDroppedIfAnotherRangeHasItsId(boolean hasForcedMap) {
     splitShards(1, 2);
     restoreBackups();
     splitShards(3);
 
-    startStaleNode();
+    rejoinNode(staleNode, hasForcedMap);
 
-    assertSettledWithShards(1, 2, 5, 3, 4);
+    if (hasForcedMap) {
+      assertSettledWithShards(1, 2, 5, 3, 4);
+    } else {
+      assertSettledWithShards(1, 2, 3, 4);
+    }
   }
 
-  @Test
-  void lostSplitsAreRepeatedWithExchangedIds() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostSplitsAreRepeatedWithExchangedIds(boolean hasForcedMap) {
     splitShards(1, 2);
     restoreBackups();
     splitShards(2, 1);
 
-    startStaleNode();
+    rejoinNode(staleNode, hasForcedMap);
 
     assertSettledWithShards(1, 5, 2, 4, 3);
   }
 
-  @Test
-  void lostSplitIsRepeatedWithALowerId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostSplitIsRepeatedWithALowerId(boolean hasForcedMap) {
     splitShards(1, 2);
     restoreBackups();
     splitShards(2);
 
-    startStaleNode();
+    rejoinNode(staleNode, hasForcedMap);
 
     assertSettledWithShards(1, 2, 4, 3);
   }
 
-  @Test
-  void lostDescriptorWithAHigherGenerationIsReplaced() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostDescriptorWithAHigherGenerationIsReplaced(boolean hasForcedMap) {
     splitShards(1);
     cluster.addNode("machine4");
     cluster.runFor(Duration.ofSeconds(15));
@@ -173,10 +183,9 @@ class LostSplitTest {
     restoreBackups();
     splitShards(2);
 
-    startStaleNode();
-    ClusterFixture.mergeStoredMap(cluster.getNode(4), getMap());
-    cluster.getNode(4).start();
-    cluster.runFor(Duration.ofSeconds(25));
+    rejoinNode(staleNode, hasForcedMap);
+    rejoinNode(cluster.getNode(4), hasForcedMap);
+    cluster.runFor(Duration.ofSeconds(10));
 
     assertMapHasShards(1, 2, 4, 3);
     assertStreamsExist();
@@ -184,8 +193,9 @@ class LostSplitTest {
   }
 
   /** Nodes 4 and 5 keep the child running, while its forced parent repeats the split. */
-  @Test
-  void lostChildWithAMajorityOnOtherNodesHasOneHistory() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostChildWithAMajorityOnOtherNodesHasOneHistory(boolean hasForcedMap) throws Exception {
     splitShards(1);
     cluster.addNode("machine4");
     cluster.addNode("machine5");
@@ -201,7 +211,11 @@ class LostSplitTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     forceRestoredNodes();
-    startStaleNode();
+    if (hasForcedMap) {
+      ClusterFixture.mergeStoredMap(staleNode, getMap());
+    }
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(client.sendRequest(new Query.Describe(childStream)))
         .isInstanceOf(Response.Described.class);
@@ -297,8 +311,22 @@ class LostSplitTest {
 
   /** Starts node 2 with the forced map, so that it does not stop and spreads its records. */
   private void startStaleNode() {
-    ClusterFixture.mergeStoredMap(staleNode, getMap());
-    staleNode.start();
+    rejoinNode(staleNode, /* hasForcedMap= */ true);
+  }
+
+  /** Unless {@code hasForcedMap}, {@code node} must stop, and then starts with an empty disk. */
+  private void rejoinNode(SimulatedNode node, boolean hasForcedMap) {
+    if (hasForcedMap) {
+      ClusterFixture.mergeStoredMap(node, getMap());
+    } else {
+      node.start();
+      cluster.runFor(Duration.ofSeconds(15));
+      ClusterFixture.assertHistoryStopped(cluster, List.of(node));
+      assertThat(restoredNodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+      assertStreamsExist();
+      node.replaceStorage(NodeStorage.createEmpty());
+    }
+    node.start();
     cluster.runFor(Duration.ofSeconds(15));
   }
 

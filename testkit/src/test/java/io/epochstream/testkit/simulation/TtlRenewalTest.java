@@ -21,6 +21,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -91,18 +92,14 @@ class TtlRenewalTest {
   }
 
   @Test
-  void nodeDoesNotRenewForAnUnreachableReaderThatHasTheSnapshot() {
+  void nodeDoesNotRenewForAnUnreachableReaderThatHasTheSnapshot() throws Exception {
     client.createStream(EXPIRING, 1_000);
     startReader(cluster.addClient("reader"));
     cluster.runFor(Duration.ofSeconds(3));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Described.class);
 
-    cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
-    cluster.runFor(HEARTBEAT_TIMEOUT.plusSeconds(1));
-
-    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
-        .isInstanceOf(Response.Refused.class);
+    assertExpiresAfterReaderDisconnect(Duration.ofSeconds(1));
   }
 
   @Test
@@ -222,7 +219,7 @@ class TtlRenewalTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void nodeRenewsUntilTheUploadOfTheReaderCompletes(boolean hasSnapshot) {
+  void nodeRenewsUntilTheUploadOfTheReaderCompletes(boolean hasSnapshot) throws Exception {
     createStreamDuringUpload(hasSnapshot, 2_000);
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Described.class);
@@ -232,10 +229,7 @@ class TtlRenewalTest {
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Described.class);
 
-    cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
-    cluster.runFor(HEARTBEAT_TIMEOUT.plusSeconds(2));
-    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
-        .isInstanceOf(Response.Refused.class);
+    assertExpiresAfterReaderDisconnect(Duration.ofSeconds(2));
   }
 
   /** A queue of small frames delays the renewals although no frame is slow. */
@@ -382,6 +376,19 @@ class TtlRenewalTest {
     cluster.runFor(Duration.ofSeconds(90));
 
     assertThat(measureAppendBytes()).isLessThan(initialBytes + 50_000);
+  }
+
+  private void assertExpiresAfterReaderDisconnect(Duration ttl) throws Exception {
+    cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
+    cluster.runFor(ttl.plusSeconds(1));
+    Response response = client.sendRequest(new Query.Describe(EXPIRING));
+    KnownIssues.expectFailure(
+        "An unreachable Java reader postpones an expiry by up to 5 s",
+        () -> assertThat(response).isInstanceOf(Response.Refused.class));
+
+    cluster.runFor(HEARTBEAT_TIMEOUT.minusSeconds(1));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
   }
 
   /** Returns the network traffic that one record of 100 kB causes. */
