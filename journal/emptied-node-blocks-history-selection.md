@@ -9,7 +9,11 @@ The manual omitted the forced recovery of shards whose majority was emptied.
 **Fix.** The stopped node asks whether that node still has a forced recovery of the other history. A node ignores a stop that names it.
 The [procedure](../docs/operations.md#select-a-history) has the order and the last step.
 
-**Open.** Another emptied node that joins early still follows the stop, because its map equals that of a node that must stop. The procedure's
-last step resumes it. If the other history has no forced recovery of its own, any answer from its node still causes the refusal.
+**Second fix.** Another emptied node still followed the stop, because its map equals that of a node that must stop. A resumed node now
+passes the ended stop to each node that joins through it, which stores it in `history.resumed`. If the other history has no forced recovery
+of its own, the two nodes compare their members and removals instead.
 
-**Test.** `FaultsAfterRestoreTest.emptiedNodesJoinDuringTheSelectionOfAStoppedHistory`, whose second case is an expected failure.
+**Cost.** One file, and a new field in two control messages.
+
+**Test.** `FaultsAfterRestoreTest.emptiedNodesJoinDuringTheSelectionOfAStoppedHistory` and
+`RestoredVotersTest.emptiedNodeDoesNotCountAsTheHistoryThatItRanBefore`.

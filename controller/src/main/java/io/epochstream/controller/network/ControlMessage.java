@@ -45,6 +45,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
   @JsonSubTypes.Type(ControlMessage.HistoryConflict.class),
   @JsonSubTypes.Type(ControlMessage.HistoryStopped.class),
+  @JsonSubTypes.Type(ControlMessage.HistoryResumed.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmHistory.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
@@ -141,11 +142,15 @@ public sealed interface ControlMessage {
       List<ShardDescriptor> forcedGroups)
       implements ControlMessage {}
 
+  /** Tells a relay peer that the sender of a {@link HistoryStopped} runs again. */
+  record HistoryResumed() implements ControlMessage {}
+
   /**
-   * Accepted only by the node {@code nodeId}, and only if {@code recoveryIds} is empty or its map
-   * has one of those forced recoveries.
+   * Accepted only by the node {@code nodeId}, and only if its map has one of the forced recoveries
+   * {@code recoveryIds}. If that list is empty, its map must contradict {@code stoppedHistory}.
    */
-  record ConfirmHistory(int nodeId, List<Long> recoveryIds) implements ControlMessage {}
+  record ConfirmHistory(int nodeId, List<Long> recoveryIds, HistorySummary stoppedHistory)
+      implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.
@@ -217,8 +222,17 @@ public sealed interface ControlMessage {
    */
   record Enlisted(String progress, HostAndPort source) implements ControlMessage {}
 
-  /** The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}. */
-  record Joined(String clusterId, NodeInfo node, byte[] encodedRecords) implements ControlMessage {}
+  /**
+   * The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}.
+   *
+   * @param endedStop the answering node's {@link MetadataRelay#findEndedStop}
+   */
+  record Joined(
+      String clusterId,
+      NodeInfo node,
+      byte[] encodedRecords,
+      @JsonSetter(nulls = Nulls.SET) @Nullable HistoryStopped endedStop)
+      implements ControlMessage {}
 
   /**
    * The answer to {@link GetStatistics}. {@code diskStates} omits the nodes that are OK.

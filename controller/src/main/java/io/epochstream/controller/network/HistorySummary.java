@@ -62,6 +62,15 @@ public record HistorySummary(
     return order > 0 ? !isReplacedBy(other) : order < 0 && other.isReplacedBy(this);
   }
 
+  /**
+   * Returns whether this history has the forced recoveries, members and removals of {@code other}.
+   */
+  boolean continuesHistory(HistorySummary other) {
+    return other.listRecoveriesMissingFrom(this).isEmpty()
+        && memberIds.containsAll(other.memberIds)
+        && memberIds.stream().noneMatch(other.removalTimesMs::containsKey);
+  }
+
   /** Returns the time of the last forced recovery or removal that contradicts {@code other}. */
   private long getSelectionTimeMs(HistorySummary other) {
     return LongStream.concat(

@@ -16,8 +16,10 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ public final class MetadataRelay {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataRelay.class);
   private static final int FAN_OUT = 8;
   private static final int RANDOM_CANDIDATE_COUNT = 3;
+  private static final int MAX_COMPARISON_LINKS = 8;
   private static final long TICK_NANOS = 1_000_000_000;
   private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
   private static final int TICKS_PER_UPSTREAM_SEARCH = 5;
@@ -53,6 +56,9 @@ public final class MetadataRelay {
 
   /** The addresses that the current search has yet to try, best first. */
   private final ArrayDeque<HostAndPort> candidates = new ArrayDeque<>();
+
+  /** Temporary links outside the tree, by node id. */
+  private final Map<Integer, RelayLink> comparisonLinks = new LinkedHashMap<>();
 
   private @Nullable Upstream upstream;
   private @Nullable Upstream attempt;
@@ -151,6 +157,22 @@ public final class MetadataRelay {
         && map.streamMembers().anyMatch(member -> member.id() == localNode.id());
   }
 
+  /** Opens a link that merges the map of node {@code nodeId}, or stops one of the histories. */
+  private void compareMaps(int nodeId) {
+    HostAndPort address = map.findAddress(nodeId);
+    if (!closed
+        && address != null
+        && nodeId != localNode.id()
+        && !replication.isHistoryStopped()
+        && comparisonLinks.size() < MAX_COMPARISON_LINKS
+        && !comparisonLinks.containsKey(nodeId)) {
+      RelayLink link = new RelayLink(this);
+      comparisonLinks.put(nodeId, link);
+      links.add(link);
+      link.start(network.connect(address, Service.CONTROL, link));
+    }
+  }
+
   HistorySummary summarizeHistory() {
     List<GroupStatus> statuses = replication.getGroupStatuses();
     // A drained root has no replica, but is the only node that contacts the removed ones.
@@ -194,7 +216,7 @@ public final class MetadataRelay {
             HistorySummary.collectRecoveries(stop.forcedGroups()),
             HistorySummary.collectRecoveries(map.getShards()));
     return new ControlMessage.ConfirmHistory(
-        stop.node().id(), missing.stream().map(ForcedRecovery::id).toList());
+        stop.node().id(), missing.stream().map(ForcedRecovery::id).toList(), summarizeHistory());
   }
 
   /** Returns whether this node accepts {@code request}. */
@@ -202,8 +224,26 @@ public final class MetadataRelay {
     Set<Long> recoveryIds = Set.copyOf(request.recoveryIds());
     return request.nodeId() == localNode.id()
         && (recoveryIds.isEmpty()
-            || HistorySummary.collectRecoveries(map.getShards()).stream()
+            ? !summarizeHistory().continuesHistory(request.stoppedHistory())
+            : HistorySummary.collectRecoveries(map.getShards()).stream()
                 .anyMatch(recovery -> recoveryIds.contains(recovery.id())));
+  }
+
+  /**
+   * Returns the stop that an operator has ended on this node, while the map has no forced recovery
+   * that shows it, and otherwise null.
+   */
+  public ControlMessage.@Nullable HistoryStopped findEndedStop() {
+    return latestStop != null
+            && !replication.isHistoryStopped()
+            && latestStop.stoppedChecksum() == map.getHistoryChecksum()
+        ? latestStop
+        : null;
+  }
+
+  /** Adopts the {@link #findEndedStop} of the node through which this one has joined. */
+  public void adoptEndedStop(ControlMessage.HistoryStopped stop) {
+    latestStop = stop;
   }
 
   /** Ignores a stop that this node caused, because an operator has since replaced its data. */
@@ -307,12 +347,29 @@ public final class MetadataRelay {
     List.copyOf(links).forEach(RelayLink::runTick);
     if (tickCount % TICKS_PER_UPSTREAM_SEARCH == 0) {
       connectToRemovedNode();
+      restartComparisons();
     }
     if (tickCount++ % TICKS_PER_UPSTREAM_SEARCH == 0
         || upstream == null
         || upstream.link().hasIgnoredRecords()) {
       searchUpstream();
     }
+  }
+
+  /** A stopped root stops no other history, so its running children search for one in its place. */
+  private void restartComparisons() {
+    comparisonLinks.values().forEach(RelayLink::onClose);
+    comparisonLinks.clear();
+    if (hasStoppedUpstream()) {
+      List<NodeRecord> members = map.streamMembers().toList();
+      for (int i = 0; i < RANDOM_CANDIDATE_COUNT; i++) {
+        compareMaps(members.get(loop.getRandom().nextInt(members.size())).id());
+      }
+    }
+  }
+
+  private boolean hasStoppedUpstream() {
+    return upstream != null && upstream.link().isPeerStopped() && !replication.isHistoryStopped();
   }
 
   /**
@@ -343,6 +400,7 @@ public final class MetadataRelay {
   private boolean isRoot() {
     NodeRecord parent = upstream == null ? null : map.findNodeAt(upstream.address());
     return (tickCount > 0 && (parent == null || parent.id() > localNode.id()))
+        || hasStoppedUpstream()
         || map.streamMembers().noneMatch(node -> node.id() < localNode.id() && !node.down());
   }
 

@@ -56,6 +56,8 @@ final class RelayLink implements ConnectionHandler {
    */
   private boolean isPeerIgnored;
 
+  private boolean isPeerStopped;
+  private boolean hasSentStop;
   private boolean ignoredRecords;
   private boolean isRemovalLost;
   private boolean isPeerForced;
@@ -94,6 +96,7 @@ final class RelayLink implements ConnectionHandler {
     if (stop != null && established && !awaitsDigest) {
       flushRecords();
       sendMessage(stop);
+      hasSentStop = true;
     }
   }
 
@@ -106,6 +109,9 @@ final class RelayLink implements ConnectionHandler {
       onClose();
     } else if (isPeerForced && isPeerRemoved() && ++conflictTicks >= REFUSAL_DELAY_TICKS) {
       reportConflict();
+    } else if (hasSentStop && relay.findStop() == null) {
+      hasSentStop = false;
+      sendMessage(new ControlMessage.HistoryResumed());
     } else if (established && !sentSinceTick) {
       sendKeepalive();
     }
@@ -142,9 +148,12 @@ final class RelayLink implements ConnectionHandler {
       relay.resolveConflict(requireNonNull(sentSummary), conflict.history());
       onClose();
     } else if (established && message instanceof ControlMessage.HistoryStopped stop) {
+      isPeerStopped = true;
       if (isPeerAccepted()) {
         relay.handleStop(stop);
       }
+    } else if (established && message instanceof ControlMessage.HistoryResumed) {
+      isPeerStopped = false;
     } else {
       onClose();
     }
@@ -162,6 +171,10 @@ final class RelayLink implements ConnectionHandler {
   /** Returns whether the peer is a member of this node's history. */
   boolean isPeerAccepted() {
     return isHistoryVerified && sentSummary == null && !isPeerRemoved();
+  }
+
+  boolean isPeerStopped() {
+    return isPeerStopped;
   }
 
   boolean hasIgnoredRecords() {

@@ -82,6 +82,8 @@ public final class ControlPlane {
             context.settings().seeds());
     StoppedHistoryFile stopFile =
         new StoppedHistoryFile(environment.disk(), environment.storeFlushExecutor());
+    Optional.ofNullable(stopFile.readEndedStop(context.map().getHistoryChecksum()))
+        .ifPresent(relay::adoptEndedStop);
     Optional.ofNullable(stopFile.readStop()).ifPresent(relay::stopHistory);
     context.replication().setHistoryStopListener(() -> stopFile.saveStop(relay.findStop()));
     mapFile =
@@ -296,7 +298,8 @@ public final class ControlPlane {
     if (member != null) {
       NodeInfo node = member.info();
       return NodeIdentity.matchesMachine(node, joiningNode.machine())
-          ? new ControlMessage.Joined(clusterId, node, context.map().encodeRecords())
+          ? new ControlMessage.Joined(
+              clusterId, node, context.map().encodeRecords(), relay.findEndedStop())
           : new Refused(
               "%s is node %d, with --machine=%s; use that value, or remove that node first"
                   .formatted(node.address(), node.id(), node.machine()));
@@ -319,7 +322,8 @@ public final class ControlPlane {
         return new ControlMessage.Joined(
             clusterId,
             new NodeInfo(removed.id(), candidate.address(), candidate.machine(), candidate.zone()),
-            context.map().encodeRecords());
+            context.map().encodeRecords(),
+            relay.findEndedStop());
       }
     }
     context.sendToController(new ControlMessage.AddNode(candidate), reply -> {});

@@ -126,6 +126,7 @@ public record NodeIdentity(
         joined.node().address(),
         joined.node().id(),
         FILE_NAME);
+    StoppedHistoryFile.writeEndedStop(disk, joined.endedStop());
     return new NodeIdentity(
             joined.clusterId(),
             joined.node(),

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class StoppedHistoryFile {
   static final String FILE_NAME = "history.stopped";
 
+  /**
+   * Holds a stop that an operator had ended before this node joined. Stopped peers still send it.
+   */
+  private static final String RESUMED_FILE_NAME = "history.resumed";
+
   private final Disk disk;
   private final BlockingExecutor executor;
 
@@ -26,7 +31,29 @@ final class StoppedHistoryFile {
 
   /** Returns null if the file is missing or damaged. Blocks. */
   @Nullable HistoryStopped readStop() {
-    byte[] encoded = disk.readFile(FILE_NAME);
+    return readFile(FILE_NAME);
+  }
+
+  /**
+   * Returns the stop of {@link #writeEndedStop}, unless {@code historyChecksum} outdates it.
+   * Blocks.
+   */
+  @Nullable HistoryStopped readEndedStop(long historyChecksum) {
+    HistoryStopped stop = readFile(RESUMED_FILE_NAME);
+    if (stop != null && stop.stoppedChecksum() != historyChecksum) {
+      writeEndedStop(disk, null);
+      return null;
+    }
+    return stop;
+  }
+
+  /** Stores a {@code stop} that this node must not follow, or deletes it if it is null. Blocks. */
+  static void writeEndedStop(Disk disk, @Nullable HistoryStopped stop) {
+    updateFile(disk, RESUMED_FILE_NAME, stop);
+  }
+
+  private @Nullable HistoryStopped readFile(String fileName) {
+    byte[] encoded = disk.readFile(fileName);
     try {
       return encoded == null ? null : MetadataCodec.decodeValue(encoded, HistoryStopped.class);
     } catch (MalformedDataException e) {
@@ -36,14 +63,15 @@ final class StoppedHistoryFile {
 
   /** Writes {@code stop} in the background, or deletes the file if it is null. */
   void saveStop(@Nullable HistoryStopped stop) {
-    executor.submit(Executors.callable(() -> updateFile(stop), true), unused -> {});
+    executor.submit(
+        Executors.callable(() -> updateFile(disk, FILE_NAME, stop), true), unused -> {});
   }
 
-  private void updateFile(@Nullable HistoryStopped stop) {
+  private static void updateFile(Disk disk, String fileName, @Nullable HistoryStopped stop) {
     if (stop != null) {
-      disk.replaceFile(FILE_NAME, MetadataCodec.encodeValue(stop));
-    } else if (disk.listFiles().contains(FILE_NAME)) {
-      disk.deleteFile(FILE_NAME);
+      disk.replaceFile(fileName, MetadataCodec.encodeValue(stop));
+    } else if (disk.listFiles().contains(fileName)) {
+      disk.deleteFile(fileName);
       disk.syncDirectory();
     }
   }

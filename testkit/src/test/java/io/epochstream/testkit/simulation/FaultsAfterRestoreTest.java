@@ -75,7 +75,7 @@ class FaultsAfterRestoreTest {
   /** Node 1 is the relay parent of the stopped nodes, so it receives their forwarded stop. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void emptiedNodesJoinDuringTheSelectionOfAStoppedHistory(int stoppingNodeId) throws Exception {
+  void emptiedNodesJoinDuringTheSelectionOfAStoppedHistory(int stoppingNodeId) {
     try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
       cluster.runFor(Duration.ofSeconds(3));
       List<NodeStorage> backups = copyStorage(cluster);
@@ -108,13 +108,7 @@ class FaultsAfterRestoreTest {
       }
 
       assertThat(refusals).containsExactly(false, false, false);
-      if (stoppingNodeId == 1) {
-        assertThat(isStopped(restoredNodes.get(0))).isFalse();
-      } else {
-        KnownIssues.expectFailure(
-            "An emptied node stops if it joins before all stopped nodes are forced",
-            () -> assertThat(restoredNodes).noneMatch(FaultsAfterRestoreTest::isStopped));
-      }
+      assertThat(restoredNodes).noneMatch(FaultsAfterRestoreTest::isStopped);
       laterNodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
       cluster.runFor(Duration.ofSeconds(15));
       cluster.nodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));

@@ -58,7 +58,7 @@ class HistoryContactTest {
   }
 
   @Test
-  void oneHistoryStopsIfResumedNodesHaveAStoppedRelayRoot() throws Exception {
+  void oneHistoryStopsIfResumedNodesHaveAStoppedRelayRoot() {
     stopLaterHistory();
     forcedNodes.forEach(SimulatedNode::kill);
     forceNodes(laterNodes.subList(1, 3));
@@ -67,9 +67,7 @@ class HistoryContactTest {
     forcedNodes.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofMinutes(2));
 
-    KnownIssues.expectFailure(
-        "Two histories accept writes while the resumed one's relay root is stopped",
-        () -> assertThat(hasLeader(forcedNodes) && hasLeader(laterNodes)).isFalse());
+    assertThat(hasLeader(forcedNodes) && hasLeader(laterNodes)).isFalse();
     relayRoot.kill();
     cluster.runFor(Duration.ofSeconds(30));
     ClusterFixture.assertHistoryStopped(cluster, forcedNodes);

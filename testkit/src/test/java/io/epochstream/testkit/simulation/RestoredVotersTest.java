@@ -14,6 +14,7 @@ import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -367,6 +368,47 @@ class RestoredVotersTest {
       assertThat(restoredNode.isReady()).isTrue();
       client.commitRecord(2);
     }
+  }
+
+  /** The histories differ only in removals, so no forced recovery identifies the other one. */
+  @Test
+  void emptiedNodeDoesNotCountAsTheHistoryThatItRanBefore() {
+    try (SimulatedCluster cluster = startCluster(1, ControllerSettings.DEFAULTS)) {
+      addNodes(cluster, 2);
+      SimulatedNode restoredNode = cluster.getNode(3);
+      List<SimulatedNode> laterNodes = List.copyOf(cluster.nodes.subList(0, 2));
+      laterNodes.forEach(
+          node -> setNodeState(cluster, restoredNode, node.getId(), NodeRecord.State.DRAINING));
+      NodeStorage backup = takeBackup(cluster).get(2);
+      laterNodes.forEach(
+          node -> setNodeState(cluster, node, node.getId(), NodeRecord.State.ACTIVE));
+      setNodeState(cluster, restoredNode, 3, NodeRecord.State.REMOVING);
+      shutDownNodes(cluster, cluster.nodes);
+      restoredNode.replaceStorage(backup);
+      restoredNode.start();
+      cluster.runFor(Duration.ofSeconds(3));
+      laterNodes.forEach(
+          node -> setNodeState(cluster, restoredNode, node.getId(), NodeRecord.State.REMOVING));
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(20));
+      ClusterFixture.assertHistoryStopped(cluster, laterNodes);
+      assertThat(hasRunningConflict(cluster, cluster.getNode(2))).isTrue();
+
+      restoredNode.replaceStorage(NodeStorage.createEmpty());
+      restoredNode.start();
+      cluster.getNode(1).runOnControlPlane(ControlPlane::forceBlockedReplicas);
+      cluster.pollCondition("the join", () -> restoredNode.findMap() != null);
+
+      assertThat(hasRunningConflict(cluster, cluster.getNode(2))).isFalse();
+    }
+  }
+
+  private static boolean hasRunningConflict(SimulatedCluster cluster, SimulatedNode node) {
+    List<Boolean> results = new ArrayList<>();
+    node.runOnControlPlane(
+        control -> control.findRunningConflict(peer -> results.add(peer != null)));
+    cluster.awaitCondition("the reply", () -> !results.isEmpty());
+    return results.get(0);
   }
 
   private static void setNodeState(
