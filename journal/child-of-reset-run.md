@@ -22,7 +22,6 @@ also reads the start of each run since the reset once.
 | Case | The child's stream |
 | --- | --- |
 | It wrote or was looked up between the root's end and the reset | Its own. If that claim races with the reset, an overlapping attempt can commit to the reset run's stream |
-| The reset [preceded the close](reset-before-close-child.md) of the root's stream, and the end is over 64 runs away | The root's, until the reset run writes or is looked up |
 | A further reset goes to a task before the child's start | Its own, from then on |
 
 **Tests.** `resetRunGetsTheRecordsOfAChildInItsHistory` and the two tests after it in `StreamOwnershipTest`, and `temporal-ownership.test.js`. Two tests in that

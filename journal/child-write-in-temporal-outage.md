@@ -6,10 +6,7 @@ An independent model-run test of the Temporal plugins found this in both. It was
 
 **Cause.** Each attempt described the root, to find an end that its open stream does not show.
 
-**Fix.** For a write, a failure of that read or no answer within 2 s counts as no end. `getStreamName` still waits for the answer.
+**A failed fix.** A failure of that read, or no answer within 2 s, counted as no end. That [sent records to the wrong stream](slow-temporal-misroutes-child-write.md).
 
-**Cost.** During an outage, the attempt's first write waits up to 2 s, which it does not in release 0.2.0. If the root did end and was reset, and the reset run has neither
-written nor been looked up, that attempt's records go to the old stream. Java makes the read on a second thread. A child whose root's stream has ended or is
-absent still needs Temporal for each attempt, unless it has its own stream.
-
-**Tests.** `StreamOwnershipTest.childWritesWhileTemporalDoesNotDescribeItsRoot`, and `temporal-ownership.test.js` with a read that fails.
+**Fix, cost and tests.** The write [waits through the outage](outage-fails-child-of-continued-root.md). The tests of the failed fix required a write without
+an answer from Temporal, so they were replaced. Their successors require that the same attempt succeeds afterwards, in the right stream.

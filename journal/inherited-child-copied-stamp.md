@@ -1,12 +1,14 @@
-# An inherited child's reset run follows a copied stamp
+# An inherited child's reset run followed a copied stamp
 
-An independent model-run test of the Temporal plugins found this in both. It is open. The name also changes in release 0.2.0.
+An independent model-run test of the Temporal plugins found this in both. The name also changes in release 0.2.0.
 
-**Symptom.** A child writes to its root's stream and then to the inheriting run's, is reset to a task between both writes, and ends without another. `getStreamName` returns the
-inheriting run's stream while it runs, and the original root's afterwards.
+**Symptom.** A child wrote to its root's stream and then to the inheriting run's, was reset to a task between both writes, and ended without another. `getStreamName` returned the
+inheriting run's stream while it ran, and the original root's afterwards.
 
-**Cause.** For a [copied stamp](copied-child-stamp.md), the lookup considers only the child's own stream as an alternative.
+**Cause.** For a [copied stamp](copied-child-stamp.md), the lookup considered only the child's own stream as an alternative.
 
-**Why it stays.** No fix was attempted. The search for an inheriting run works only while that run's execution is running. A stable answer needs the stamps of the base run after the reset point.
+**Fix.** The last stamp of the reset's base run and its successors replaces a copied one, if it names a run.
 
-**Test.** `temporal-ownership.test.js` expects the failure.
+**Cost.** The lookup reads up to 16 more histories per reset. If the base run's history has expired, the copied stamp still applies.
+
+**Tests.** `StreamOwnershipTest.resetRunOfAnInheritedChildKeepsItsStreamDespiteACopiedStamp`, and its equivalent in `temporal-ownership.test.js`.

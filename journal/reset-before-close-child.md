@@ -13,10 +13,7 @@ A child that no run inherited behaves as before.
 **Cost.** Each writing attempt and lookup of a child that shares its root's stream makes one more `describe` of the root, whose reply grows with the
 root's pending children and activities. This was not measured. If the root has successors, a process also reads the ends of up to 64 of them once.
 
-Later fixes limit that read's [wait](child-write-in-temporal-outage.md) and its [calls after a reset](describes-after-root-reset.md).
-
-**What remains.** The search for the end stops after 64 runs, so that a child's write does not read every run of a long chain. If the root's end is further
-from the run that started the child, the child stays in the old stream until the reset run writes or is looked up. An unbounded search was not tried.
-`temporal-long-chain.test.js` expects that failure.
+The search for the root's end missed some ends, and [was removed](end-between-two-resets.md). The `describe` remains, so a write
+[waits during an outage of Temporal](outage-fails-child-of-continued-root.md).
 
 **Tests.** `StreamOwnershipTest.inheritedChildWritesToAResetThatPrecededTheCloseOfTheRootStream`, and its equivalent in `temporal-ownership.test.js`.

@@ -144,7 +144,11 @@ test("an inherited child leaves its root's open stream after a more distant end"
   const chain = createChain(65, 64);
   const name = await getInheritedChildStreamName(chain, 65);
   const resetName = await chain.locateStream(65);
-  await expectFailure("An inherited child misses its root's end after over 64 runs", () =>
-    expect(name).toBe(resetName),
-  );
+  expect(name).toBe(resetName);
+});
+
+test("the lookup of a child does not read every run of a root without a reset", async () => {
+  const chain = createChain(3000);
+  expect(await getInheritedChildStreamName(chain)).toBe(chain.baseName);
+  expect(chain.requestCount).toBeLessThan(50);
 });

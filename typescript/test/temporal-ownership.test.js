@@ -1,5 +1,4 @@
 // No execution gets the stream, the records or the end marker of another one.
-import { Context } from "@temporalio/activity";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { test, vi } from "vitest";
 import { CandidateSearch } from "../dist/temporal/candidate-search.js";
@@ -15,6 +14,7 @@ import { followStream } from "./support/transcript.js";
 /** Exceeds the cluster's clock skew margin, for which a deleted name stays fenced. */
 const FENCE_DURATION_MS = 2100;
 const RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL = 1;
+const [GRPC_PERMISSION_DENIED, GRPC_UNAVAILABLE] = [7, 14];
 const { admin } = plugin.client;
 
 async function createOwnershipFixture(context, namespace = "default") {
@@ -937,33 +937,6 @@ test.concurrent(
   },
 );
 
-test.concurrent("a child's running activity writes while Temporal is unreachable", async (context) => {
-  const { expect, scripts, startExecution, temporalClient, createLatch } =
-    await createOwnershipFixture(context);
-  const testEnded = createLatch();
-  let activity;
-  scripts.model = () => {
-    activity = Context.current().info;
-    return testEnded;
-  };
-  await startExecution([["child", ["model"]]]);
-  await expect.poll(() => activity).toBeDefined();
-  let service = temporalClient.workflowService;
-  // A worker reads the task from the activity's header, without a request.
-  const history = Object.assign(new HistoryReader(() => service), { getScheduledEventId: async () => 5 });
-  const streams = new WorkflowStreams(plugin.client, history, { streamPrefix: STREAM_PREFIX });
-  const run = { namespace: "default", ...activity.workflowExecution };
-  const openAndAbortAttempt = async (attempt) =>
-    void (await (await streams.openAttempt(run, { ...activity, attempt })).abort());
-  await openAndAbortAttempt(1);
-
-  service = new Proxy({}, { get: () => () => Promise.reject(new Error("injected outage of Temporal")) });
-  const error = await openAndAbortAttempt(2).catch((error) => error);
-
-  expect(error?.message).toBeOneOf([undefined, "injected outage of Temporal"]);
-  expect(error).toBeUndefined();
-});
-
 test.concurrent(
   "a reset run gets the records of a child that started after the reset point",
   async (context) => {
@@ -1030,9 +1003,7 @@ test.concurrent("an inherited child writes to a second reset of the same base ru
 
   const resetName = await fixture.getStreamName(resetRunId);
   const name = await plugin.getStreamName(fixture.temporalClient, child);
-  await expectFailure("An inherited child misses an end between two resets of one run", () =>
-    fixture.expect(name).toBe(resetName),
-  );
+  fixture.expect(name).toBe(resetName);
 });
 
 test.concurrent("an inherited child's reset run keeps its stream despite a copied stamp", async (context) => {
@@ -1065,9 +1036,7 @@ test.concurrent("an inherited child's reset run keeps its stream despite a copie
   await child.terminate();
 
   const name = await plugin.getStreamName(temporalClient, child);
-  await expectFailure("An inherited child's reset run follows a copied stamp", () =>
-    expect(name).toBe(resetName),
-  );
+  expect(name).toBe(resetName);
 });
 
 test.concurrent(
@@ -1131,69 +1100,99 @@ test.concurrent(
 /** Opens attempts of `child` with the caches of a separate worker, whose calls to Temporal can fail. */
 async function createChildWriter({ temporalClient }, child) {
   const run = { namespace: "default", workflowId: child.workflowId, runId: (await child.describe()).runId };
-  let service = temporalClient.workflowService;
+  const faults = [];
+  const service = new Proxy(temporalClient.workflowService, {
+    get: (target, method) => async (request) => {
+      await faults.shift()?.();
+      return target[method](request);
+    },
+  });
   // A worker reads the task from the activity's header, without a request.
   const history = Object.assign(new HistoryReader(() => service), { getScheduledEventId: async () => 5 });
   const streams = new WorkflowStreams(plugin.client, history, { streamPrefix: STREAM_PREFIX });
   let attemptCount = 0;
   return {
-    startOutage() {
-      service = new Proxy({}, { get: () => () => Promise.reject(new Error("injected outage of Temporal")) });
-    },
-    /** Resolves to the attempt's stream, or to undefined if the outage fails the open. */
-    async openAndAbortAttempt() {
-      const activity = { attempt: ++attemptCount, currentAttemptScheduledTimestampMs: Date.now() };
-      const writer = await streams.openAttempt(run, activity).catch((error) => {
-        if (error.message !== "injected outage of Temporal") {
-          throw error;
-        }
-      });
-      await writer?.abort();
-      return writer?.id.stream;
+    /** Each of the next `callCount` calls to Temporal first awaits `runFault()`. */
+    injectFault: (callCount, runFault) => faults.push(...Array(callCount).fill(runFault)),
+    /** Resolves to the attempt's stream. */
+    async openAndAbortAttempt({ startToCloseTimeoutMs = 3_600_000, signal } = {}) {
+      const activity = {
+        attempt: ++attemptCount,
+        currentAttemptScheduledTimestampMs: Date.now(),
+        startToCloseTimeoutMs,
+      };
+      const writer = await streams.openAttempt(run, activity, undefined, signal);
+      await writer.abort();
+      return writer.id.stream;
     },
   };
 }
 
-test.concurrent(
-  "an inherited child avoids its root's old stream while Temporal is unreachable",
-  async (context) => {
+const failCall = (code) => Promise.reject(Object.assign(new Error("injected failure of Temporal"), { code }));
+
+test.concurrent.for([
+  ["unreachable", 3, () => failCall(GRPC_UNAVAILABLE)],
+  ["slow", 1, () => waitForDelay(2500)],
+])(
+  "an inherited child avoids its root's old stream while Temporal is %s",
+  async ([, callCount, runFault], context) => {
     const fixture = await createOwnershipFixture(context);
     const { expect, baseName } = fixture;
     const { runId, child } = await startRootWithWaitingChild(fixture, []);
-    const { startOutage, openAndAbortAttempt } = await createChildWriter(fixture, child);
+    const { injectFault, openAndAbortAttempt } = await createChildWriter(fixture, child);
     expect(await openAndAbortAttempt()).toBe(baseName);
     await fixture.getHandle().terminate();
-    await fixture.resetRun(runId, "findLast");
+    const resetRunId = await fixture.resetRun(runId, "findLast");
 
-    startOutage();
+    injectFault(callCount, runFault);
     const name = await openAndAbortAttempt();
 
-    await expectFailure("An inherited child writes to the old stream if Temporal is slow", () =>
-      expect(name).not.toBe(baseName),
-    );
+    expect(name).not.toBe(baseName);
+    expect(name).toBe(await fixture.getStreamName(resetRunId));
   },
 );
 
-test.concurrent("a child of a continued root writes while Temporal is unreachable", async (context) => {
-  const fixture = await createOwnershipFixture(context);
-  const { expect, baseName, temporalClient, testId } = fixture;
-  await fixture.startExecution([
-    ["abandonedChild", [["waitForSignal"]]],
-    "first run",
-    ["waitForSignal"],
-    ["continueAsNew", ["second run", ["waitForSignal"]]],
-  ]);
-  await fixture.waitForStream(baseName, { nextOffset: 1 });
-  const child = temporalClient.workflow.getHandle(`${testId}#1`);
-  const { startOutage, openAndAbortAttempt } = await createChildWriter(fixture, child);
-  expect(await openAndAbortAttempt()).toBe(baseName);
-  await fixture.getHandle().signal("resume");
-  await fixture.waitForStream(baseName, { nextOffset: 2 });
+test.concurrent(
+  "the write of a child outlasts outages of Temporal before and after its root continues",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, temporalClient, testId } = fixture;
+    await fixture.startExecution([
+      ["abandonedChild", [["waitForSignal"]]],
+      "first run",
+      ["waitForSignal"],
+      ["continueAsNew", ["second run", ["waitForSignal"]]],
+    ]);
+    await fixture.waitForStream(baseName, { nextOffset: 1 });
+    const child = temporalClient.workflow.getHandle(`${testId}#1`);
+    const { injectFault, openAndAbortAttempt } = await createChildWriter(fixture, child);
+    expect(await openAndAbortAttempt()).toBe(baseName);
+    injectFault(3, () => failCall(GRPC_UNAVAILABLE));
+    expect(await openAndAbortAttempt()).toBe(baseName);
+    await fixture.getHandle().signal("resume");
+    await fixture.waitForStream(baseName, { nextOffset: 2 });
 
-  startOutage();
-  const name = await openAndAbortAttempt();
+    injectFault(3, () => failCall(GRPC_UNAVAILABLE));
 
-  await expectFailure("An outage of Temporal fails the write of a continued root's child", () =>
-    expect(name).toBe(baseName),
-  );
-});
+    expect(await openAndAbortAttempt()).toBe(baseName);
+  },
+);
+
+test.concurrent(
+  "a write stops waiting for Temporal at a timeout, a cancellation or a refusal",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { child } = await startRootWithWaitingChild(fixture, []);
+    for (const [code, options] of [
+      [GRPC_UNAVAILABLE, { startToCloseTimeoutMs: 100 }],
+      [GRPC_UNAVAILABLE, { signal: AbortSignal.abort() }],
+      [GRPC_PERMISSION_DENIED, {}],
+    ]) {
+      const { injectFault, openAndAbortAttempt } = await createChildWriter(fixture, child);
+      await openAndAbortAttempt();
+      injectFault(20, () => failCall(code));
+
+      await fixture.expect(openAndAbortAttempt(options)).rejects.toMatchObject({ code });
+    }
+  },
+);

@@ -122,8 +122,8 @@ export class ActivityOutput implements ActivityInboundCallsInterceptor {
   }
 
   async #openAttempt(run: Run): Promise<AttemptWriter> {
-    const { info } = this.#context;
-    const writer = await this.#streams.openAttempt(run, info, this.#header);
+    const { info, cancellationSignal } = this.#context;
+    const writer = await this.#streams.openAttempt(run, info, this.#header, cancellationSignal);
     if (!this.#hasReturned) {
       this.#cancelTimeout = this.#delivery.scheduleTimeout(
         run,

@@ -14,6 +14,8 @@ export interface RunInfo {
   isReset: boolean;
   /** The run that continued as this one or was retried by it, or an empty string. */
   previousRunId: string;
+  /** The run that a reset run was created from, or an empty string. */
+  baseRunId: string;
   /** The top-level ancestor of a child workflow. */
   root: Run | undefined;
   /** The run that started a child workflow. */
@@ -74,6 +76,15 @@ const STATUS_RUNNING = 1;
 /** Temporal's other terminations, such as by a parent's close, have other identities. */
 const RESETTER_IDENTITY = "history-resetter";
 const GRPC_NOT_FOUND = 5;
+/** The worker's connection reports a broken transport as `CANCELLED`, `UNKNOWN` or `INTERNAL` too. */
+const TRANSIENT_GRPC_CODES = {
+  CANCELLED: 1,
+  UNKNOWN: 2,
+  DEADLINE_EXCEEDED: 4,
+  RESOURCE_EXHAUSTED: 8,
+  INTERNAL: 13,
+  UNAVAILABLE: 14,
+};
 /** Most reads need only the first page, and events can hold large payloads. */
 export const FIRST_PAGE_SIZE = 4;
 const PAGE_SIZE = 64;
@@ -296,14 +307,24 @@ export class HistoryReader {
     return lastEnd?.nextRunId === "" && !lastEnd.isCausedByReset ? lastEnd : undefined;
   }
 
+  /** Resolves to whether a reset started from `run`. */
+  async #hasResetRun(run: Run): Promise<boolean> {
+    return (await this.describeRun(run)).resetRunId !== "";
+  }
+
   /**
-   * Resolves to the reset run that inherited `child` or its ancestor from `root`, if that run or one of its
-   * successors is running.
+   * Resolves to the reset run after `afterRun` that inherited `child` or its ancestor from `root`, if that run or
+   * one of its successors is running.
    */
-  async findInheritingRun(root: Run, child: Run): Promise<Run | undefined> {
+  async findInheritingRun(root: Run, child: Run, afterRun: Run): Promise<Run | undefined> {
     let run = await this.findCurrentRun(root);
     const { runNumber: rootRunNumber, originalRunId } = await this.getRunInfo(root);
-    while (run !== undefined && (await this.getRunInfo(run)).runNumber > rootRunNumber) {
+    const afterRunNumber = Math.max(rootRunNumber, (await this.findRunInfo(afterRun))?.runNumber ?? 0);
+    let runCount = 0;
+    while (run !== undefined && (await this.getRunInfo(run)).runNumber > afterRunNumber) {
+      if (runCount++ === MAX_NEARBY_RUNS && !(await this.#hasResetRun(root))) {
+        break;
+      }
       const info = await this.getRunInfo(run);
       const { inheritedChildRunIds, pendingInitiationKeys, previousRunId } = info;
       if (inheritedChildRunIds.length > 0 || pendingInitiationKeys.size > 0) {
@@ -357,7 +378,7 @@ export class HistoryReader {
    * Skips a reset run that was created after the end of `child`, and so has inherited only its descendants.
    */
   async findOwnerInRelatedRuns(root: Run, child: Run): Promise<Run | undefined> {
-    if ((await this.describeRun(root)).resetRunId === "") {
+    if (!(await this.#hasResetRun(root))) {
       return undefined;
     }
     const end = await this.findEndBefore(child, Infinity, MAX_BASE_RUNS).catch(ignoreNotFound);
@@ -442,10 +463,25 @@ export class HistoryReader {
     for await (const event of this.readEventsInReverse(run)) {
       const writer = readStamp(event);
       if (writer !== undefined && writer !== NO_WRITER) {
-        return { writer, precedesReset: Number(event.taskId) < (await this.getRunInfo(run)).runNumber };
+        const { runNumber, baseRunId } = await this.getRunInfo(run);
+        const precedesReset = Number(event.taskId) < runNumber;
+        const baseWriter = precedesReset
+          ? await this.#findLastWriterFromBase({ ...run, runId: baseRunId }).catch(ignoreNotFound)
+          : undefined;
+        return { writer: baseWriter ?? writer, precedesReset };
       }
     }
     return undefined;
+  }
+
+  /** Resolves to the last stamped writer id in the `MAX_NEARBY_RUNS` runs from `base` on, if it names a run. */
+  async #findLastWriterFromBase(base: Run): Promise<string | undefined> {
+    let writer: string | undefined;
+    for (let run = base, runCount = 0; run.runId !== "" && runCount < MAX_NEARBY_RUNS; runCount++) {
+      writer = (await this.#findLastWriterInRun(run))?.writer ?? writer;
+      run = { ...base, runId: (await this.#findRunEnd(run))?.nextRunId ?? "" };
+    }
+    return (findOwnerId(writer) ?? SELF_OWNER) === SELF_OWNER ? undefined : writer;
   }
 
   /** Resolves to `undefined` while `run` is running. */
@@ -531,6 +567,7 @@ export class HistoryReader {
       firstRunId: started.firstExecutionRunId!,
       isReset,
       previousRunId: started.continuedExecutionRunId ?? "",
+      baseRunId: firstOwnEvent.workflowTaskFailedEventAttributes?.baseRunId ?? "",
       root: root ? { namespace: run.namespace, workflowId: root.workflowId!, runId: root.runId! } : undefined,
       parent: root ? { ...run, workflowId: parent.workflowId!, runId: parent.runId! } : undefined,
       inheritedChildRunIds,
@@ -578,6 +615,11 @@ export function ignoreNotFound(error: unknown): undefined {
   if ((error as { code?: unknown }).code !== GRPC_NOT_FOUND) {
     throw error;
   }
+}
+
+/** Returns whether `error` shows that Temporal is unreachable, slow or overloaded. */
+export function isTransientFailure(error: unknown): boolean {
+  return Object.values<unknown>(TRANSIENT_GRPC_CODES).includes((error as { code?: unknown }).code);
 }
 
 export function toMilliseconds({ seconds, nanos }: google.protobuf.ITimestamp): number {

@@ -1,16 +1,15 @@
 import type { Info } from "@temporalio/activity";
 import type { Payload } from "@temporalio/common";
-import type { AttemptWriter } from "../attempt-writer.js";
+import type { AttemptOptions, AttemptWriter } from "../attempt-writer.js";
 import type { EpochStreamClient } from "../client.js";
 import { hasCode } from "../error.js";
-import { waitForDelay } from "../node-pool.js";
+import { waitForBackoff, waitForDelay } from "../node-pool.js";
 import { DEFAULT_PRODUCER, type StreamDescription } from "../stream-admin.js";
-import { awaitCallback } from "../timeout.js";
 import { decodeHeader, type TaskPosition } from "./header.js";
-import { type HistoryReader, ignoreNotFound } from "./history-reader.js";
+import { type HistoryReader, ignoreNotFound, isTransientFailure } from "./history-reader.js";
 import { ACTIVITY_PRODUCER_PREFIX, ATTEMPTS_PER_MILLISECOND, getListedOutcome } from "./outcome-reader.js";
 import { PendingActivityReader } from "./pending-activity-reader.js";
-import type { Run } from "./reference.js";
+import { parseReference, type Run } from "./reference.js";
 import { findOwnerId, OWNER_SEPARATOR, SELF_OWNER } from "./stamp.js";
 import { StreamLocator } from "./stream-locator.js";
 
@@ -29,8 +28,6 @@ const MAX_CLAIM_RETRIES = 20;
 const CLAIM_RETRY_INTERVAL_MS = 500;
 /** The cluster cannot extend a timeout, so the worker applies that of an activity. */
 const ACTIVITY_ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000;
-/** Bounds how long an unreachable Temporal server delays a child's write to its root's open stream. */
-const ROOT_READ_TIMEOUT_MS = 2_000;
 
 /** Maps Temporal runs to streams, producers and epochs. */
 export class WorkflowStreams {
@@ -49,12 +46,40 @@ export class WorkflowStreams {
   }
 
   /**
+   * Only Temporal can tell which stream `run` writes to, so this retries transient failures of Temporal until
+   * the start-to-close timeout of `activity` has passed or `signal` aborts.
+   */
+  async openAttempt(
+    run: Run,
+    activity: Info,
+    header: Payload | undefined,
+    signal?: AbortSignal,
+  ): Promise<AttemptWriter> {
+    const deadlineMs = performance.now() + activity.startToCloseTimeoutMs;
+    for (let failureCount = 0; ; failureCount++) {
+      try {
+        // Without `await`, a rejection of the `open` itself is not retried.
+        return this.#client.openAttempt(await this.#createAttemptOptions(run, activity, header));
+      } catch (error) {
+        if (!isTransientFailure(error) || performance.now() >= deadlineMs || signal?.aborted) {
+          throw error;
+        }
+        await waitForBackoff(failureCount, signal);
+      }
+    }
+  }
+
+  /**
    * An activity that was scheduled without the plugin has no `header`. It writes as a producer of its
    * own, which the other tasks of its run do not fence.
    */
-  async openAttempt(run: Run, activity: Info, header: Payload | undefined): Promise<AttemptWriter> {
+  async #createAttemptOptions(
+    run: Run,
+    activity: Info,
+    header: Payload | undefined,
+  ): Promise<AttemptOptions> {
     const { runNumber, firstRunId, root } = await this.#history.getRunInfo(run);
-    const owner = await this.#getOwner(run, (root) => this.#hasReachedEndWithTimeout(root));
+    const owner = await this.#getOwner(run);
     const { task, concurrentTasks, abandonedRange }: TaskPosition = header
       ? decodeHeader(header)
       : { task: await this.#history.getScheduledEventId(run, activity.activityId), concurrentTasks: [] };
@@ -64,7 +89,7 @@ export class WorkflowStreams {
     // An activity reset restarts the attempt counter, so the counter only breaks ties.
     const attemptNumber =
       startedAtMs * ATTEMPTS_PER_MILLISECOND + (activity.attempt % ATTEMPTS_PER_MILLISECOND);
-    return this.#client.openAttempt({
+    return {
       stream: await this.#locator.locateStream(owner, startedAtMs),
       producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
       writerSuffix:
@@ -81,7 +106,7 @@ export class WorkflowStreams {
       timeoutMs: ACTIVITY_ATTEMPT_TIMEOUT_MS,
       reference: await this.#history.getReference(run),
       getOutcome: (attempt) => getListedOutcome(this.#history, attempt),
-    });
+    };
   }
 
   /** Returns the name of the stream that `execution` writes to, and creates that stream. */
@@ -162,11 +187,8 @@ export class WorkflowStreams {
     return (await this.#history.findRunInfo(owner)) ? owner : run;
   }
 
-  /**
-   * Returns the run whose stream `run` writes to. A child that outlives its root owns one.
-   * Calls `hasReachedEnd` for a root whose stream has not ended.
-   */
-  async #getOwner(run: Run, hasReachedEnd = (root: Run) => this.#locator.hasReachedEnd(root)): Promise<Run> {
+  /** Returns the run whose stream `run` writes to. A child that outlives its root owns one. */
+  async #getOwner(run: Run): Promise<Run> {
     const { root } = await this.#history.getRunInfo(run);
     if (this.#separateChildStreams || !root || !(await this.#history.findRunInfo(root))) {
       return run;
@@ -179,26 +201,19 @@ export class WorkflowStreams {
     if (ownStream !== undefined && (await this.#usesOwnStream(run, ownStream))) {
       return run;
     }
-    const hasStreamEnded = await this.#hasRootEnded(root, await rootRequest);
-    // If a reset precedes the close, the stream of an ended root stays open until the reset run needs one.
-    if (!(hasStreamEnded || (await hasReachedEnd(root))) || !(await this.#isRunOrSuccessorRunning(run))) {
+    const rootStream = await rootRequest;
+    const hasStreamEnded = await this.#hasRootEnded(root, rootStream);
+    // If a reset precedes the close, the stream stays open until the reset run continues or closes it.
+    const lastSharingRun = hasStreamEnded ? root : (parseReference(rootStream?.reference ?? "")?.run ?? root);
+    // Temporal delivers the result of an inherited child to the reset run.
+    const resetRun = await this.#history.findInheritingRun(root, run, lastSharingRun).catch(ignoreNotFound);
+    if (!(hasStreamEnded || resetRun) || !(await this.#isRunOrSuccessorRunning(run))) {
       return root;
     }
-    // Temporal delivers the result of an inherited child to the reset run.
-    const resetRun = await this.#history.findInheritingRun(root, run).catch(ignoreNotFound);
     if (resetRun && !(await this.#hasRootEnded(resetRun, await this.#locator.findStream(resetRun)))) {
       return resetRun;
     }
     return hasStreamEnded ? run : root;
-  }
-
-  /** A failed or late read counts as no end, so the child stays in the stream of `root`. */
-  #hasReachedEndWithTimeout(root: Run): Promise<boolean> {
-    return awaitCallback(
-      this.#locator.hasReachedEnd(root),
-      ROOT_READ_TIMEOUT_MS,
-      () => new Error(`Temporal did not describe the root within ${ROOT_READ_TIMEOUT_MS} ms`),
-    ).catch(() => false);
   }
 
   async #hasRootEnded(root: Run, rootStream: StreamDescription | undefined): Promise<boolean> {

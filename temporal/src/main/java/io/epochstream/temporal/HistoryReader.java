@@ -83,6 +83,7 @@ final class HistoryReader {
    * @param runNumber increases from run to run of one workflow id
    * @param isReset whether a reset created the run
    * @param previousRunId the run that continued as this one or was retried by it, or empty
+   * @param baseRunId the run that a reset run was created from, or empty
    * @param root the top-level ancestor of a child workflow, or null
    * @param parent the run that started a child workflow, or null
    * @param inheritedChildRunIds the first run ids of the children that a reset run's base run
@@ -100,6 +101,7 @@ final class HistoryReader {
       String firstRunId,
       boolean isReset,
       String previousRunId,
+      String baseRunId,
       @Nullable RunReference root,
       @Nullable RunReference parent,
       Set<String> inheritedChildRunIds,
@@ -281,14 +283,26 @@ final class HistoryReader {
         .filter(end -> end.nextRunId().isEmpty() && !end.isCausedByReset());
   }
 
+  /** Returns whether a reset started from {@code run}. */
+  private boolean hasResetRun(RunReference run) {
+    return !describeRun(run).getWorkflowExtendedInfo().getResetRunId().isEmpty();
+  }
+
   /**
-   * Returns the reset run that inherited {@code child} or its ancestor from {@code root}, if that
-   * run or one of its successors is running.
+   * Returns the reset run after {@code afterRun} that inherited {@code child} or its ancestor from
+   * {@code root}, if that run or one of its successors is running.
    */
-  Optional<RunReference> findInheritingRun(RunReference root, RunReference child) {
+  Optional<RunReference> findInheritingRun(
+      RunReference root, RunReference child, RunReference afterRun) {
     RunReference run = findCurrentRun(root).orElse(null);
-    long rootRunNumber = getRunInfo(root).runNumber();
-    while (run != null && getRunInfo(run).runNumber() > rootRunNumber) {
+    long afterRunNumber =
+        Math.max(
+            getRunInfo(root).runNumber(), findRunInfo(afterRun).map(RunInfo::runNumber).orElse(0L));
+    int runCount = 0;
+    while (run != null && getRunInfo(run).runNumber() > afterRunNumber) {
+      if (runCount++ == MAX_NEARBY_RUNS && !hasResetRun(root)) {
+        break;
+      }
       RunInfo info = getRunInfo(run);
       if (!info.inheritedChildRunIds().isEmpty() || !info.pendingInitiationKeys().isEmpty()) {
         RunInfo topChild = getTopChildInfo(child);
@@ -345,7 +359,7 @@ final class HistoryReader {
    * child}, and so has inherited only its descendants.
    */
   Optional<RunReference> findOwnerInRelatedRuns(RunReference root, RunReference child) {
-    if (describeRun(root).getWorkflowExtendedInfo().getResetRunId().isEmpty()) {
+    if (!hasResetRun(root)) {
       return Optional.empty();
     }
     long endedAtMs =
@@ -439,14 +453,36 @@ final class HistoryReader {
   }
 
   private Optional<StampedWriter> findLastWriterInRun(RunReference run) {
-    long runNumber = getRunInfo(run).runNumber();
-    return Streams.stream(readEventsInReverse(run))
-        .flatMap(
-            event ->
-                CompletionStamp.findWriter(event)
-                    .map(writer -> new StampedWriter(writer, event.getTaskId() < runNumber))
-                    .stream())
-        .findFirst();
+    RunInfo info = getRunInfo(run);
+    for (Iterator<HistoryEvent> events = readEventsInReverse(run); events.hasNext(); ) {
+      HistoryEvent event = events.next();
+      String writer = CompletionStamp.findWriter(event).orElse(null);
+      if (writer != null) {
+        boolean precedesReset = event.getTaskId() < info.runNumber();
+        Optional<String> baseWriter =
+            precedesReset
+                ? findRetained(() -> findLastWriterFromBase(run.withRunId(info.baseRunId())))
+                    .flatMap(found -> found)
+                : Optional.empty();
+        return Optional.of(new StampedWriter(baseWriter.orElse(writer), precedesReset));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the last stamped writer id in the {@link #MAX_NEARBY_RUNS} runs from {@code base} on,
+   * if it names a run.
+   */
+  private Optional<String> findLastWriterFromBase(RunReference base) {
+    String writer = "";
+    RunReference run = base;
+    for (int runCount = 0; !run.runId().isEmpty() && runCount < MAX_NEARBY_RUNS; runCount++) {
+      writer = findLastWriterInRun(run).map(StampedWriter::writer).orElse(writer);
+      run = base.withRunId(findRunEnd(run).map(RunEnd::nextRunId).orElse(""));
+    }
+    String ownerId = CompletionStamp.findOwnerId(writer).orElse(CompletionStamp.SELF_OWNER);
+    return ownerId.equals(CompletionStamp.SELF_OWNER) ? Optional.empty() : Optional.of(writer);
   }
 
   /** Returns empty if {@code query} fails with {@code NOT_FOUND}. */
@@ -459,6 +495,16 @@ final class HistoryReader {
       }
       throw e;
     }
+  }
+
+  /** Returns whether {@code failure} shows that Temporal is unreachable, slow or overloaded. */
+  boolean isTransientFailure(StatusRuntimeException failure) {
+    return switch (failure.getStatus().getCode()) {
+      // A channel that was shut down also reports UNAVAILABLE.
+      case UNAVAILABLE -> !service.get().getRawChannel().isShutdown();
+      case UNKNOWN, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED, INTERNAL -> true;
+      default -> false;
+    };
   }
 
   StoredReference getReference(RunReference run) {
@@ -537,6 +583,7 @@ final class HistoryReader {
         started.getFirstExecutionRunId(),
         isReset,
         started.getContinuedExecutionRunId(),
+        firstOwnEvent.getWorkflowTaskFailedEventAttributes().getBaseRunId(),
         root,
         root == null
             ? null

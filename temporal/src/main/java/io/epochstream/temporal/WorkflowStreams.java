@@ -2,8 +2,8 @@ package io.epochstream.temporal;
 
 import static io.epochstream.temporal.CompletionStamp.OWNER_SEPARATOR;
 import static io.epochstream.temporal.CompletionStamp.SELF_OWNER;
-import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Streams;
@@ -20,22 +20,19 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.StreamInfo;
+import io.grpc.StatusRuntimeException;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,9 +51,7 @@ final class WorkflowStreams implements AutoCloseable {
   private static final int MAX_CLAIM_RETRIES = 20;
   private static final Duration CLAIM_RETRY_INTERVAL = Duration.ofMillis(500);
   private static final long ABORT_RETRY_INTERVAL_MS = 1000;
-
-  /** Bounds how long an unreachable Temporal server delays a child's write to an open stream. */
-  private static final Duration ROOT_READ_TIMEOUT = Duration.ofSeconds(2);
+  private static final long TEMPORAL_RETRY_INTERVAL_MS = 1000;
 
   /** The cluster cannot extend a timeout, so {@link ActivityTimer} applies that of an activity. */
   private static final Duration ACTIVITY_ATTEMPT_TIMEOUT = Duration.ofDays(3650);
@@ -88,8 +83,7 @@ final class WorkflowStreams implements AutoCloseable {
 
   /**
    * Applies activity timeouts, which no resolver repeats, so it neither queues nor discards. An
-   * attempt uses at most two threads, and only once it has reached its timeout. Also runs the read
-   * of {@link #hasReachedEndWithTimeout}.
+   * attempt uses at most two threads, and only once it has reached its timeout.
    */
   private final ExecutorService timeoutExecutor =
       Executors.newCachedThreadPool(
@@ -118,9 +112,7 @@ final class WorkflowStreams implements AutoCloseable {
     var description = history.describeRun(execution).getWorkflowExecutionInfo();
     RunReference run = execution.withRunId(description.getExecution().getRunId());
     RunReference owner =
-        description.hasCloseTime()
-            ? getOwnerOfClosedRun(run)
-            : getOwner(locator, run, this::hasReachedEnd);
+        description.hasCloseTime() ? getOwnerOfClosedRun(run) : getOwner(locator, run);
     String name = locateStreamWithRetries(owner);
     locator.checkStreamNotReplacedByReset(owner);
     // The workflow may have ended before its stream existed.
@@ -144,10 +136,38 @@ final class WorkflowStreams implements AutoCloseable {
   }
 
   /**
+   * Only Temporal can tell which stream {@code run} writes to, so this retries transient failures
+   * of Temporal until the start-to-close timeout of {@code activity} has passed, the thread is
+   * interrupted or {@link #close} is called.
+   */
+  AttemptWriter openActivityAttempt(
+      RunReference run, ActivityInfo activity, Map<String, Payload> header, long attemptNumber) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      try {
+        return openActivityAttemptOnce(run, activity, header, attemptNumber);
+      } catch (StatusRuntimeException e) {
+        if (!history.isTransientFailure(e)
+            || stopwatch.elapsed().compareTo(activity.getStartToCloseTimeout()) >= 0
+            || timeoutExecutor.isShutdown()) {
+          throw e;
+        }
+        try {
+          Thread.sleep(TEMPORAL_RETRY_INTERVAL_MS);
+        } catch (InterruptedException interruption) {
+          Thread.currentThread().interrupt();
+          e.addSuppressed(interruption);
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
    * An activity that a worker without the plugin scheduled has no position in {@code header}. It
    * writes as a producer of its own, which the other tasks of its run do not fence.
    */
-  AttemptWriter openActivityAttempt(
+  private AttemptWriter openActivityAttemptOnce(
       RunReference run, ActivityInfo activity, Map<String, Payload> header, long attemptNumber) {
     TaskPosition position = TaskPosition.fromHeader(header).orElse(null);
     String producer = null;
@@ -199,7 +219,7 @@ final class WorkflowStreams implements AutoCloseable {
       long startedAtMs,
       Duration timeout) {
     HistoryReader.RunInfo info = history.getRunInfo(run);
-    RunReference owner = getOwner(locator, run, this::hasReachedEndWithTimeout);
+    RunReference owner = getOwner(locator, run);
     String chainProducer =
         owner.equals(run) ? AttemptId.DEFAULT_PRODUCER : "child/" + info.firstRunId();
     AttemptSpec.Builder attempt =
@@ -230,7 +250,7 @@ final class WorkflowStreams implements AutoCloseable {
             .flatMap(found -> found)
             .orElse(null);
     if (stamp == null) {
-      RunReference owner = getOwner(locator, run, this::hasReachedEnd);
+      RunReference owner = getOwner(locator, run);
       return owner.equals(root)
           ? HistoryReader.findRetained(() -> history.findOwnerInRelatedRuns(root, run))
               .flatMap(found -> found)
@@ -256,51 +276,38 @@ final class WorkflowStreams implements AutoCloseable {
 
   /**
    * Returns the run whose stream {@code run} writes to. A child that outlives its root owns one.
-   * Calls {@code hasReachedEnd} for a root whose stream has not ended.
    */
-  private RunReference getOwner(
-      StreamLocator locator, RunReference run, Predicate<RunReference> hasReachedEnd) {
+  private RunReference getOwner(StreamLocator locator, RunReference run) {
     RunReference root = separateChildStreams ? null : history.getRunInfo(run).root();
     // This process may have cached the root's history before another one found it deleted.
     if (root == null || history.findRunInfo(root).isEmpty() || usesOwnStream(locator, run)) {
       return run;
     }
-    boolean hasStreamEnded = hasRootEnded(locator, root);
-    // If a reset precedes the close, the stream stays open until the reset run needs one.
-    boolean hasEnded = hasStreamEnded || hasReachedEnd.test(root);
-    if (!hasEnded || !isRunOrSuccessorRunning(locator, run)) {
+    Optional<StreamInfo> rootStream = locator.findStream(root);
+    boolean hasStreamEnded = hasRootEnded(locator, root, rootStream);
+    // If a reset precedes the close, the stream stays open until that run continues or closes it.
+    RunReference lastSharingRun =
+        rootStream
+            .filter(stream -> !hasStreamEnded)
+            .flatMap(stream -> StoredReference.fromText(stream.reference()))
+            .map(StoredReference::run)
+            .orElse(root);
+    // Temporal delivers the result of an inherited child to the reset run.
+    Optional<RunReference> inheritingRun =
+        HistoryReader.findRetained(() -> history.findInheritingRun(root, run, lastSharingRun))
+            .flatMap(found -> found);
+    if (!(hasStreamEnded || inheritingRun.isPresent()) || !isRunOrSuccessorRunning(locator, run)) {
       return root;
     }
-    // Temporal delivers the result of an inherited child to the reset run.
-    return HistoryReader.findRetained(() -> history.findInheritingRun(root, run))
-        .flatMap(found -> found)
-        .filter(resetRun -> !hasRootEnded(locator, resetRun))
+    return inheritingRun
+        .filter(resetRun -> !hasRootEnded(locator, resetRun, locator.findStream(resetRun)))
         .orElse(hasStreamEnded ? run : root);
   }
 
-  private boolean hasReachedEnd(RunReference root) {
-    return HistoryReader.findRetained(() -> locator.hasReachedEnd(root)).orElse(false);
-  }
-
-  /** A failed or late read counts as no end, so the child stays in the stream of {@code root}. */
-  private boolean hasReachedEndWithTimeout(RunReference root) {
-    try {
-      Future<Boolean> result = timeoutExecutor.submit(() -> hasReachedEnd(root));
-      try {
-        return requireNonNull(Uninterruptibles.getUninterruptibly(result, ROOT_READ_TIMEOUT));
-      } finally {
-        result.cancel(/* mayInterruptIfRunning= */ true);
-      }
-    } catch (ExecutionException | TimeoutException | RejectedExecutionException e) {
-      LOG.debug("The status of the root {} was not read", root, e);
-      return false;
-    }
-  }
-
-  private boolean hasRootEnded(StreamLocator locator, RunReference root) {
+  private boolean hasRootEnded(
+      StreamLocator locator, RunReference root, Optional<StreamInfo> rootStream) {
     // An absent stream of an ended root may have been deleted, and a child must not recreate it.
-    return locator
-        .findStream(root)
+    return rootStream
         .map(stream -> stream.closed() || locator.isStreamOfLaterReset(stream, root))
         .or(() -> HistoryReader.findRetained(() -> locator.hasReachedEnd(root)))
         .orElseGet(

@@ -24,6 +24,9 @@ import io.grpc.ClientCall;
 import io.grpc.ClientInterceptor;
 import io.grpc.ForwardingClientCall;
 import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.temporal.activity.Activity;
+import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -39,10 +42,11 @@ import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -683,16 +687,16 @@ class StreamOwnershipTest extends OwnershipTestBase {
   }
 
   @Test
-  void childWritesWhileTemporalDoesNotDescribeItsRoot() {
-    AtomicBoolean isBlocked = new AtomicBoolean();
-    CountDownLatch written = new CountDownLatch(1);
+  void inheritedChildWaitsForASlowDescriptionOfItsRoot() {
+    AtomicBoolean delaysNextRequest = new AtomicBoolean();
     replaceWorker(
         createPluginBuilder().streamNamer(streamNamer).runResolver(false),
         TestInterceptors.rewriteRequests(
             DescribeWorkflowExecutionRequest.class,
             request -> {
-              if (isBlocked.get() && request.getExecution().getWorkflowId().equals(workflowId)) {
-                Uninterruptibles.awaitUninterruptibly(written);
+              if (request.getExecution().getWorkflowId().equals(workflowId)
+                  && delaysNextRequest.getAndSet(false)) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2500));
               }
               return request;
             }));
@@ -701,17 +705,115 @@ class StreamOwnershipTest extends OwnershipTestBase {
     startExecution();
     WorkflowExecution child = startAbandonedChild();
     writeRecord(ACTIVITY, "root");
-    isBlocked.set(true);
+    endRun("terminated");
+    resetCurrentRun(/* usesLastTask= */ true);
+    delaysNextRequest.set(true);
 
-    try {
-      writeChildRecord(child);
-    } finally {
-      written.countDown();
+    writeChildRecord(child);
+
+    String name = worker.getStreamName(currentRun);
+    assertThat(readStream(baseName)).containsExactly("root", "end:terminated");
+    poll().untilAsserted(() -> assertThat(readCommittedRecords(name)).containsExactly("child"));
+  }
+
+  @Test
+  void writeOfAChildOutlastsTheRetriesOfTheSdk() throws Exception {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    endRun("continued");
+    writeRecord(ACTIVITY, "root");
+    CompletableFuture<ActivityInfo> activity = new CompletableFuture<>();
+    worker.addScript("activity", () -> activity.complete(Activity.getExecutionContext().getInfo()));
+    worker.addScript("signal", () -> TestWorker.runActivity("activity"));
+    worker
+        .getClient()
+        .newUntypedWorkflowStub(child.getWorkflowId())
+        .signal("runInSignal", "signal");
+    AtomicInteger remainingFailureCount = new AtomicInteger(2);
+    // The supplier is first called outside the SDK's retries, which take a minute.
+    var history =
+        new HistoryReader(
+            () -> {
+              if (remainingFailureCount.getAndDecrement() > 0) {
+                throw Status.DEADLINE_EXCEEDED.asRuntimeException();
+              }
+              return worker.getClient().getWorkflowServiceStubs();
+            });
+
+    try (var streams =
+        new WorkflowStreams(
+            client,
+            history,
+            new TemporalOutcomeSource(history),
+            streamNamer,
+            /* separateChildStreams= */ false)) {
+      AttemptWriter writer =
+          streams.openActivityAttempt(
+              new RunReference("default", child), activity.get(), Map.of(), 1);
+      writer.flush();
+
+      assertThat(writer.getId().stream()).isEqualTo(baseName);
     }
+  }
 
-    poll()
-        .untilAsserted(
-            () -> assertThat(readCommittedRecords(baseName)).containsExactly("root", "child"));
+  @Test
+  void inheritedChildWritesToASecondResetOfTheSameBaseRun() {
+    startWorker(IDLE_RESOLVER);
+    WorkflowExecution baseRun = startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecord(ACTIVITY, "root");
+    resetCurrentRun(/* usesLastTask= */ true);
+    writeRecord(ACTIVITY, "first reset");
+    endRun("terminated");
+    currentRun = baseRun;
+    resetCurrentRun(/* usesLastTask= */ true);
+
+    writeRecordAndTerminate(child);
+    endRun("completed");
+
+    assertThat(readStream(worker.getStreamName(currentRun)))
+        .containsExactly("child", "end:completed");
+    assertThat(readStream(baseName)).containsExactly("root", "first reset", "end:terminated");
+  }
+
+  @Test
+  void inheritedChildSharesTheStreamOfARootThatWasResetWhileRunning() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeRecord(ACTIVITY, "root");
+    resetCurrentRun(/* usesLastTask= */ true);
+
+    writeRecordAndTerminate(child);
+    endRun("completed");
+
+    assertThat(worker.getStreamName(child)).isEqualTo(baseName);
+    assertThat(readStream(baseName)).containsExactly("root", "child", "end:completed");
+  }
+
+  @Test
+  void resetRunOfAnInheritedChildKeepsItsStreamDespiteACopiedStamp() {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    writeChildRecord(child);
+    long eventId =
+        poll()
+            .until(
+                () -> worker.getClient().fetchHistory(child.getWorkflowId()).getLastEvent(),
+                HistoryEvent::hasWorkflowTaskCompletedEventAttributes)
+            .getEventId();
+    writeRecord(ACTIVITY, "root");
+    endRun("terminated");
+    String resetName = worker.getStreamName(resetCurrentRun(/* usesLastTask= */ true));
+    writeChildRecord(child);
+    WorkflowExecution resetChild = resetRun(child, eventId);
+    assertThat(worker.getStreamName(resetChild)).isEqualTo(resetName);
+
+    worker.getClient().newUntypedWorkflowStub(child.getWorkflowId()).terminate("test");
+
+    assertThat(worker.getStreamName(resetChild)).isEqualTo(resetName).isNotEqualTo(baseName);
   }
 
   @Test
