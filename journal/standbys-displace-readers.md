@@ -13,11 +13,23 @@ got a record. In two similar runs, another client's create was refused until its
 
 The causes of the refused create come from the code and the test's logs. That case did not repeat reliably.
 
-**Cost.** A node holds about 60,000 standbys per GiB of heap, and one client can take them all. A reader without a standby can lose its stream if its node fails
-during a backlog. Renewals for a shard without a leader can fill the 2 MiB, which delays the node's other renewals, but not the readers' own.
+**Cost.** A node holds about 60,000 such standbys per GiB of heap.
+Renewals for a shard without a leader can fill the 2 MiB, which delays the node's other renewals, but not the readers' own.
 
 **Tests.** `SessionGuardTest`, from `standbySubscriptionsDoNotDisplaceAReader` to `refusedRenewalsBackOff`, `ConnectionBudgetTest.standbysHaveASeparatePool`
 and `FailoverTest.newLeaderDiscardsItsUnansweredReads`. On real processes, 24 of 24 new readers got their record.
 
-**Still open.** A second independent test filled the pool of 256 MiB nodes with 30,000 idle readers. Another client with a backlog then lost 10 of 24 streams
-during a node's pause. A share per connection was not tried. `RequestMemoryTest.standbysOfOneConnectionLeaveCapacityForAnother` is the expected failure.
+## A full pool
+
+A second independent model-run test filled the pool of 256 MiB nodes with 30,000 idle readers. Another client with a backlog then lost 10 of 24 streams
+during a node's pause.
+
+**Fix.** A standby that does not fit becomes a fingerprint of its stream's name in the node's `StandbyIndex`, at about 64 bytes. A leader on that node restarts
+the TTL of an indexed stream when it ends. The fingerprints of a client that has been silent for 5 s leave the index. A share of the pool per connection was rejected,
+because the largest client would still lose streams.
+
+**Cost.** Up to 1/16 of the heap, which fits two compact standbys for each reader that a node of that heap admits. Beyond that, about one million per GiB, a node still refuses.
+Unlike a full standby, a compact one has no effect on a follower.
+
+**Tests.** `TtlOverloadTest.compactStandbyKeepsItsStreamOnlyWhileTheClientIsLive` and `ConnectionBudgetTest.compactStandbysHaveASeparatePool`.
+On real processes with 40,000 idle readers, 10 of 24 streams expired without the fix, and none with it.

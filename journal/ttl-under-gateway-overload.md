@@ -20,11 +20,9 @@ With both, all 12 streams remained in 3 of 3 runs, and in one run with the tails
 
 **Cost.** Under overload, a large batch can wait 5 s before it starts, and then gets 429 as a whole, including its commits and aborts.
 
-**Open.** Other requests are not paced, so enough of them in one poll still delay a renewal by half a short TTL. An independent model-run test lost
-such streams in 6 of 9 runs, without isolating the cause. A test with a manual clock shows it:
-5,000 connections with batches of 120 operations lost no stream in 2 runs on real processes. Pacing every request in `HttpConnection` was tried. No tail
-reported an expiry, but health checks, commits and requests without an epoch would wait in its queue. A node whose request memory is full also still refuses a renewal,
-which the tail retries after 250 ms.
+**Other requests** are not paced, so enough of them in one poll still delay a renewal by half a short TTL. An independent model-run test lost
+such streams in 6 of 9 runs. Pacing every request in `HttpConnection` was tried, but health checks, commits and requests without an epoch would wait in its queue.
+Leaders now [postpone the expiry](ttl-grace-period.md) instead.
 
-**Tests.** `ChannelRequestTest.renewalsCompleteWhileTheSendWindowStaysFull` and `boundedNumberOfRenewalsBypassesAFullSendWindow`, and `BatchPacerTest`,
-whose `tailRenewsDuringABurstOfSmallBatches` is expected to fail.
+**Tests.** `ChannelRequestTest.renewalsCompleteWhileTheSendWindowStaysFull` and `boundedNumberOfRenewalsBypassesAFullSendWindow`, `BatchPacerTest`,
+and `TtlOverloadTest.tailedStreamsOutliveAStallOfTheirIoLoop`.

@@ -253,6 +253,17 @@ final class PeerTransport {
     return highestNanos;
   }
 
+  /** Returns the longest unannounced silence of the loop of a peer that has a session. */
+  long getLongestStallNanos() {
+    long longestNanos = 0;
+    for (Peer peer : peers.values()) {
+      if (peer.link != null && peer.link.hasReceivedFrame()) {
+        longestNanos = Math.max(longestNanos, peer.detector.getLoopSilenceNanos());
+      }
+    }
+    return longestNanos;
+  }
+
   /** Runs the timers, and returns the time until the next tick is due. */
   long runTick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();

@@ -48,6 +48,7 @@ public final class ReplicationService {
   private final Consumer<ShardLeader> leaderListener;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
+  private final GracePeriodExchange gracePeriods;
   private final LoopUtilization utilization = new LoopUtilization();
   private final StarvationDetector starvation = new StarvationDetector();
   private final LeadershipTransferScheduler leadershipTransfers;
@@ -124,6 +125,7 @@ public final class ReplicationService {
             settings);
     lastTickNanos = loop.nanoTime();
     catchUpDeadlineNanos = lastTickNanos;
+    gracePeriods = new GracePeriodExchange(loop::nanoTime, transport::broadcast);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
     leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization, starvation);
@@ -174,6 +176,21 @@ public final class ReplicationService {
   /** Sets the source of the pressure that this node reports to its leaders. */
   public void setPressureSource(Supplier<Pressure> source) {
     pressureSource = source;
+  }
+
+  /** Sets the source of the milliseconds by which other nodes should postpone the end of TTLs. */
+  public void setGracePeriodSource(LongSupplier source) {
+    gracePeriods.setSource(source);
+  }
+
+  /** Sets the receiver of the values from the other nodes' {@link #setGracePeriodSource}. */
+  public void setGracePeriodListener(LongConsumer listener) {
+    gracePeriods.setListener(listener);
+  }
+
+  /** Returns the longest time for which the loop of a connected peer has been overdue. */
+  public long getLongestPeerStallNanos() {
+    return node.transport().getLongestStallNanos();
   }
 
   /**
@@ -650,6 +667,7 @@ public final class ReplicationService {
     }
     long intervalNanos = node.transport().runTick();
     tickTimer = node.loop().schedule(intervalNanos, this::runTick);
+    gracePeriods.runTick();
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
       forEachReplica(Replica::runTick);
       leadershipTransfers.runTick();
@@ -692,6 +710,8 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
+      } else if (message instanceof PeerMessage.GracePeriodReport report) {
+        gracePeriods.handleReport(report);
       } else if (replica != null && message instanceof PeerMessage.BalanceMessage hint) {
         leadershipTransfers.handleMessage(peerId, replica, hint);
       } else if (replica != null) {

@@ -37,6 +37,11 @@ public interface MemoryAccount {
     return true;
   }
 
+  /** Like {@link #tryAddStandbyBytes}, in the pool for the standbys that do not fit there. */
+  default boolean tryAddCompactStandbyBytes(long byteCount) {
+    return true;
+  }
+
   default boolean isAuthenticated() {
     return true;
   }

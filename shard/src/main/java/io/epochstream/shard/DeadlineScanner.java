@@ -25,6 +25,10 @@ final class DeadlineScanner {
   /** The number of scans and maintenance runs in progress. */
   private int pendingCount;
 
+  // The earliest postponed deadline, and the shard time at which the cursor returns to it.
+  private long postponedDeadlineMs = Long.MAX_VALUE;
+  private long rescanTimeMs = Long.MAX_VALUE;
+
   /** {@code maintainer} runs a stream's maintenance, and calls back once it is applied. */
   DeadlineScanner(
       AppliedState state, BlockingExecutor readExecutor, BiConsumer<String, Runnable> maintainer) {
@@ -38,6 +42,12 @@ final class DeadlineScanner {
     scanIfDue();
   }
 
+  /** Handles the rows from {@code deadlineMs} on again, by the shard time {@code timeMs}. */
+  void scheduleRescan(long deadlineMs, long timeMs) {
+    postponedDeadlineMs = Math.min(postponedDeadlineMs, deadlineMs);
+    rescanTimeMs = Math.min(rescanTimeMs, timeMs);
+  }
+
   private void scanIfDue() {
     if (pendingCount > 0) {
       return;
@@ -47,6 +57,13 @@ final class DeadlineScanner {
       cursor = new Deadline(writtenDeadlineMs, "");
     }
     long nowMs = state.clock.getTimeMs();
+    if (rescanTimeMs <= nowMs) {
+      if (postponedDeadlineMs <= cursor.timeMs()) {
+        cursor = new Deadline(postponedDeadlineMs, "");
+      }
+      postponedDeadlineMs = Long.MAX_VALUE;
+      rescanTimeMs = Long.MAX_VALUE;
+    }
     Deadline from = cursor;
     if (from.timeMs() <= nowMs) {
       pendingCount++;

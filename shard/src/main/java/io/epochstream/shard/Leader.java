@@ -37,6 +37,7 @@ final class Leader {
   private final AppliedState state;
   private final ShardContext context;
   private final ReplicaGroup group;
+  private final TtlProtection ttlProtection;
   private final Proposer proposer;
   private final Admission admission;
   private final PendingRequests pendingRequests;
@@ -64,9 +65,10 @@ final class Leader {
    */
   record BlockedRequest(@Nullable Command command, Runnable action) {}
 
-  Leader(AppliedState state, ReplicaGroup group) {
+  Leader(AppliedState state, ReplicaGroup group, TtlProtection ttlProtection) {
     this.state = state;
     this.group = group;
+    this.ttlProtection = ttlProtection;
     context = state.context;
     pendingRequests = new PendingRequests(context);
     admission = new Admission(context, group);
@@ -323,12 +325,40 @@ final class Leader {
     StreamState speculative = stream.getSpeculativeState();
     // executeCommand reuses nowMs, so that no deadline passes between the two.
     long nowMs = proposer.refreshOperationTimeMs();
-    if (speculative.getNextDeadlineMs() <= nowMs) {
+    if (speculative.getNextDeadlineMs() <= nowMs && !tryPostponeExpiry(stream, nowMs)) {
       machine.runMaintenance(speculative, nowMs);
       proposeOperation(
           new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
     }
     return state.cache.requireProducer(stream, speculative, command);
+  }
+
+  /**
+   * Keeps a TTL from ending while a reader may be unable to restart it. Returns whether the
+   * stream's maintenance, which applies all due deadlines together, must not run at {@code nowMs}.
+   */
+  private boolean tryPostponeExpiry(CachedStream stream, long nowMs) {
+    StreamState speculative = stream.getSpeculativeState();
+    if (!speculative.hasTtl() || speculative.getRemainingTtlMs(nowMs) > 0) {
+      return false;
+    }
+    if (ttlProtection.standbyIndex().containsStream(stream.name)) {
+      Command renewal = new Command.RenewTtl(stream.name);
+      long changeCount = speculative.getChangeCount();
+      Response unused = requireNonNull(machine).executeNewCommand(renewal, speculative, nowMs);
+      if (speculative.getChangeCount() != changeCount) {
+        proposeOperation(
+            new StreamOperation(stream.name, stream.getHash(), renewal), stream, renewal, null);
+      }
+      return speculative.getNextDeadlineMs() > nowMs;
+    }
+    long graceMs = ttlProtection.gracePeriod().measureDurationMs();
+    if (speculative.getRemainingTtlMs(nowMs) + graceMs <= 0) {
+      return false;
+    }
+    // Without a further delay, the grace period decreases as fast as the overdue time increases.
+    deadlineScanner.scheduleRescan(speculative.getNextDeadlineMs(), nowMs + graceMs / 2);
+    return true;
   }
 
   private void executeCommand(

@@ -42,6 +42,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   private ShardRow row;
 
   private AppliedState state;
+  private TtlProtection ttlProtection;
 
   /** Whether the store matches {@link #row}, so that the state may start. */
   private boolean storeReady;
@@ -63,6 +64,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     this.storeReady = storeReady;
     storeTasks = new StoreTaskQueue(context.writeExecutor);
     state = new AppliedState(context, row, this::resumeAfterLoad);
+    ttlProtection = new TtlProtection(context.loop);
     logGate = new LogGate(row.appliedIndex());
   }
 
@@ -112,6 +114,11 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public void delete(Runnable callback) {
     close();
     deleteRows(/* keepsRange= */ false, callback);
+  }
+
+  /** Must be called before the replica leads. By default, no TTL is postponed. */
+  public void setTtlProtection(TtlProtection protection) {
+    ttlProtection = protection;
   }
 
   /** Returns the shard's id and current range. The node ids are not maintained. */
@@ -300,7 +307,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public void onLeadershipGained() {
     checkState(leader == null, "shard %s leads already", getRoute().id());
     stopFollowerReads();
-    Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
+    Leader newLeader =
+        new Leader(state, requireNonNull(group, "the replica is not attached"), ttlProtection);
     leader = newLeader;
     logGate.addTask(() -> state.applier.whenApplied(newLeader::start));
   }

@@ -1,6 +1,7 @@
 package io.epochstream.client.cluster;
 
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -22,10 +23,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to one node: the handshake, batching and the send window. */
@@ -38,6 +43,8 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   /** With this many TTL renewals in flight, further ones overtake no other request. */
   private static final int RENEWAL_WINDOW_REQUESTS = WireProtocol.WINDOW_REQUESTS / 4;
+
+  private record IdSample(long nextRequestId, long timeNanos) {}
 
   private final EventLoop loop;
   private final long helloNanos;
@@ -55,10 +62,20 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** The TTL renewals in the send queue, oldest first. */
   private final Set<PendingRequest> queuedRenewals = new LinkedHashSet<>(0);
 
+  /** The page reads in the send queue, oldest first. */
+  private final Map<PendingRequest, String> streamsByQueuedRead = new LinkedHashMap<>(0);
+
+  /** The calls of {@link #measureLongestWaitNanos} since {@link #oldestRequestId} was enqueued. */
+  private final ArrayDeque<IdSample> idSamples = new ArrayDeque<>(0);
+
   private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>(0);
   private final LongSet standbyIds = new LongOpenHashSet(0);
   private long nextRequestId;
   private long nextUnsentId;
+
+  /** No request other than a scan has a lower id. */
+  private long oldestRequestId;
+
   private long nextSubscriptionId;
   private int inFlightCount;
   private int inFlightRenewalCount;
@@ -122,6 +139,29 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         .orElse(0);
   }
 
+  /** Returns the time since the first call after the oldest unanswered request was enqueued. */
+  long measureLongestWaitNanos() {
+    for (; oldestRequestId < nextRequestId; oldestRequestId++) {
+      PendingRequest request = requests.get(oldestRequestId);
+      if (request != null && !(request.sent && request.buildRequest() instanceof Query.ScanQuery)) {
+        break;
+      }
+    }
+    long nowNanos = loop.nanoTime();
+    idSamples.add(new IdSample(nextRequestId, nowNanos));
+    while (!idSamples.isEmpty() && idSamples.element().nextRequestId() <= oldestRequestId) {
+      idSamples.remove();
+    }
+    return idSamples.isEmpty() ? 0 : nowNanos - idSamples.element().timeNanos();
+  }
+
+  /** Returns the streams of the unsent page reads that started by {@code maxStartNanos}. */
+  Stream<String> findQueuedReadStreams(long maxStartNanos) {
+    return streamsByQueuedRead.entrySet().stream()
+        .filter(entry -> maxStartNanos - entry.getKey().startNanos >= 0)
+        .map(Map.Entry::getValue);
+  }
+
   /** Explains, for a log line, what {@code request} waits for on this connection. */
   String describeWait(PendingRequest request) {
     return "%s %s, which has %d unanswered requests of %d bytes"
@@ -152,6 +192,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     requests.put(request.id, request);
     if (request.isTtlRenewal()) {
       queuedRenewals.add(request);
+    } else if (request.getPayloadBytes() == 0
+        && request.buildRequest() instanceof Query.Read read
+        && !read.live()) {
+      streamsByQueuedRead.put(request, read.stream());
     }
     flushTimer.addRequest(request.startNanos, mayLinger);
     flushTimer.addQueuedBytes(request.getCostBytes());
@@ -187,6 +231,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         queuedRenewals.remove(request);
       }
     }
+    removeQueuedRead(request);
     if (request.sent) {
       inFlightBytes -= request.getCostBytes();
       if (--inFlightCount == 0) {
@@ -196,6 +241,13 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       if (windowFull) {
         flushTimer.scheduleImmediateFlush();
       }
+    }
+  }
+
+  private void removeQueuedRead(PendingRequest request) {
+    // The check saves each append its identity hash.
+    if (!streamsByQueuedRead.isEmpty()) {
+      streamsByQueuedRead.remove(request);
     }
   }
 
@@ -274,6 +326,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     if (request.isTtlRenewal()) {
       queuedRenewals.remove(request);
     }
+    removeQueuedRead(request);
     RequestPipeline pipeline = request.pipeline;
     liveness.expectReply();
     if (!encoder.writeRequest(

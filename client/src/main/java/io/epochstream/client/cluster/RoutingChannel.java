@@ -41,6 +41,7 @@ public final class RoutingChannel implements ClusterChannel {
   private final Topology topology;
   private final RequestTracker requests;
   private final SubscriptionTracker subscriptions;
+  private final QueuedReadRenewer queuedReadRenewer;
   private @Nullable Cancellable tickTimer;
   private Cancellable idleTimer = () -> {};
   private boolean rerouteScheduled;
@@ -80,6 +81,7 @@ public final class RoutingChannel implements ClusterChannel {
         new Topology(loop, network, List.copyOf(seeds), options, role, new TopologyListener());
     this.requests = new RequestTracker(loop, topology, options, role != ChannelRole.CLIENT);
     this.subscriptions = new SubscriptionTracker(loop, topology, options);
+    this.queuedReadRenewer = new QueuedReadRenewer(topology, requests, loop.nanoTime());
   }
 
   @Override
@@ -129,6 +131,16 @@ public final class RoutingChannel implements ClusterChannel {
     return requests.options.requestTimeout().toNanos();
   }
 
+  /**
+   * Returns the longest time that an unanswered request has spent on its current connection. Scans
+   * and requests that wait for a leader do not count. The result is short by up to the time between
+   * two calls.
+   */
+  @InternalApi
+  public long measureLongestWaitNanos() {
+    return topology.measureLongestWaitNanos();
+  }
+
   @Override
   public void close() {
     topology.close();
@@ -156,6 +168,7 @@ public final class RoutingChannel implements ClusterChannel {
     long nowNanos = loop.nanoTime();
     boolean stalled = requests.checkProgress(nowNanos);
     subscriptions.checkProgress(nowNanos);
+    queuedReadRenewer.sendDueRenewals(nowNanos);
     topology.checkConnections(stalled, !subscriptions.isEmpty());
     if (!requests.isEmpty() || !subscriptions.isEmpty()) {
       scheduleTick();

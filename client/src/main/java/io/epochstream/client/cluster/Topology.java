@@ -20,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -486,6 +487,15 @@ final class Topology {
     }
     CachedShard shard = routes.findShardByHash(hash);
     return shard == null || shard.leader == null || shard.leader.getConnection() == null;
+  }
+
+  long measureLongestWaitNanos() {
+    return connections.stream().mapToLong(NodeConnection::measureLongestWaitNanos).max().orElse(0);
+  }
+
+  Stream<String> findQueuedReadStreams(long maxStartNanos) {
+    return connections.stream()
+        .flatMap(connection -> connection.findQueuedReadStreams(maxStartNanos));
   }
 
   boolean hasSurplusConnections() {

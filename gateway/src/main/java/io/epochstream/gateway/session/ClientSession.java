@@ -73,6 +73,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final MemoryAccount account;
   private final Map<Long, ChargedSubscription> subscriptions = new HashMap<>();
   private final Map<Long, StandbySubscription> standbys = new HashMap<>();
+  private final CompactStandbys compactStandbys;
   private final Function<String, Permissions> authenticator;
   private final BitSet requestedRegions = new BitSet(0);
 
@@ -97,6 +98,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.connection = connection;
     this.decoder = new ClientMessageDecoder(this, group.limits);
     this.account = connection.getMemoryAccount();
+    this.compactStandbys =
+        new CompactStandbys(group.ioLoop, group.standbyIndex, account, this::isClientSilent);
     this.output =
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
@@ -161,6 +164,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     subscriptions.clear();
     standbys.values().forEach(StandbySubscription::cancel);
     standbys.clear();
+    compactStandbys.removeAll();
   }
 
   @Override
@@ -234,7 +238,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   @Override
   public void onSubscribe(
       long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {
-    if (subscriptions.containsKey(subscriptionId) || standbys.containsKey(subscriptionId)) {
+    if (subscriptions.containsKey(subscriptionId)
+        || standbys.containsKey(subscriptionId)
+        || compactStandbys.containsId(subscriptionId)) {
       throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
     }
     Response.Refused refusal =
@@ -305,7 +311,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
     if (standbys.size() >= MAX_SUBSCRIPTIONS
         || !account.tryAddStandbyBytes(ReplicaSubscription.estimateBytes(stream))) {
-      endSubscription(subscriptionId, MEMORY_EXHAUSTED);
+      if (!compactStandbys.tryAddStandby(subscriptionId, stream)) {
+        endSubscription(subscriptionId, MEMORY_EXHAUSTED);
+      }
       return;
     }
     var renewer = new SubscriptionTtlRenewer(group, stream, this::isClientSilent);
@@ -329,6 +337,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private @Nullable Cancellable removeSubscription(long subscriptionId) {
     ChargedSubscription entry = subscriptions.remove(subscriptionId);
     if (entry == null) {
+      compactStandbys.removeStandby(subscriptionId);
       return standbys.remove(subscriptionId);
     }
     account.releaseBytes(entry.sizeBytes());

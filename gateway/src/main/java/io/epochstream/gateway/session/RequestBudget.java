@@ -22,6 +22,9 @@ final class RequestBudget {
   /** The node's own TTL renewals have their own bound, so that they get no request refused. */
   private static final long MAX_RENEWAL_BYTES = 2 << 20;
 
+  /** For the clients' TTL renewals that the other bounds would refuse. */
+  private static final long MAX_RENEWAL_RESERVE_BYTES = 2 << 20;
+
   private static final long MAX_QUEUED_SUBSCRIPTION_BYTES = 32 << 20;
 
   /** The subscriptions that the shard loop has not yet registered. Cancelling one frees nothing. */
@@ -29,6 +32,7 @@ final class RequestBudget {
 
   private long outcomeBytes;
   private long renewalBytes;
+  private long renewalReserveBytes;
   private Semaphore sharedPayloadBytes = new Semaphore(Integer.MAX_VALUE);
   private long costBytes;
 
@@ -88,6 +92,18 @@ final class RequestBudget {
 
   void releaseRenewalBytes(int sizeBytes) {
     renewalBytes -= sizeBytes;
+  }
+
+  boolean tryAcquireRenewalReserve(int sizeBytes) {
+    if (renewalReserveBytes >= MAX_RENEWAL_RESERVE_BYTES) {
+      return false;
+    }
+    renewalReserveBytes += sizeBytes;
+    return true;
+  }
+
+  void releaseRenewalReserve(int sizeBytes) {
+    renewalReserveBytes -= sizeBytes;
   }
 
   boolean isSubscriptionQueueFull() {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.RequestSize;
@@ -33,6 +34,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
   final int payloadBytes;
   final boolean isOutcome;
   final long endSequence;
+  boolean usesRenewalReserve;
   private long routingHash;
   private @Nullable AttemptHandle shardHandle;
   private boolean isValidatedJson;
@@ -78,6 +80,15 @@ final class SessionCall implements Consumer<Response>, Runnable {
             && payloadBytes <= MAX_VALIDATED_BYTES
             && RecordValidator.isJson(append.records());
     group.toShardLoop.execute(this);
+  }
+
+  boolean isTtlRenewal() {
+    return request instanceof Command.RenewTtl;
+  }
+
+  /** Returns whether a reader relies on this request to restart a TTL. */
+  boolean restartsTtlForReader() {
+    return isTtlRenewal() || (request instanceof Query.Read read && !read.live());
   }
 
   void addToPrefetcher(CachePrefetcher prefetcher) {

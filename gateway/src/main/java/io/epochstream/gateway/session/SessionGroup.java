@@ -16,6 +16,9 @@ import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.shard.ShardService;
+import io.epochstream.shard.StandbyIndex;
+import io.epochstream.shard.TtlGracePeriod;
+import io.epochstream.shard.TtlProtection;
 import io.epochstream.shard.overload.AttemptRateLimiter;
 import io.epochstream.shard.overload.LoopDelayProbe;
 import io.epochstream.shard.overload.SaturationMonitor;
@@ -61,9 +64,11 @@ public final class SessionGroup {
 
   final BatchingExecutor toShardLoop;
   final Executor toIoLoop;
+  final RequestDelayProbe requestDelayProbe;
 
   // Owned by the I/O loop.
   @Nullable ClusterChannel relayChannel;
+  StandbyIndex standbyIndex = new StandbyIndex();
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private final SaturationMonitor saturation;
@@ -86,6 +91,7 @@ public final class SessionGroup {
     PrefetchingRunner runner = new PrefetchingRunner();
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, runner::runOnShardLoop);
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop, runner::runOnIoLoop);
+    this.requestDelayProbe = new RequestDelayProbe(ioLoop, toShardLoop);
     shardLoop.execute(this::followDirectory);
   }
 
@@ -200,7 +206,25 @@ public final class SessionGroup {
    * accepted.
    */
   public void enableRelay(Network network, HostAndPort ownAddress) {
-    relayChannel = RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
+    RoutingChannel channel =
+        RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
+    relayChannel = channel;
+    requestDelayProbe.addChannel(channel);
+  }
+
+  /**
+   * Reports the compact standbys and the request delays of this loop, including those of its {@code
+   * gatewayChannel}, to {@code protection}. Must be called before the first connection is accepted.
+   */
+  public void enableTtlProtection(TtlProtection protection, RoutingChannel gatewayChannel) {
+    TtlGracePeriod gracePeriod = protection.gracePeriod();
+    standbyIndex = protection.standbyIndex();
+    requestDelayProbe.addChannel(gatewayChannel);
+    ioLoop.execute(
+        () -> {
+          toShardLoop.execute(() -> gracePeriod.addDelaySource(requestDelayProbe::getDelayNanos));
+          requestDelayProbe.sendSample();
+        });
   }
 
   private void followDirectory() {

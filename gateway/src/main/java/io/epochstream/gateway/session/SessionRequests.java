@@ -9,6 +9,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.RequestSize;
+import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.overload.AttemptRateLimiter;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +83,8 @@ final class SessionRequests {
               "the node's request buffers cannot hold another " + call.payloadBytes + " bytes");
     }
     if (refusal != null) {
+      recordOverload(call, refusal);
       output.getUrgentEncoder().writeResponse(requestId, refusal);
-
       return;
     }
     inFlightCount++;
@@ -98,9 +99,26 @@ final class SessionRequests {
   }
 
   private boolean tryAcquireBudget(SessionCall call) {
+    if (call.isTtlRenewal()) {
+      call.usesRenewalReserve =
+          areBytesExhausted() || !group.budget.tryAcquireBytes(call.payloadBytes);
+      return !call.usesRenewalReserve || group.budget.tryAcquireRenewalReserve(call.payloadBytes);
+    }
     return call.isOutcome
         ? group.budget.tryAcquireOutcomeBytes(call.payloadBytes)
         : group.budget.tryAcquireBytes(call.payloadBytes);
+  }
+
+  private boolean areBytesExhausted() {
+    return inFlightBytes >= MAX_IN_FLIGHT_BYTES || group.budget.isFull();
+  }
+
+  private void recordOverload(SessionCall call, Response response) {
+    if (response instanceof Response.Refused refusal
+        && refusal.code() == ErrorCode.OVERLOADED
+        && call.restartsTtlForReader()) {
+      group.requestDelayProbe.recordRefusal();
+    }
   }
 
   long loadState() {
@@ -112,6 +130,8 @@ final class SessionRequests {
     inFlightBytes -= call.costBytes;
     if (call.isOutcome) {
       group.budget.releaseOutcomeBytes(call.payloadBytes);
+    } else if (call.usesRenewalReserve) {
+      group.budget.releaseRenewalReserve(call.payloadBytes);
     } else {
       group.budget.releaseBytes(call.payloadBytes);
     }
@@ -135,14 +155,14 @@ final class SessionRequests {
         : permissions.findRefusal(request);
   }
 
-  /** Outcomes are exempt from these byte bounds, so that they keep flowing under overload. */
+  /** Outcomes and TTL renewals are exempt from these byte bounds, and have their own. */
   private Response.@Nullable Refused checkCapacity(Request request) {
     if (AttemptRateLimiter.startsWork(request) && !group.tryAdmitAttempt(group.ioLoop.nanoTime())) {
       return AttemptRateLimiter.REFUSAL;
     }
-    boolean bytesExhausted = inFlightBytes >= MAX_IN_FLIGHT_BYTES || group.budget.isFull();
     if (inFlightCount < MAX_IN_FLIGHT_REQUESTS
-        && (!bytesExhausted
+        && (!areBytesExhausted()
+            || request instanceof Command.RenewTtl
             || request instanceof Command.Commit
             || request instanceof Command.Abort)) {
       return null;
@@ -177,9 +197,10 @@ final class SessionRequests {
     if (isAck) {
       output.getEncoder(priority, delayMs).writeAppendAck(call.requestId);
     } else {
-      output
-          .getEncoder(priority, delayMs)
-          .writeResponse(call.requestId, output.admitResponse(response));
+      ServerMessageEncoder encoder = output.getEncoder(priority, delayMs);
+      Response admitted = output.admitResponse(response);
+      recordOverload(call, admitted);
+      encoder.writeResponse(call.requestId, admitted);
     }
     if (response instanceof Response.Committed) {
       group.advisor.recordResponseTime(group.ioLoop.nanoTime() - call.receivedNanos);

@@ -7,7 +7,6 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
@@ -49,15 +48,6 @@ class BatchPacerTest extends HttpConnectionFixture {
   @Test
   void tailRenewsDuringABurstOfLargeBatches() {
     assertThat(measureRenewalIntervalMs(LARGE_PADDING_BYTES)).isLessThan(TTL_MS / 2 + 100);
-  }
-
-  @Test
-  void tailRenewsDuringABurstOfSmallBatches() throws Exception {
-    long intervalMs = measureRenewalIntervalMs(/* paddingBytes= */ 0);
-
-    KnownIssues.expectFailure(
-        "A short TTL can pass under an HTTP tail of an overloaded node",
-        () -> assertThat(intervalMs).isLessThan(TTL_MS));
   }
 
   @Test

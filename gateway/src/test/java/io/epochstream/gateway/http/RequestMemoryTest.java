@@ -331,22 +331,6 @@ class RequestMemoryTest {
 
   /** The connection pool is empty, and a refused standby can cost its reader the stream. */
   @Test
-  void standbysOfOneConnectionLeaveCapacityForAnother() throws Exception {
-    int standbyBytes = 512;
-    var idleAccount = ConnectionBudget.getAccount(openSocket());
-    assertThat(idleAccount.tryAddStandbyBytes(standbyBytes)).isTrue();
-    for (int i = 0; i < POOL_BYTES / 4 / standbyBytes; i++) {
-      boolean unused = idleAccount.tryAddStandbyBytes(standbyBytes);
-    }
-
-    boolean isAdmitted = ConnectionBudget.getAccount(openSocket()).tryAddStandbyBytes(standbyBytes);
-
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader whose standbys are refused",
-        () -> assertThat(isAdmitted).isTrue());
-  }
-
-  @Test
   void burstOfHandshakesAboveThePoolLosesNone() throws Exception {
     int tlsHandshakeBytes = 16 << 10;
     for (int i = 0; i < 100; i++) {

@@ -43,6 +43,8 @@ public final class ConnectionBudget {
 
   private final long maxStandbyBytes;
   private long standbyBytes;
+  private final long maxCompactStandbyBytes;
+  private long compactStandbyBytes;
   private long nextAccountId;
 
   /** The size of the connections that wait for their loop, evicted and closed ones included. */
@@ -53,6 +55,8 @@ public final class ConnectionBudget {
     authenticatedPool = new Pool(maxAuthenticatedBytes);
     unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
     maxStandbyBytes = maxAuthenticatedBytes / 8;
+    // Fits two standbys for each reader that maxAuthenticatedBytes admits, at 1/8 of its size.
+    maxCompactStandbyBytes = maxAuthenticatedBytes / 4;
     this.nanoClock = nanoClock;
   }
 
@@ -211,6 +215,17 @@ public final class ConnectionBudget {
           return false;
         }
         standbyBytes += byteCount;
+        return true;
+      }
+    }
+
+    @Override
+    public boolean tryAddCompactStandbyBytes(long byteCount) {
+      synchronized (ConnectionBudget.this) {
+        if (compactStandbyBytes + byteCount > maxCompactStandbyBytes) {
+          return false;
+        }
+        compactStandbyBytes += byteCount;
         return true;
       }
     }

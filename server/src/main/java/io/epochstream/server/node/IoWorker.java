@@ -1,7 +1,6 @@
 package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
-import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpGateway;
@@ -36,7 +35,7 @@ final class IoWorker implements AutoCloseable {
   private final NettyEventLoop loop;
   private final NodeSecurity security;
   private final SessionGroup sessions;
-  private final ClusterChannel channel;
+  private final RoutingChannel channel;
   private final HttpGateway gateway;
 
   IoWorker(
@@ -65,6 +64,7 @@ final class IoWorker implements AutoCloseable {
     sessions.enableRelay(network, ownAddress);
     channel =
         RoutingChannel.createForGateway(loop, network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
+    sessions.enableTtlProtection(node.getTtlProtection(), channel);
     gateway =
         new HttpGateway(
             loop,

@@ -22,6 +22,11 @@ public class SimulatedLoop implements EventLoop {
     return process;
   }
 
+  /** Suspends or resumes only this loop, as one long task would. */
+  public void setStalled(boolean stalled) {
+    thread.setStalled(stalled);
+  }
+
   @Override
   public void execute(Runnable task) {
     thread.execute(task);

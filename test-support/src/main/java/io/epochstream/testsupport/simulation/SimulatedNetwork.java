@@ -5,6 +5,7 @@ import com.google.common.collect.Table;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import java.util.Collection;
@@ -29,6 +30,7 @@ public final class SimulatedNetwork {
   private final Table<String, Service, Listener> listeners = HashBasedTable.create();
   private final Set<String> poweredOffHosts = new HashSet<>();
   final Set<SimulatedSocket> openSockets = new LinkedHashSet<>();
+  MemoryAccount memoryAccount = MemoryAccount.UNLIMITED;
 
   /** Draws the one-way delay of a packet, on a link that adds up to {@code extraDelayNanos}. */
   public interface DelayDistribution {
@@ -82,6 +84,11 @@ public final class SimulatedNetwork {
         scheduler,
         extraDelayNanos ->
             baseDelayNanos + scheduler.getRandom().nextLong(baseDelayNanos + extraDelayNanos));
+  }
+
+  /** Sets the account that all sockets report. */
+  public void setMemoryAccount(MemoryAccount account) {
+    memoryAccount = account;
   }
 
   public SimulatedNetwork(Scheduler scheduler, DelayDistribution delays) {

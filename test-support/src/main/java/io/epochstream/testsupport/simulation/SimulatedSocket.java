@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -52,6 +53,11 @@ final class SimulatedSocket implements Connection {
     this.remoteHost = remoteHost;
     this.link = network.getLink(process.getHost(), remoteHost);
     network.openSockets.add(this);
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return network.memoryAccount;
   }
 
   void connect(Service service, ConnectionHandler connectionHandler) {

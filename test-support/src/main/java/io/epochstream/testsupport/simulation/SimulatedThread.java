@@ -14,6 +14,7 @@ final class SimulatedThread implements Executor {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final Runnable taskRunner = this::runTasks;
   private boolean scheduled;
+  private boolean stalled;
   private long wakeUpNanos;
   private long busyNanos;
 
@@ -36,8 +37,17 @@ final class SimulatedThread implements Executor {
     }
   }
 
+  void setStalled(boolean stalled) {
+    this.stalled = stalled;
+    wakeUp();
+  }
+
+  private boolean canRun() {
+    return !stalled && process.canRun(blocking);
+  }
+
   void wakeUp() {
-    if (!scheduled && !tasks.isEmpty() && process.canRun(blocking)) {
+    if (!scheduled && !tasks.isEmpty() && canRun()) {
       scheduled = true;
       wakeUpNanos = process.getScheduler().getNowNanos();
       process.getScheduler().schedule(delayNanos.getAsLong(), taskRunner);
@@ -53,9 +63,7 @@ final class SimulatedThread implements Executor {
     busyNanos += process.getScheduler().getNowNanos() - wakeUpNanos;
     process.getScheduler().setRunningHost(process.getHost());
     try {
-      for (int count = blocking ? 1 : tasks.size();
-          count > 0 && process.canRun(blocking);
-          count--) {
+      for (int count = blocking ? 1 : tasks.size(); count > 0 && canRun(); count--) {
         tasks.remove().run();
       }
     } catch (ProcessKilledException e) {

@@ -257,6 +257,7 @@ final class SimulatedNode {
           var leaderChannel =
               RoutingChannel.createForGateway(
                   ioLoop, ioNetwork, info.address(), HttpGateway.CHANNEL_OPTIONS);
+          sessions.enableTtlProtection(started.getTtlProtection(), leaderChannel);
           gateway =
               new GatewayChannel.Gateway(
                   process, ioLoop, sessions.createTailChannel(leaderChannel));

@@ -13,7 +13,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -196,7 +195,7 @@ class ChannelRequestTest extends ChannelFixture {
   }
 
   @Test
-  void readRestartsATtlWhileTheSendWindowStaysFull() throws Exception {
+  void readRestartsATtlWhileTheSendWindowStaysFull() {
     openAttempt();
     cluster.script = request -> request instanceof Query ? ScriptedCluster.NO_RESPONSE : null;
     overfillSendWindow();
@@ -208,9 +207,7 @@ class ChannelRequestTest extends ChannelFixture {
     assertThat(countReceivedRequests(Query.Describe.class)).isEqualTo(WireProtocol.WINDOW_REQUESTS);
     long restartCount =
         countReceivedRequests(Query.Read.class) + countReceivedRequests(Command.RenewTtl.class);
-    KnownIssues.expectFailure(
-        "A short TTL can pass while a page read waits in an overloaded node",
-        () -> assertThat(restartCount).isPositive());
+    assertThat(restartCount).isPositive();
   }
 
   private void overfillSendWindow() {

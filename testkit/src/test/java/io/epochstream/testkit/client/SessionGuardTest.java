@@ -3,6 +3,9 @@ package io.epochstream.testkit.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.AttemptId;
@@ -23,7 +26,11 @@ import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.shard.StandbyIndex;
+import io.epochstream.shard.TtlGracePeriod;
+import io.epochstream.shard.TtlProtection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -153,6 +160,57 @@ class SessionGuardTest implements Connection {
 
     assertThat(String.join("", sentFrames)).containsOnlyOnce("cannot hold another 20003 bytes");
     assertThat(budget.availablePermits()).isEqualTo(30_000);
+  }
+
+  @Test
+  void renewalsHaveABoundedReserveWhileTheRequestMemoryIsFull() {
+    group.setSharedPayloadBudget(new Semaphore(0));
+    receiveFrame(HELLO);
+
+    for (int round = 1; round <= 2; round++) {
+      sendWithFullRequestMemory(new Command.RenewTtl("s"), 10_000);
+      assertThat(cluster.requests.stream().filter(Command.RenewTtl.class::isInstance).count())
+          .as("2 MiB of renewals per round")
+          .isEqualTo(round * 8192L);
+    }
+  }
+
+  @Test
+  void refusedReadsCauseAGracePeriodThatEnds() {
+    EventLoop loop = node.process.createLoop();
+    TtlGracePeriod gracePeriod = new TtlGracePeriod(loop);
+    RoutingChannel idleChannel =
+        RoutingChannel.createForGateway(
+            loop,
+            (address, service, handler) -> this,
+            HostAndPort.fromParts("node", 1),
+            ChannelOptions.DEFAULT);
+    group.enableTtlProtection(new TtlProtection(gracePeriod, new StandbyIndex()), idleChannel);
+    group.setSharedPayloadBudget(new Semaphore(0));
+    receiveFrame(HELLO);
+
+    for (int round = 0; round < 3; round++) {
+      sendWithFullRequestMemory(new Query.Read("s", 0, 0, 1), 1);
+      cluster.runForMillis(900);
+    }
+
+    assertThat(cluster.requests).noneMatch(Query.Read.class::isInstance);
+    assertThat(gracePeriod.measureDurationMs()).isGreaterThan(3_000);
+    cluster.runForMillis(20_000);
+    assertThat(gracePeriod.measureDurationMs()).isZero();
+  }
+
+  /** Sends {@code requestCount} copies of {@code request} behind 8 MiB of unanswered appends. */
+  private void sendWithFullRequestMemory(Request request, int requestCount) {
+    Command append =
+        new Command.Append(
+            ChannelFixture.ATTEMPT, 0, RecordBatch.of(List.of(new byte[(16 << 10) - 2])));
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 512 + requestCount; id++) {
+      encoder.writeRequest(id, id < 512 ? append : request, 0, false);
+    }
+    encoder.flush();
+    cluster.runForMillis(100);
   }
 
   @Test

@@ -1,0 +1,14 @@
+# A removed voter does not report that its restored shard has stopped
+
+**Open.** `LostLogTest.replicaKeepsCommitsThatItsGroupHasLost` showed it after the [TTL grace period](ttl-grace-period.md) changed the simulation's interleaving.
+Without that change, one of its cases fails with 7 of 100 seeds. It was not run on real processes.
+
+**Symptom.** Voters are restored to before a move, and the new voter returns without the move in its cluster map. The shard stops, as it should, and the other voters
+report the loss. The voter that the move had removed stays a follower without a leader, and reports none.
+
+**Cause.** The new voter sends its `VoterReport` only to its own members, and no map tells the removed one.
+
+**Tried.** A stopped replica answered the removed voter's vote request with the later voters, and that voter then reported the loss. In 1 of 700 seeds, the forced
+recovery then kept the restored history instead of the later data, against 0 of 700 without the change. The cause is unknown, so the change was dropped.
+
+**Test.** That test expects this one failure when no node has kept the plan of the move. It then also publishes the plan again, because its controller plans nothing.

@@ -1,0 +1,36 @@
+package io.epochstream.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.replication.PeerMessage.GracePeriodReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class GracePeriodExchangeTest {
+  private long nowNanos;
+  private final List<PeerMessage> sentMessages = new ArrayList<>();
+  private final GracePeriodExchange exchange =
+      new GracePeriodExchange(() -> nowNanos, sentMessages::add);
+
+  @Test
+  void reportThatArrivesOnTwoPathsIsForwardedOnce() {
+    exchange.handleReport(new GracePeriodReport(1_000, 1));
+    exchange.handleReport(new GracePeriodReport(1_000, 2));
+
+    assertThat(sentMessages).containsExactly(new GracePeriodReport(1_000, 2));
+  }
+
+  @Test
+  void echoOverASlowLinkEnds() {
+    exchange.setSource(() -> 1_000);
+    exchange.runTick();
+    for (int i = 0; i < Math.min(100, sentMessages.size()); i++) {
+      nowNanos += TimeUnit.MILLISECONDS.toNanos(300);
+      exchange.handleReport((GracePeriodReport) sentMessages.get(i));
+    }
+
+    assertThat(sentMessages).hasSize(6);
+  }
+}
