@@ -9,7 +9,7 @@ without a token kept its share of `--max-connections` indefinitely.
 it is full. At the limit on sockets or connections, a new connection replaces the oldest such member that is over 1 s old. Refusing the
 newest or pausing the accept loop would let a few thousand silent sockets keep out every client and peer.
 
-**Cost.** A reconnect storm that exceeds the pool loses its oldest handshakes, which retry. By arithmetic, a heap of 512 MiB holds 8,192
+**Cost.** A reconnect storm that exceeds the pool and [the pauses of the accepts](handshake-bursts.md) loses its oldest handshakes, which retry. By arithmetic, a heap of 512 MiB holds 8,192
 connections that have sent at most 2 KiB, or about 1,600 TLS handshakes. [Upload bursts](upload-bursts.md) has the case of connections with bodies. A caller that replaces all free sockets every second still gets others refused.
 
 **Tests.** `SocketLimitTest.silentSocketsYieldToNewConnections`, `ConnectionLifetimeTest.connectionsWithoutATokenYieldTheirPermits`,

@@ -30,6 +30,8 @@ public final class ConnectionBudget {
   /** For this long, an unauthenticated connection keeps its socket and its connection permit. */
   private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long THROTTLE_CHECK_INTERVAL_MS = 100;
+
   private static final AttributeKey<Account> ACCOUNT =
       AttributeKey.valueOf(ConnectionBudget.class, "account");
 
@@ -50,8 +52,25 @@ public final class ConnectionBudget {
   /** The size of the connections that wait for their loop, evicted and closed ones included. */
   private long migrationBacklogBytes;
 
+  private final AcceptThrottle acceptThrottle;
+  private boolean accepting = true;
+  private boolean throttleCheckScheduled;
+
   public ConnectionBudget(
       long maxAuthenticatedBytes, long maxUnauthenticatedBytes, LongSupplier nanoClock) {
+    this(maxAuthenticatedBytes, maxUnauthenticatedBytes, /* handshakeBytes= */ 0, nanoClock);
+  }
+
+  /** {@code handshakeBytes} is what a connection is expected to add before it authenticates. */
+  ConnectionBudget(
+      long maxAuthenticatedBytes,
+      long maxUnauthenticatedBytes,
+      int handshakeBytes,
+      LongSupplier nanoClock) {
+    // An eighth of the pool remains for long request heads, and accepts that are in progress.
+    acceptThrottle =
+        new AcceptThrottle(
+            maxUnauthenticatedBytes / 8 * 7 / (GRANULARITY_BYTES + handshakeBytes), nanoClock);
     authenticatedPool = new Pool(maxAuthenticatedBytes);
     unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
     maxStandbyBytes = maxAuthenticatedBytes / 8;
@@ -60,9 +79,9 @@ public final class ConnectionBudget {
     this.nanoClock = nanoClock;
   }
 
-  static ConnectionBudget createForHeap() {
+  static ConnectionBudget createForHeap(int handshakeBytes) {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return new ConnectionBudget(heapBytes / 4, heapBytes / 16, System::nanoTime);
+    return new ConnectionBudget(heapBytes / 4, heapBytes / 16, handshakeBytes, System::nanoTime);
   }
 
   /** Starts to account for {@code channel}, as an unauthenticated connection. */
@@ -70,9 +89,39 @@ public final class ConnectionBudget {
     Account account = new Account(channel, nextAccountId++);
     channel.attr(ACCOUNT).set(account);
     channel.closeFuture().addListener(closed -> account.close());
-    if (!account.tryMoveTo(unauthenticatedPool)) {
+    if (account.tryMoveTo(unauthenticatedPool)) {
+      acceptThrottle.addHandshake(channel);
+      updateAccepting(channel.parent());
+    } else {
       account.evict("the memory for connections without a token is full");
     }
+  }
+
+  /** Pauses or resumes the accepts of {@code port}. The caller holds the budget's lock. */
+  private void updateAccepting(@Nullable Channel port) {
+    if (port == null || !port.isOpen()) {
+      return;
+    }
+    boolean throttled = acceptThrottle.isPaused();
+    boolean mayAccept = !throttled && !isMigrationBacklogFull();
+    try {
+      if (accepting != mayAccept) {
+        accepting = mayAccept;
+        port.config().setAutoRead(mayAccept);
+      }
+      if (throttled && !throttleCheckScheduled) {
+        throttleCheckScheduled = true;
+        port.eventLoop()
+            .schedule(() -> checkThrottle(port), THROTTLE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+      }
+    } catch (RejectedExecutionException e) {
+      // The loop has terminated, and has closed the port.
+    }
+  }
+
+  private synchronized void checkThrottle(Channel port) {
+    throttleCheckScheduled = false;
+    updateAccepting(port);
   }
 
   public static MemoryAccount getAccount(Channel channel) {
@@ -232,13 +281,10 @@ public final class ConnectionBudget {
 
     void setBacklogged(boolean backlogged) {
       synchronized (ConnectionBudget.this) {
-        boolean wasFull = isMigrationBacklogFull();
         long sizeBytes = backlogged ? computeCharge(unauthenticatedPool, retainedBytes) : 0;
         migrationBacklogBytes += sizeBytes - backlogBytes;
         backlogBytes = sizeBytes;
-        if (wasFull != isMigrationBacklogFull() && channel.parent() != null) {
-          channel.parent().config().setAutoRead(wasFull);
-        }
+        updateAccepting(channel.parent());
       }
     }
 
@@ -268,9 +314,16 @@ public final class ConnectionBudget {
           if (holdsPermit) {
             unauthenticatedPermitHolders.add(this);
           }
+        } else {
+          finishHandshake(/* authenticated= */ true);
         }
         return true;
       }
+    }
+
+    private void finishHandshake(boolean authenticated) {
+      acceptThrottle.removeHandshake(channel, authenticated);
+      updateAccepting(channel.parent());
     }
 
     /** An unauthenticated connection also pays for its socket, which bounds their number. */
@@ -344,6 +397,7 @@ public final class ConnectionBudget {
       synchronized (ConnectionBudget.this) {
         closed = true;
         removeFromPool();
+        finishHandshake(/* authenticated= */ false);
       }
     }
 

@@ -117,7 +117,9 @@ public final class PortListener implements AutoCloseable {
       throws IOException {
     // One task per accepted socket, so the descriptor limit bounds these queues.
     Map<NettyEventLoop, Executor> httpExecutors = new HashMap<>();
-    ConnectionBudget connectionBudget = ConnectionBudget.createForHeap();
+    ConnectionBudget connectionBudget =
+        ConnectionBudget.createForHeap(
+            security.serverTls() == null ? 0 : ProtocolDetector.TLS_HANDSHAKE_BYTES);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(acceptLoop.getDelegate())

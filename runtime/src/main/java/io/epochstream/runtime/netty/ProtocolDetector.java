@@ -28,7 +28,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private static final long FIRST_BYTES_TIMEOUT_SECONDS = 30;
 
   /** The estimated size of a TLS handshake's state, and later of the first decrypted record. */
-  private static final int TLS_HANDSHAKE_BYTES = 16 << 10;
+  static final int TLS_HANDSHAKE_BYTES = 16 << 10;
 
   /** The size of Netty's first read. Further input waits in the kernel for the endpoint's loop. */
   private static final int FIRST_READ_BYTES = 2 << 10;
