@@ -13,6 +13,7 @@ import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.ServerMessageDecoder;
 import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
@@ -45,6 +46,8 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private static final int RENEWAL_WINDOW_REQUESTS = WireProtocol.WINDOW_REQUESTS / 4;
 
   private record IdSample(long nextRequestId, long timeNanos) {}
+
+  private static final long HANDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop;
   private final long helloNanos;
@@ -84,6 +87,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private int largestPayloadBytes;
   private boolean windowFull;
   private int ticksSinceHeartbeat;
+  private @Nullable Cancellable handleTimer;
 
   private boolean skipsBackoff;
   private boolean handshakeComplete;
@@ -337,12 +341,29 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       refuseOversizedRequest(request.id);
       return;
     }
+    scheduleHandleCheck();
     request.sent = true;
     inFlightCount++;
     inFlightRenewalCount += request.isTtlRenewal() ? 1 : 0;
     inFlightBytes += request.getCostBytes();
     largestInFlightBytes = Math.max(largestInFlightBytes, request.getCostBytes());
     largestPayloadBytes = Math.max(largestPayloadBytes, request.getPayloadBytes());
+  }
+
+  /** Uses its own timer, because the channel's tick does not run while the client is idle. */
+  private void scheduleHandleCheck() {
+    if (handleTimer == null && encoder.hasSurplusHandles()) {
+      handleTimer = loop.schedule(HANDLE_CHECK_INTERVAL_NANOS, this::resetIdleHandles);
+    }
+  }
+
+  private void resetIdleHandles() {
+    handleTimer = null;
+    if (isReady()) {
+      encoder.resetIdleHandles(loop.nanoTime());
+      encoder.flush();
+      scheduleHandleCheck();
+    }
   }
 
   /** Answers locally, because the node would close the connection and the request be resent. */
@@ -438,6 +459,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   @Override
   public void onClose() {
+    if (handleTimer != null) {
+      handleTimer.cancel();
+    }
     if (closeReason == null) {
       closeReason = handshakeComplete ? "connection lost" : "connection failed";
     }

@@ -20,6 +20,7 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
 
   final NodeConnection client;
   int relayedRequestCount;
+  int handleCount;
   private final ManualLoop loop;
   private final ClientMessageDecoder decoder = new ClientMessageDecoder(this, Limits.DEFAULT);
   private final ArrayDeque<Transmission> unanswered = new ArrayDeque<>();
@@ -76,7 +77,14 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   public void onHello(Hello hello) {}
 
   @Override
-  public void onBind(int handle, AttemptId attempt) {}
+  public void onBind(int handle, AttemptId attempt) {
+    handleCount = Math.max(handleCount, handle + 1);
+  }
+
+  @Override
+  public void onResetHandles() {
+    handleCount = 0;
+  }
 
   @Override
   public void onSubscribe(

@@ -226,6 +226,13 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   @Override
+  public void onResetHandles() {
+    account.releaseBytes(Arrays.stream(bindingBytes).asLongStream().sum());
+    bindingBytes = new int[0];
+    requests.unbindAttempts();
+  }
+
+  @Override
   public void onRequest(long requestId, Request request, int handle, boolean relayed) {
     if (request instanceof Command.Append append) {
       group.advisor.countAppend(append.records().getRecordCount());

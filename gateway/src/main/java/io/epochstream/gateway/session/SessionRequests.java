@@ -29,7 +29,7 @@ final class SessionRequests {
   private final SessionGroup group;
   private final SessionOutput output;
   private final Permissions permissions;
-  private final BoundAttempts attempts = new BoundAttempts();
+  private BoundAttempts attempts = new BoundAttempts();
 
   /**
    * The least that a request counts in the payload budget. An append can be the only holder of its
@@ -59,6 +59,10 @@ final class SessionRequests {
   /** Drops the responses of the requests in flight. */
   void close() {
     closed = true;
+  }
+
+  void unbindAttempts() {
+    attempts = new BoundAttempts();
   }
 
   /** Checks the names and the permission, which are the same for all appends of the attempt. */

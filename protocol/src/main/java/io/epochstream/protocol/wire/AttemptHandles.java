@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sender's view of a connection's attempt handles. Binding a handle overwrites its previous
- * attempt, so the protocol needs no release message, and an abandoned attempt leaks nothing.
+ * attempt, so no message releases a single handle, and an abandoned attempt leaks nothing.
  */
 final class AttemptHandles {
   private static final long REUSE_AFTER_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -67,6 +67,18 @@ final class AttemptHandles {
     handlesByAttempt.remove(attempts[handle]);
     attempts[handle] = null;
     releasedHandles.push(handle);
+  }
+
+  int getHandleCount() {
+    return handleCount;
+  }
+
+  int countActiveAttempts(long nowNanos) {
+    int activeCount = 0;
+    for (int handle : handlesByAttempt.values()) {
+      activeCount += nowNanos - lastUseNanos[handle] < REUSE_AFTER_IDLE_NANOS ? 1 : 0;
+    }
+    return activeCount;
   }
 
   /** Examines one handle in rotation, and reuses it if it is idle or no new one is left. */

@@ -24,6 +24,9 @@ public final class ClientMessageDecoder {
     /** Binds the next unused handle, or rebinds one. Later requests share {@code attempt}. */
     void onBind(int handle, AttemptId attempt);
 
+    /** Unbinds all handles, so that 0 is the next unused one. */
+    void onResetHandles();
+
     /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
     void onRequest(long requestId, Request request, int handle, boolean relayed);
 
@@ -75,6 +78,11 @@ public final class ClientMessageDecoder {
       }
       switch (type) {
         case WireProtocol.BIND_HANDLE -> decodeBinding(frame);
+        case WireProtocol.RESET_HANDLES -> {
+          boundAttempts = new AttemptId[0];
+          boundCount = 0;
+          handler.onResetHandles();
+        }
         case WireProtocol.REQUEST, WireProtocol.RELAYED_REQUEST -> {
           long requestId = readVarLong(frame);
           requestHandle = WireProtocol.NO_HANDLE;

@@ -10,8 +10,11 @@ import io.netty.buffer.ByteBuf;
 
 /** Encodes what a client sends on one connection. Not thread-safe. */
 public final class ClientMessageEncoder {
+  /** With short names, these fit in the 4 KiB that a node does not charge to a connection. */
+  private static final int MAX_IDLE_HANDLES = 8;
+
   private final FrameWriter frames;
-  private final AttemptHandles handles = new AttemptHandles();
+  private AttemptHandles handles = new AttemptHandles();
   private long maxMessageBytes = Long.MAX_VALUE;
   private long nowNanos;
 
@@ -79,6 +82,22 @@ public final class ClientMessageEncoder {
       ValueCodec.writeAttemptId(binding, attempt);
     }
     return handle;
+  }
+
+  /** Returns whether the node holds enough handles to justify {@link #resetIdleHandles}. */
+  public boolean hasSurplusHandles() {
+    return handles.getHandleCount() > MAX_IDLE_HANDLES;
+  }
+
+  /**
+   * Unbinds all handles if under a quarter of them have an active attempt. Those attempts are bound
+   * again by their next command.
+   */
+  public void resetIdleHandles(long nowNanos) {
+    if (4 * handles.countActiveAttempts(nowNanos) < handles.getHandleCount()) {
+      handles = new AttemptHandles();
+      frames.startMessage(WireProtocol.RESET_HANDLES);
+    }
   }
 
   /** Allows three UTF-8 bytes for each char, and 64 bytes for the type and the varints. */

@@ -43,6 +43,7 @@ public final class WireProtocol {
   static final int PING = 7;
   static final int ROUTE_REQUEST = 8;
   static final int HEARTBEAT = 9;
+  static final int RESET_HANDLES = 10;
 
   // SubscriptionKind has the other flags of SUBSCRIBE.
   static final int PROVISIONAL_FLAG = 1;

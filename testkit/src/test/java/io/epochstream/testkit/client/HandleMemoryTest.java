@@ -14,7 +14,6 @@ import io.epochstream.protocol.wire.Hello;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.MemoryAccount;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,7 @@ class HandleMemoryTest implements Connection {
   private long nextRequestId;
 
   @Test
-  void finishedAttemptsReleaseTheirHandles() throws Exception {
+  void finishedAttemptsReleaseTheirHandles() {
     encoder.writeHello(new Hello("", 0));
     runConcurrentAttempts("a");
     long firstRoundBytes = accountBytes;
@@ -42,9 +41,15 @@ class HandleMemoryTest implements Connection {
     assertThat(cluster.getRequests(Command.Commit.class)).hasSize(2 * ATTEMPT_COUNT);
     assertThat(accountBytes).as("later attempts reuse the handles").isEqualTo(firstRoundBytes);
 
-    KnownIssues.expectFailure(
-        "Handles of finished attempts stay in a connection's memory",
-        () -> assertThat(accountBytes).isLessThan(4 << 10));
+    encoder.resetIdleHandles(/* nowNanos= */ 0);
+    encoder.flush();
+    assertThat(accountBytes).isLessThan(4 << 10);
+
+    runConcurrentAttempts("c");
+    assertThat(cluster.getRequests(Command.Commit.class))
+        .hasSize(3 * ATTEMPT_COUNT)
+        .doesNotHaveDuplicates();
+    assertThat(accountBytes).isEqualTo(firstRoundBytes);
   }
 
   private void runConcurrentAttempts(String writer) {
