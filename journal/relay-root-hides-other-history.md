@@ -1,11 +1,15 @@
-# Two histories accept writes while one relay root cannot reach the other history
+# Two histories accepted writes while one relay root could not reach the other history
 
-**Open.** An independent model-run test of [diverged histories](diverged-histories.md) showed it on real processes. No fix was tried.
+An independent model-run test of [diverged histories](diverged-histories.md) showed it on real processes.
 
-**Trigger.** Later nodes return to a forced cluster, and only their relay root is cut off from it. Empty those nodes first.
+**Trigger.** Later nodes return to a forced cluster, and only their relay root is cut off from it.
 
 **Cause.** Only relay links compare histories. A refused peer handshake does not.
 
-**Fix left to try.** Start a comparison after such a refusal.
+**Fix.** A node that has had no session with a voter of one of its groups for a second opens a relay link to it. The link merges the maps, or
+stops one history. The eight live nodes with the lowest ids contact the removed nodes, which share no group with them.
 
-**Test.** An expected failure in `HistoryContactTest`.
+**Cost.** A node makes one connection attempt in 5 s to each unreachable peer, and at most eight in total. Those eight nodes each make one to a removed node.
+
+**Test.** `HistoryContactTest.laterNodesStopIfOnlyTheirRelayRootCannotReachTheForcedNodes` and
+`LostMembershipTest.lostHistoryThatRemovedTheForcedNodesStopsWithoutItsRelayRoot`.

@@ -1,11 +1,14 @@
-# A stopped node makes a restored cluster refuse peer sessions until a restart
+# A stopped node made a restored cluster refuse peer sessions until a restart
 
-**Open.** An independent model-run test of [diverged histories](diverged-histories.md) showed it on real processes. No fix was tried.
+An independent model-run test of [diverged histories](diverged-histories.md) showed it on real processes.
 
 **Trigger.** The forced nodes are restored again, and a node of the stopped history then starts with its data. They stay unready without a message.
 
 **Cause.** `avoidStoppedHistory` waits for the map of a forced history that no longer exists.
 
-**Fix left to try.** Refuse sessions only with the stopped nodes.
+**Fix.** The stopped node refuses the sessions instead: its handshake has the complement of its checksum, which only other stopped nodes
+match. A resumed node keeps its open sessions, so it still reads their logs. The running node logs a warning.
 
-**Test.** An expected failure in `HistoryContactTest`.
+**Cost.** A resumed node that restarts or reconnects treats the remaining stopped nodes as down until they are forced.
+
+**Test.** `HistoryContactTest.restoredClusterServesAfterAStoppedNodeHasExited`.

@@ -16,12 +16,14 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,9 @@ public final class MetadataRelay {
   private static final long FLUSH_INTERVAL_NANOS = 20_000_000;
   private static final int TICKS_PER_UPSTREAM_SEARCH = 5;
   private static final int TICKS_PER_CONFLICT_LOG = 60;
+
+  /** Lets the records of one forced recovery reach all peers, so that they reconnect at once. */
+  private static final int SESSION_RESTART_DELAY_TICKS = 3;
 
   final ClusterMap map;
   final String clusterId;
@@ -68,6 +73,11 @@ public final class MetadataRelay {
   /** The cause of this node's latest stop. It outlasts the stop, so that no peer repeats it. */
   private ControlMessage.@Nullable HistoryStopped latestStop;
 
+  /** The members of local groups with which this node had no peer session in the previous tick. */
+  private Set<Integer> disconnectedPeerIds = Set.of();
+
+  private long previousHistoryChecksum;
+  private int sessionRestartTick = -1;
   private int nextConflictLogTick;
   private long nextFlushNanos;
   private int tickCount;
@@ -95,6 +105,12 @@ public final class MetadataRelay {
     this.removalVersion = removalVersion;
     this.seeds = seeds;
     nextFlushNanos = loop.nanoTime();
+    previousHistoryChecksum = map.getHistoryChecksum();
+    // A running node with the same checksum may have a backup from before both histories, and must
+    // not copy a stopped node's logs. A resumed node keeps its sessions with the stopped ones.
+    replication.setHistoryChecksumSource(
+        () ->
+            replication.isHistoryStopped() ? ~map.getHistoryChecksum() : map.getHistoryChecksum());
     map.addListener(this::forwardRecord);
     loop.execute(this::runTick);
   }
@@ -278,10 +294,23 @@ public final class MetadataRelay {
     }
   }
 
-  void mergeDelta(RelayLink source, List<MetadataRecord> records) {
+  void mergeDelta(RelayLink source, List<MetadataRecord> records, boolean isFirstContact) {
     mergingLink = source;
+    long historyChecksum = map.getHistoryChecksum();
     records.forEach(map::mergeRecord);
     mergingLink = null;
+    if (isFirstContact && historyChecksum != map.getHistoryChecksum()) {
+      // This node has missed a forced recovery, so its peers may be of the lost history.
+      restartSessions();
+    }
+  }
+
+  /** Only the handshake compares the histories of two peers. */
+  private void restartSessions() {
+    sessionRestartTick = -1;
+    if (!replication.isHistoryStopped()) {
+      replication.closeSessions();
+    }
   }
 
   void onEstablished(RelayLink link) {
@@ -296,15 +325,14 @@ public final class MetadataRelay {
     }
   }
 
-  /**
-   * Rejects {@code link} as the upstream, and refuses peer sessions until the map belongs to one of
-   * the two histories. The local replicas could otherwise recover from the stopped node's logs.
-   */
-  void avoidStoppedHistory(RelayLink link, ControlMessage.HistoryStopped stop) {
-    long unmatchedChecksum = loop.getRandom().nextLong();
-    replication.setHistoryChecksumSource(
-        () -> canJoinContinuedHistory(stop) ? unmatchedChecksum : map.getHistoryChecksum());
-    replication.closeSessions();
+  /** Rejects {@code link} to the stopped node {@code peerId} as the upstream. */
+  void avoidStoppedHistory(RelayLink link, int peerId) {
+    if (tickCount >= nextConflictLogTick) {
+      nextConflictLogTick = tickCount + TICKS_PER_CONFLICT_LOG;
+      LOG.warn(
+          "Node {} has a stopped history of this cluster, so this node exchanges no data with it. Start it with an empty data directory",
+          peerId);
+    }
     if (attempt != null && attempt.link().equals(link)) {
       link.onClose();
     }
@@ -322,6 +350,10 @@ public final class MetadataRelay {
   }
 
   private void forwardRecord(MetadataRecord record) {
+    if (previousHistoryChecksum != map.getHistoryChecksum()) {
+      previousHistoryChecksum = map.getHistoryChecksum();
+      sessionRestartTick = tickCount + SESSION_RESTART_DELAY_TICKS;
+    }
     for (RelayLink link : links) {
       if (!link.equals(mergingLink)) {
         link.enqueueRecord(record);
@@ -349,6 +381,10 @@ public final class MetadataRelay {
       connectToRemovedNode();
       restartComparisons();
     }
+    compareWithDisconnectedPeers();
+    if (tickCount == sessionRestartTick) {
+      restartSessions();
+    }
     if (tickCount++ % TICKS_PER_UPSTREAM_SEARCH == 0
         || upstream == null
         || upstream.link().hasIgnoredRecords()) {
@@ -368,20 +404,37 @@ public final class MetadataRelay {
     }
   }
 
+  /** A peer without a session is either unreachable, or refuses the history of this node. */
+  private void compareWithDisconnectedPeers() {
+    Set<Integer> peerIds = new TreeSet<>();
+    for (GroupStatus status : replication.getGroupStatuses()) {
+      peerIds.addAll(status.membership().voters());
+      peerIds.addAll(status.awaitedNodeIds());
+    }
+    peerIds.removeIf(peerId -> peerId == localNode.id() || replication.isPeerAlive(peerId));
+    List<Integer> candidateIds = new ArrayList<>(Sets.intersection(peerIds, disconnectedPeerIds));
+    disconnectedPeerIds = peerIds;
+    while (!candidateIds.isEmpty()) {
+      // The order varies, so that dead peers cannot take all MAX_COMPARISON_LINKS each time.
+      compareMaps(candidateIds.remove(tickCount / TICKS_PER_UPSTREAM_SEARCH % candidateIds.size()));
+    }
+  }
+
   private boolean hasStoppedUpstream() {
     return upstream != null && upstream.link().isPeerStopped() && !replication.isHistoryStopped();
   }
 
   /**
-   * Lets the root send its map to one removed node after another. If they were restored from a
-   * backup, they know no current member, and would otherwise keep serving their old replicas.
+   * Lets the root, and the next members in case it is cut off, send the map to one removed node
+   * after another. If they were restored from a backup, they know no current member, and would
+   * otherwise keep serving their old replicas.
    */
   private void connectToRemovedNode() {
     if (removedNodeLink != null) {
       removedNodeLink.onClose();
       removedNodeLink = null;
     }
-    if (findLiveAddress(localNode.id()) == null || !isRoot()) {
+    if (findLiveAddress(localNode.id()) == null || !(isRoot() || isAmongFirstMembers())) {
       return;
     }
     List<NodeRecord> removedNodes =
@@ -396,12 +449,18 @@ public final class MetadataRelay {
     }
   }
 
+  private boolean isAmongFirstMembers() {
+    return map.streamMembers()
+        .filter(node -> !node.down())
+        .limit(FAN_OUT)
+        .anyMatch(node -> node.id() == localNode.id());
+  }
+
   /** Without a controller, the map can show a dead member with a lower id as up. */
   private boolean isRoot() {
     NodeRecord parent = upstream == null ? null : map.findNodeAt(upstream.address());
     return (tickCount > 0 && (parent == null || parent.id() > localNode.id()))
-        || hasStoppedUpstream()
-        || map.streamMembers().noneMatch(node -> node.id() < localNode.id() && !node.down());
+        || hasStoppedUpstream();
   }
 
   /** Tries the candidates that are better than the current upstream, which stays open meanwhile. */

@@ -184,7 +184,7 @@ final class RelayLink implements ConnectionHandler {
   private void handleSynchronize(ControlMessage.Synchronize synchronize) {
     if (synchronize.stop() != null && relay.canJoinContinuedHistory(synchronize.stop())) {
       isPeerIgnored = true;
-      relay.avoidStoppedHistory(this, synchronize.stop());
+      relay.avoidStoppedHistory(this, synchronize.nodeId());
       return;
     }
     established = true;
@@ -204,10 +204,11 @@ final class RelayLink implements ConnectionHandler {
       reportConflict();
       return;
     }
+    boolean isFirstContact = !isHistoryVerified;
     acceptHistory();
     detectLostRemoval(records);
     if (!isPeerRemoved()) {
-      relay.mergeDelta(this, records);
+      relay.mergeDelta(this, records, isFirstContact);
       return;
     }
     ignoredRecords = true;

@@ -143,7 +143,7 @@ class FaultsAfterRestoreTest {
 
   /** Node 4 opens a peer session with node 5 while both wait for node 1, their relay parent. */
   @Test
-  void lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory() throws Exception {
+  void lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory() {
     try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
       cluster.runFor(Duration.ofSeconds(3));
       List<NodeStorage> backups = copyStorage(cluster);
@@ -165,11 +165,8 @@ class FaultsAfterRestoreTest {
       assertThat(cluster.nodes)
           .filteredOn(FaultsAfterRestoreTest::isStopped)
           .containsExactly(cluster.getNode(5));
-      KnownIssues.expectFailure(
-          "A restored node that starts late copies a lost history into the forced one",
-          () ->
-              assertThat(cluster.getNode(3).getGroupStatuses())
-                  .noneMatch(status -> status.membership().contains(5)));
+      assertThat(cluster.getNode(3).getGroupStatuses())
+          .noneMatch(status -> status.membership().contains(5));
     }
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.server.node.ControlPlane;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,15 +42,13 @@ class HistoryContactTest {
   }
 
   @Test
-  void laterNodesStopIfOnlyTheirRelayRootCannotReachTheForcedNodes() throws Exception {
+  void laterNodesStopIfOnlyTheirRelayRootCannotReachTheForcedNodes() {
     forcedNodes.forEach(
         node -> ClusterFixture.setDisconnected(cluster, relayRoot, node.getHost(), true));
     laterNodes.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofMinutes(2));
 
-    KnownIssues.expectFailure(
-        "Two histories accept writes while one relay root cannot reach the other history",
-        () -> assertThat(hasLeader(forcedNodes) && hasLeader(laterNodes)).isFalse());
+    assertThat(hasLeader(forcedNodes) && hasLeader(laterNodes)).isFalse();
     ClusterFixture.setIsolated(cluster, relayRoot, false);
     cluster.runFor(Duration.ofSeconds(30));
     ClusterFixture.assertHistoryStopped(cluster, laterNodes);
@@ -74,7 +71,7 @@ class HistoryContactTest {
   }
 
   @Test
-  void restoredClusterServesAfterAStoppedNodeHasExited() throws Exception {
+  void restoredClusterServesAfterAStoppedNodeHasExited() {
     stopLaterHistory();
     List<SimulatedNode> founders = List.copyOf(cluster.nodes.subList(0, 3));
     restoreNodes(founders);
@@ -85,9 +82,7 @@ class HistoryContactTest {
     cluster.getNode(4).kill();
     cluster.runFor(Duration.ofMinutes(2));
 
-    KnownIssues.expectFailure(
-        "A stopped node makes a restored cluster refuse peer sessions until a restart",
-        () -> assertThat(founders).allMatch(SimulatedNode::isReady));
+    assertThat(founders).allMatch(SimulatedNode::isReady);
     founders.forEach(SimulatedNode::kill);
     founders.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(20));

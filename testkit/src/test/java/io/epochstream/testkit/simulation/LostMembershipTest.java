@@ -268,6 +268,17 @@ class LostMembershipTest {
   }
 
   @Test
+  void lostHistoryThatRemovedTheForcedNodesStopsWithoutItsRelayRoot() {
+    replaceRestoredNodes();
+    restoreBackups();
+    forceRestoredNodes();
+    restoredNodes.forEach(
+        node -> ClusterFixture.setDisconnected(cluster, staleNode, node.getHost(), true));
+
+    startLostNodes(listLaterMembers());
+  }
+
+  @Test
   void stoppedHistoryStaysStoppedAfterARestart() {
     replaceRestoredNodes();
     restoreBackups();
