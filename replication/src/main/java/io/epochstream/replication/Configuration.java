@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -14,13 +15,18 @@ import java.util.Set;
  * @param promotableIds the learners that the next entry may make voters. No other learner can
  *     campaign, so {@link ProbeReplies} awaits only these
  * @param generation rises with each change of the set of voters; see {@link CommittedVoters}
+ * @param restoreIds one random id for each recent possible restore, oldest first. A log that has
+ *     the last id of another one was written after that restore
  */
 record Configuration(
     Membership membership,
     List<Integer> suspendedIds,
     long suspensionTerm,
     List<Integer> promotableIds,
-    long generation) {
+    long generation,
+    List<Long> restoreIds) {
+  private static final int MAX_RESTORE_ID_COUNT = 8;
+
   static final Configuration NONE = new Configuration(Membership.NONE);
 
   /** Drops the {@code suspendedIds} that are not voters, and sorts the others in voter order. */
@@ -32,7 +38,7 @@ record Configuration(
 
   /** Creates a configuration of generation 0, in which every learner is promotable. */
   Configuration(Membership membership, List<Integer> suspendedIds, long suspensionTerm) {
-    this(membership, suspendedIds, suspensionTerm, membership.learners(), 0);
+    this(membership, suspendedIds, suspensionTerm, membership.learners(), 0, List.of());
   }
 
   Configuration(Membership membership) {
@@ -43,15 +49,38 @@ record Configuration(
   Configuration createSuccessor(Membership next, List<Integer> nextSuspendedIds, long term) {
     boolean sameVoters = Set.copyOf(next.voters()).equals(Set.copyOf(membership.voters()));
     return new Configuration(
-        next, nextSuspendedIds, term, promotableIds, sameVoters ? generation : generation + 1);
+        next,
+        nextSuspendedIds,
+        term,
+        promotableIds,
+        sameVoters ? generation : generation + 1,
+        restoreIds);
   }
 
   Configuration withPromotableIds(List<Integer> nodeIds) {
-    return new Configuration(membership, suspendedIds, suspensionTerm, nodeIds, generation);
+    return new Configuration(
+        membership, suspendedIds, suspensionTerm, nodeIds, generation, restoreIds);
   }
 
   Configuration withGeneration(long value) {
-    return new Configuration(membership, suspendedIds, suspensionTerm, promotableIds, value);
+    return new Configuration(
+        membership, suspendedIds, suspensionTerm, promotableIds, value, restoreIds);
+  }
+
+  /** Adds {@code value} to {@code restoreIds}. */
+  Configuration withRestoreId(long value) {
+    List<Long> ids = new ArrayList<>(restoreIds);
+    if (ids.size() == MAX_RESTORE_ID_COUNT) {
+      ids.remove(0);
+    }
+    ids.add(value);
+    return new Configuration(
+        membership, suspendedIds, suspensionTerm, promotableIds, generation, List.copyOf(ids));
+  }
+
+  /** Returns 0 if {@code restoreIds} is empty. */
+  long getLastRestoreId() {
+    return restoreIds.isEmpty() ? 0 : restoreIds.get(restoreIds.size() - 1);
   }
 
   /** A forced recovery cancels all earlier suspensions, by the increment of its term. */
@@ -65,12 +94,19 @@ record Configuration(
     Fields.writeVarLong(output, suspensionTerm);
     Membership.writeNodeIds(output, promotableIds);
     Fields.writeVarLong(output, generation);
+    Fields.writeVarLong(output, restoreIds.size());
+    restoreIds.forEach(id -> Fields.writeVarLong(output, id));
   }
 
   static Configuration read(ByteBuf input) {
-    return readWithoutGeneration(input)
-        .withPromotableIds(Membership.readNodeIds(input))
-        .withGeneration(Fields.readVarLong(input));
+    Configuration configuration =
+        readWithoutGeneration(input)
+            .withPromotableIds(Membership.readNodeIds(input))
+            .withGeneration(Fields.readVarLong(input));
+    for (int remaining = Fields.readVarInt(input); remaining > 0; remaining--) {
+      configuration = configuration.withRestoreId(Fields.readVarLong(input));
+    }
+    return configuration;
   }
 
   /** Reads the format of release 0.2.0. */

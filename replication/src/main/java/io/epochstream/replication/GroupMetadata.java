@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
  *     Recovery#recordDivergence}
  * @param restoredGeneration the generation in which a majority of the voters was restored, or
  *     {@link #NOT_RESTORED}
+ * @param backupRestoreId the {@link Configuration#getLastRestoreId} from before that restore
  */
 record GroupMetadata(
     State state,
@@ -22,7 +23,8 @@ record GroupMetadata(
     long commitIndex,
     LogPosition split,
     int divergedNodeId,
-    long restoredGeneration) {
+    long restoredGeneration,
+    long backupRestoreId) {
   static final long NOT_RESTORED = -1;
 
   private static final int FORMAT_VERSION = 5;
@@ -39,7 +41,7 @@ record GroupMetadata(
   }
 
   GroupMetadata(State state, Configuration configuration, long commitIndex, LogPosition split) {
-    this(state, configuration, commitIndex, split, 0, NOT_RESTORED);
+    this(state, configuration, commitIndex, split, 0, NOT_RESTORED, 0);
   }
 
   byte[] encode() {
@@ -51,6 +53,7 @@ record GroupMetadata(
     Fields.writeVarLong(output, split.index());
     Fields.writeVarLong(output, divergedNodeId);
     Fields.writeVarLong(output, restoredGeneration + 1);
+    Fields.writeVarLong(output, backupRestoreId);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -72,6 +75,7 @@ record GroupMetadata(
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
         version == FORMAT_VERSION ? Fields.readVarInt(input) : 0,
-        version == FORMAT_VERSION ? Fields.readVarLong(input) - 1 : NOT_RESTORED);
+        version == FORMAT_VERSION ? Fields.readVarLong(input) - 1 : NOT_RESTORED,
+        version == FORMAT_VERSION ? Fields.readVarLong(input) : 0);
   }
 }

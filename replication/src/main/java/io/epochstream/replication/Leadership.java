@@ -264,6 +264,7 @@ final class Leadership {
     updateSuspensions();
     updatePromotableLearners();
     raiseGeneration();
+    appendRestoreId();
     noQuorumNanos =
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
@@ -398,6 +399,13 @@ final class Leadership {
       appendConfiguration(log.getConfiguration().withGeneration(generation));
     }
     return log.getCommittedVoters().generation() >= generation;
+  }
+
+  /** Lets a voter that misses a later move tell this log from one of before the restore. */
+  private void appendRestoreId() {
+    if (log.lacksRestoreId() && isConfigurationChangeable()) {
+      appendConfiguration(log.getConfiguration().withRestoreId(node.loop().getRandom().nextLong()));
+    }
   }
 
   private void appendConfiguration(Configuration next) {

@@ -246,7 +246,28 @@ final class Recovery {
 
   /** Returns whether only a silent voter can show that the later log continues the restored one. */
   private boolean awaitsRestoredVoters(ProbeReplies received) {
-    return isMajoritySuperseded || (log.isRestored() && isRestoreSuspected(received));
+    return isMajoritySuperseded || (mayPrecedeRestore() && isRestoreSuspected(received));
+  }
+
+  /** Returns whether the local log is restored, and a later generation may be from before that. */
+  private boolean mayPrecedeRestore() {
+    return log.isRestored() && !isRestoreContinued();
+  }
+
+  /** Returns whether the peers' logs of later generations have the id of the local restore. */
+  private boolean isRestoreContinued() {
+    Configuration local = log.getConfiguration();
+    List<Configuration> later =
+        replies.values().stream()
+            .filter(ProbeReply::hasState)
+            .map(ProbeReply::latest)
+            .filter(configuration -> configuration.generation() > local.generation())
+            .toList();
+    return !log.lacksRestoreId()
+        && !later.isEmpty()
+        && later.stream()
+            .allMatch(
+                configuration -> configuration.restoreIds().contains(local.getLastRestoreId()));
   }
 
   private boolean isRestoreSuspected(ProbeReplies received) {
@@ -389,7 +410,7 @@ final class Recovery {
         return;
       }
       endDivergence();
-    } else if ((log.isRestored() || isRestoreSuspected(getReplies()))
+    } else if ((mayPrecedeRestore() || isRestoreSuspected(getReplies()))
         && driver.hasState()
         && getReplies().isSuperseded(getReplies().localReply())
         && hasCurrentSource()) {
@@ -467,7 +488,7 @@ final class Recovery {
           log.recordRestore();
         }
         return true;
-      } else if (log.isRestored() || !isRoundTimedOut()) {
+      } else if (mayPrecedeRestore() || !isRoundTimedOut()) {
         return true;
       }
     }
@@ -580,6 +601,12 @@ final class Recovery {
           TimeUnit.NANOSECONDS.toMillis(node.loop().nanoTime() - startNanos),
           snapshotBytes,
           TimeUnit.NANOSECONDS.toMillis(snapshotEndNanos - startNanos));
+      if (mayHaveLostState
+          && log.isRestored()
+          && replies.values().stream().noneMatch(ProbeReply::leading)) {
+        // A start without a leader may be a further restore, from volume snapshots.
+        log.recordRestore();
+      }
       if (node.isCopied(log.getGroupId())) {
         // Until the group has a leader, slower peers must not take this replica for an original.
         callback.run();

@@ -46,6 +46,7 @@ final class ReplicaLog {
   private LogPosition splitPosition;
   private int divergedNodeId;
   private long restoredGeneration;
+  private long backupRestoreId;
   private long writePosition;
 
   /** The last released entry, whose term the write-ahead log forgets. It starts at the marker. */
@@ -60,6 +61,7 @@ final class ReplicaLog {
     splitPosition = metadata.split();
     divergedNodeId = metadata.divergedNodeId();
     restoredGeneration = metadata.restoredGeneration();
+    backupRestoreId = metadata.backupRestoreId();
     releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
     savedCommitIndex = commitIndex;
@@ -322,9 +324,15 @@ final class ReplicaLog {
     return restoredGeneration == getConfiguration().generation();
   }
 
+  /** Returns whether the log is restored, and no leader has logged an id for that restore yet. */
+  boolean lacksRestoreId() {
+    return isRestored() && getConfiguration().getLastRestoreId() == backupRestoreId;
+  }
+
   /** Makes {@link #isRestored} true until the voters change, also across restarts. */
   void recordRestore() {
-    if (!isRestored()) {
+    if (!lacksRestoreId()) {
+      backupRestoreId = getConfiguration().getLastRestoreId();
       restoredGeneration = getConfiguration().generation();
       saveCommitIndex();
     }
@@ -392,7 +400,8 @@ final class ReplicaLog {
                 commitIndex,
                 splitPosition,
                 divergedNodeId,
-                restoredGeneration)
+                restoredGeneration,
+                backupRestoreId)
             .encode());
   }
 

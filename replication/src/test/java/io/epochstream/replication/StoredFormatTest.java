@@ -20,14 +20,15 @@ class StoredFormatTest {
   @Test
   void readsAMembershipEntryOfVersion5() {
     assertThat(MembershipEntry.decode(HexFormat.of().parseHex("05030301020104010206")))
-        .isEqualTo(new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0));
+        .isEqualTo(
+            new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of()));
   }
 
   @Test
   void readsGroupMetadataOfVersion4() {
     byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
     Configuration expected =
-        new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0);
+        new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of());
 
     assertThat(GroupMetadata.decode(encoded))
         .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));

@@ -8,7 +8,6 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.server.node.ControlPlane;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node of a restored cluster is down for a while, and returns with an intact disk. */
 class FaultsAfterRestoreTest {
   @Test
-  void restoredNodeRejoinsAfterItsFormerVotersWereRemoved() throws Exception {
+  void restoredNodeRejoinsAfterItsFormerVotersWereRemoved() {
     try (SimulatedCluster cluster = startRestoredCluster(3)) {
       SimulatedNode absentNode = cluster.getNode(3);
       absentNode.kill();
@@ -34,11 +33,6 @@ class FaultsAfterRestoreTest {
       absentNode.start();
       cluster.runFor(Duration.ofSeconds(60));
 
-      KnownIssues.expectFailure(
-          "A restored node waits for former voters that were removed while it was down",
-          () -> assertThat(absentNode.isReady()).isTrue());
-      absentNode.runOnControlPlane(ControlPlane::forceBlockedReplicas);
-      cluster.runFor(Duration.ofSeconds(20));
       assertThat(absentNode.isReady()).as(cluster.describeReplicas()).isTrue();
     }
   }
@@ -172,7 +166,7 @@ class FaultsAfterRestoreTest {
 
   /** These delays make node 1 discard a log while its split waits for a write to the store. */
   @Test
-  void restoredNodeReplaysASplitAfterAForcedRecovery() throws Exception {
+  void restoredNodeReplaysASplitAfterAForcedRecovery() {
     try (SimulatedCluster cluster = startRestoredCluster(5)) {
       cluster.addNode("machine6");
       cluster.awaitCondition(
@@ -216,9 +210,7 @@ class FaultsAfterRestoreTest {
       cluster.runFor(Duration.ofSeconds(30));
 
       assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
-      KnownIssues.expectFailure(
-          "A restored node copies intact replicas again after a missed move or forced recovery",
-          () -> assertThat(hasDiscardedLog).isFalse());
+      assertThat(hasDiscardedLog).isFalse();
     }
   }
 
