@@ -26,8 +26,6 @@ messages and the peer handshake have new fields.
 
 - A lost history that has a majority accepts writes until its first contact. It holds the same bytes as after an ordinary restart.
 - If the forced nodes had the later map before the recovery, the maps do not diverge, and the [earlier rules](lost-plans.md) apply.
-- A restored node can [wait for removed voters](restored-node-awaits-removed-voters.md), and an emptied one can
-  [stop during a selection](emptied-node-blocks-history-selection.md).
 - Moves under release 0.2.0 did not raise the generation, and its removals have no time.
 
 **Test.** `LostMembershipTest`, `LostSplitTest.nodeWithALostSplitStopsUntilItIsEmptied`,

@@ -7,7 +7,6 @@ during a split. In the simulator it failed with "index 5 is outside the retained
 
 **Fix.** A split whose entry is no longer in the log stays queued until the snapshot replaces the state. This covers every reason for a discard.
 
-**Open.** The node still copies intact replicas again. It [cannot prove](restored-node-awaits-removed-voters.md) that the later log continues its
-own, and a copy of only the suffix could [merge two logs](restore-merges-two-logs.md).
+A [restore id](restored-node-awaits-removed-voters.md) later removed the needless discard in this case.
 
-**Test.** `FaultsAfterRestoreTest.restoredNodeReplaysASplitAfterAForcedRecovery`, in which the second copy is an expected failure.
+**Test.** `FaultsAfterRestoreTest.restoredNodeReplaysASplitAfterAForcedRecovery`.

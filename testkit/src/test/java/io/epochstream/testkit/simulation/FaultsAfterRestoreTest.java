@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.server.node.ControlPlane;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -211,6 +213,42 @@ class FaultsAfterRestoreTest {
 
       assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
       assertThat(hasDiscardedLog).isFalse();
+    }
+  }
+
+  @Test
+  void forcedNodesServeAChildThatOnlyTheyHadBeforeTheRestore() throws Exception {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      cluster.runFor(Duration.ofSeconds(3));
+      List<NodeStorage> backups = copyStorage(cluster);
+      addNode(cluster);
+      ShardDescriptor child = cluster.placement.map.findShard(7);
+      int parentId =
+          cluster.placement.map.getShards().stream()
+              .filter(shard -> shard.endHash() == child.startHash())
+              .findFirst()
+              .orElseThrow()
+              .id();
+      ClusterFixture.moveGroup(cluster, parentId, List.of(2, 3, 4));
+      ClusterFixture.moveGroup(cluster, child.id(), List.of(1, 2, 3));
+      cluster.runFor(Duration.ofSeconds(6));
+      cluster.nodes.forEach(SimulatedNode::kill);
+      List<SimulatedNode> restoredNodes = cluster.nodes.subList(0, 3);
+      restoredNodes.forEach(node -> node.replaceStorage(backups.get(node.getId() - 1)));
+      cluster.nodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      for (int i = 0; i < 2; i++) {
+        restoredNodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
+        cluster.runFor(Duration.ofSeconds(20));
+      }
+
+      assertThat(cluster.nodes)
+          .flatExtracting(SimulatedNode::getGroupStatuses)
+          .allMatch(status -> status.shardId() == child.id() || status.leaderId() != 0);
+      KnownIssues.expectFailure(
+          "Keeping the later data leaves a split's child without a copy",
+          () -> assertThat(cluster.nodes).allMatch(SimulatedNode::isReady));
     }
   }
 
