@@ -72,7 +72,10 @@ final class SupersededLogs {
         boolean hasConflict = hasConflict(newer, getGroup(log));
         boolean hasContinued =
             !newer.isUnchangedSalvageOutput()
-                && (hasConflict || mayHaveNewLeader(newer, log, retained));
+                && (hasConflict
+                    || (mayHaveNewLeader(newer, log, retained)
+                        && !endsAtSalvageOutput(
+                            newer, logs.subList(logs.indexOf(newerLog) + 1, logs.indexOf(log)))));
         StoredState newerState = states.get(newerLog);
         boolean hasLostEntries =
             (newerLog.getGapCount() > 0 && !newerLog.isAbsent())
@@ -98,6 +101,21 @@ final class SupersededLogs {
     long replacedTerm = getGroup(log).estimateTerm(newer.getLastIndex());
     return newer.getLastIndex() > retained.index()
         && (newer.getLastTerm() != replacedTerm || replacedTerm > lastUniqueTerm);
+  }
+
+  /**
+   * Returns whether {@code newer} has the last position of an unchanged salvage output among {@code
+   * olderLogs}. A leader that is elected after that salvage appends an entry of a higher term.
+   */
+  private boolean endsAtSalvageOutput(ScannedGroup newer, List<ScannedLog> olderLogs) {
+    return olderLogs.stream()
+        .filter(log -> log.getGapCount() == 0 && !partiallyReadLogs.contains(log))
+        .map(this::getGroup)
+        .anyMatch(
+            output ->
+                output.isUnchangedSalvageOutput()
+                    && output.getLastIndex() == newer.getLastIndex()
+                    && output.getLastTerm() == newer.getLastTerm());
   }
 
   /** A salvage by release 0.2.0 let the group reuse each term above the hard state that it read. */

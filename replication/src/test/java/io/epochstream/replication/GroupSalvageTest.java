@@ -12,7 +12,6 @@ import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
 import java.util.Map;
@@ -242,16 +241,18 @@ class GroupSalvageTest {
     assertThat(acceptsDamagedState(scanLog(1, 2), replaced)).isTrue();
   }
 
-  /** The first salvage took index 2 from a peer. A leader that reused term 2 leaves equal logs. */
+  /**
+   * The first salvage took index 2 from a peer. Only the copy of its output distinguishes that from
+   * a leader that reused term 2.
+   */
   @Test
-  void damagedStateStaysUsableIfTheLastTermOfTheSalvageOutputStartsInAGap() throws Exception {
+  void damagedStateStaysUsableIfTheLastTermOfTheSalvageOutputStartsInAGap() {
     ScannedLog replaced = scanEntriesAfterHardState(2, createEntry(1, 1), createEntry(4, 2));
 
-    boolean isAccepted = acceptsDamagedState(scanLog(1, 2), replaced);
-
-    KnownIssues.expectFailure(
-        "A repeated salvage can ignore the damaged state of a shard that never ran",
-        () -> assertThat(isAccepted).isTrue());
+    assertThat(acceptsDamagedState(scanLog(1, 2), scanSalvageOutput(1, 2), replaced)).isTrue();
+    assertThat(acceptsDamagedState(scanLog(1, 2), scanSalvageOutput(1), replaced)).isFalse();
+    assertThat(acceptsDamagedState(scanLog(1, 2, 3), scanSalvageOutput(1, 2), replaced)).isFalse();
+    assertThat(acceptsDamagedState(scanLog(1, 2), replaced)).isFalse();
   }
 
   private static ScannedLog scanEntriesAfterHardState(long term, LogEntry... entries) {
@@ -265,12 +266,13 @@ class GroupSalvageTest {
     return new ScannedLog(disk, OWNER);
   }
 
-  /** Returns whether a plan may start at a damaged state at index 4 beside {@code replaced}. */
-  private boolean acceptsDamagedState(ScannedLog current, ScannedLog replaced) {
+  /** Returns whether a plan may start at a damaged state at index 4 beside the oldest log. */
+  private boolean acceptsDamagedState(ScannedLog current, ScannedLog... replacedLogs) {
+    ScannedLog replaced = replacedLogs[replacedLogs.length - 1];
     GroupSalvage salvage =
         new GroupSalvage(
             GROUP_ID,
-            createNodeLogs(current, replaced),
+            createNodeLogs(current, replacedLogs),
             Map.of(replaced, new GroupSalvage.StoredState(4, /* isAlwaysRetained= */ false)),
             List.of(),
             INITIAL.membership(),

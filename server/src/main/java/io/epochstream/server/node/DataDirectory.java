@@ -72,6 +72,11 @@ final class DataDirectory implements AutoCloseable {
   static void moveLogAndStore(Path source, Path target) throws IOException {
     Path sourceStore = source.resolve(STORE_NAME);
     moveFiles(new FileDisk(sourceStore).listFiles(), sourceStore, target.resolve(STORE_NAME));
+    moveLog(source, target);
+  }
+
+  /** Like {@link #moveLogAndStore}, for only the log. */
+  static void moveLog(Path source, Path target) throws IOException {
     moveFiles(WriteAheadLog.listFileNames(new FileDisk(source)), source, target);
   }
 

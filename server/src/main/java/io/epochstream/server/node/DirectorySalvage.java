@@ -29,6 +29,7 @@ import io.epochstream.storage.wal.OfflineLogWriter;
 import io.epochstream.storage.wal.ScannedGroup;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
+import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,6 +64,13 @@ public final class DirectorySalvage {
 
   /** The name of that output once the current files are in quarantine. */
   private static final String INSTALLING_NAME = "salvage.installing";
+
+  /**
+   * A directory with a copy of the output's log, first in the output and then in the newest
+   * quarantine entry. It shows a later salvage which entries this one retained, also after the
+   * installed log is damaged or truncated.
+   */
+  private static final String LOG_COPY_NAME = "output-log";
 
   private static final Comparator<Candidate> BY_QUALITY =
       Comparator.comparing((Candidate candidate) -> candidate.plan().last())
@@ -140,6 +148,7 @@ public final class DirectorySalvage {
       try {
         salvage.writeOutput();
         if (request.installsResult()) {
+          salvage.copyOutputLog();
           NodeIdentity.upgradeFile(directory.getDisk());
           renameDirectory(salvage.outputDirectory, READY_NAME);
           completeInstallation(path);
@@ -171,6 +180,10 @@ public final class DirectorySalvage {
     }
     Path output = dataDirectory.resolve(INSTALLING_NAME);
     if (Files.exists(output)) {
+      List<Path> entries = new Quarantine(dataDirectory).listNewestFirst();
+      if (!entries.isEmpty() && Files.exists(output.resolve(LOG_COPY_NAME))) {
+        DataDirectory.moveLog(output.resolve(LOG_COPY_NAME), entries.get(0).resolve(LOG_COPY_NAME));
+      }
       DataDirectory.moveLogAndStore(output, dataDirectory);
       Disk disk = new FileDisk(dataDirectory);
       LostLogFile.deleteFrom(disk);
@@ -232,6 +245,13 @@ public final class DirectorySalvage {
     renameDirectory(base.storeCopyPath, DataDirectory.STORE_NAME);
   }
 
+  private void copyOutputLog() {
+    Disk output = new FileDisk(outputDirectory);
+    Disk copy = new FileDisk(outputDirectory.resolve(LOG_COPY_NAME));
+    WriteAheadLog.listFileNames(output).forEach(name -> output.copyFile(name, copy));
+    copy.syncDirectory();
+  }
+
   private void openSources(Closer resources) throws IOException {
     for (Path directory : listSourceDirectories(request.dataDirectory())) {
       report.accept("Reading " + directory);
@@ -248,6 +268,7 @@ public final class DirectorySalvage {
                           outputDirectory.resolve("store-" + sources.size()),
                           report)));
       sources.add(source);
+      addOutputLog(localLogs, identity, directory, resources);
       addLog(localLogs, request.dataDirectory(), directory, source.log);
       report.accept("Damaged or missing ranges in the log: " + source.log.getGapCount());
       if (source.log.getGapCount() > 0) {
@@ -269,6 +290,7 @@ public final class DirectorySalvage {
       GroupSalvage.NodeLogs logs = createNodeLogs();
       peerLogs.add(logs);
       for (Path directory : listSourceDirectories(peerDirectory)) {
+        addOutputLog(logs, peerIdentity, directory, resources);
         addLog(
             logs,
             peerDirectory,
@@ -301,6 +323,26 @@ public final class DirectorySalvage {
 
   private static GroupSalvage.NodeLogs createNodeLogs() {
     return new GroupSalvage.NodeLogs(new ArrayList<>(), new ArrayList<>(), new HashSet<>());
+  }
+
+  /**
+   * Adds the log that a salvage wrote when it replaced {@code sourceDirectory}, if its copy is
+   * intact. A gap in the copy would count as a possible continuation of the older logs.
+   */
+  private static void addOutputLog(
+      GroupSalvage.NodeLogs logs, NodeIdentity identity, Path sourceDirectory, Closer resources)
+      throws IOException {
+    Path copyDirectory = sourceDirectory.resolve(LOG_COPY_NAME);
+    if (!Files.isDirectory(copyDirectory)) {
+      return;
+    }
+    StorageOwner owner = readOwner(identity, sourceDirectory);
+    ScannedLog log =
+        resources.register(
+            openSource(sourceDirectory, () -> new ScannedLog(new FileDisk(copyDirectory), owner)));
+    if (log.getGapCount() == 0) {
+      logs.replacedLogs().add(log);
+    }
   }
 
   private static void addLog(

@@ -352,6 +352,7 @@ class DamagedDirectoryTest {
     assertThat(hashSegments(node)).isEqualTo(expected);
 
     salvageNode(node, List.of());
+    MoreFiles.deleteRecursively(node.resolve("quarantine/salvaged-0001/output-log"));
     assertThat(hashSegments(node.resolve("quarantine"))).isEqualTo(expected);
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       URI url = cluster.getUrls().get(0);

@@ -107,7 +107,26 @@ class SalvageHistoryTest {
     assertFirstRecordIsServed();
   }
 
-  /** Release 0.2.0 discarded each segment with a damaged header. */
+  /** The last block before a restart lies between two terms of each shard. */
+  @Test
+  void secondSalvageRetainsTheTermChangeThatTheFirstContinued() throws IOException {
+    Path segment = node.resolve("0".repeat(19) + ".wal");
+    int restartOffset = (int) Files.size(segment);
+    appendRecords(earlier, "<new>", 3);
+    Files.write(segment, Files.readAllBytes(earlier.resolve(segment.getFileName())));
+    DirectoryFixtures.flipBit(segment, restartOffset - 1);
+    assertThat(salvageNode()).contains("Damaged or missing ranges in the log: 1");
+    DirectoryFixtures.flipBit(segment, "<new>");
+
+    salvageNode();
+
+    try (EmbeddedCluster cluster = startNode(node)) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/s0", "").body())
+          .isEqualTo("<own0>" + "<new>".repeat(3));
+    }
+  }
+
+  /** Release 0.2.0 discarded each segment with a damaged header, and kept no copy of its output. */
   @Test
   void segmentThatAnEarlierReleaseDiscardedFillsNoGap() throws IOException {
     replacePath(directory.resolve("cluster/crashed/node-1"), node);
@@ -115,6 +134,7 @@ class SalvageHistoryTest {
     DirectoryFixtures.flipBit(segment, 26);
     salvageNode();
     downgradeIdentityFile(node.resolve("quarantine/salvaged-0001"));
+    MoreFiles.deleteRecursively(node.resolve("quarantine/salvaged-0001/output-log"));
     DirectoryFixtures.flipBit(segment, "<own0>");
 
     assertThat(salvageNode()).anyMatch(line -> line.contains("may have continued without"));
