@@ -1,16 +1,26 @@
 package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The memory and disk space that applied changes need until the store has them. */
 class UnwrittenChangesTest {
@@ -61,6 +71,36 @@ class UnwrittenChangesTest {
 
     assertThat(shard.getErrorCode(new TestAttempt("other", 1, 1).open()))
         .isEqualTo(ErrorCode.STORAGE_FULL);
+  }
+
+  /** The rows take 12 MiB until they are flushed, which is unsafe with 10 MiB free. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "16, true", "100, false"})
+  void measurementFlushesRowsThatTakeMostOfTheFreeSpace(
+      long freeMebibytes, boolean expectsFlush, @TempDir Path directory) {
+    ShuffledLoop loop = new ShuffledLoop(new Random(1), TestShard.START_MS);
+    try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
+      for (int i = 0; i < 12; i++) {
+        store.write(List.of(new Mutation.Put(Table.STATE, new byte[1], new byte[1 << 20])));
+      }
+      List<Long> measurements = new ArrayList<>();
+
+      new ShardContext(
+              loop,
+              store,
+              loop.writeExecutor,
+              loop.readExecutor,
+              loop.readExecutor,
+              ReplicaSettings.DEFAULT,
+              () -> freeMebibytes << 20)
+          .measureFreeSpace(measurements::add);
+      while (measurements.isEmpty()) {
+        assertThat(loop.runStep()).isTrue();
+      }
+
+      assertThat(measurements.get(0))
+          .isCloseTo((freeMebibytes - (expectsFlush ? 0 : 12)) << 20, within(64L << 10));
+    }
   }
 
   @Test

@@ -27,6 +27,7 @@ import org.rocksdb.RocksDB;
  */
 final class RocksDbOptions implements AutoCloseable {
   private static final int MEMTABLES_PER_TABLE = 2;
+  private static final double MEMTABLE_FILTER_RATIO = 0.02;
 
   /** Checkpoints flush small files, and each compaction of them rewrites the whole next level. */
   private static final int STATE_FLUSHES_PER_COMPACTION = 6;
@@ -36,6 +37,9 @@ final class RocksDbOptions implements AutoCloseable {
 
   /** In the order of {@link Table}'s constants. */
   final List<ColumnFamilyDescriptor> columnFamilies;
+
+  /** The size of the Bloom filter in a memtable of {@link Table#STATE}. No flush writes it. */
+  final long memtableFilterBytes;
 
   RocksDbOptions(RocksDbStore.Settings settings) {
     database =
@@ -68,11 +72,12 @@ final class RocksDbOptions implements AutoCloseable {
         createFamilyOptions(memtableBytes * 3 / 4)
             .setLevel0FileNumCompactionTrigger(STATE_FLUSHES_PER_COMPACTION)
             .setMemtableWholeKeyFiltering(true)
-            .setMemtablePrefixBloomSizeRatio(0.02)
+            .setMemtablePrefixBloomSizeRatio(MEMTABLE_FILTER_RATIO)
             .setTableFormatConfig(
                 createTableConfig(cache)
                     .setFilterPolicy(addNativeObject(new BloomFilter(10)))
                     .setPartitionFilters(true));
+    memtableFilterBytes = (long) (state.writeBufferSize() * MEMTABLE_FILTER_RATIO);
     columnFamilies =
         List.of(
             new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, state),
@@ -86,6 +91,8 @@ final class RocksDbOptions implements AutoCloseable {
     properties.setProperty("uncache_aggressiveness", "100000");
     return addNativeObject(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setCompressionType(CompressionType.NO_COMPRESSION)
+        // CompactionLimiter enables them once it has compared their size with the free space.
+        .setDisableAutoCompactions(true)
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLES_PER_TABLE)
         .setLevelCompactionDynamicLevelBytes(true);

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -43,6 +44,7 @@ public final class RocksDbStore implements KeyValueStore {
   private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
   private final WriteOptions writeOptions;
   private final ReadOptions latestReadOptions;
+  private final CompactionLimiter compactionLimiter;
   private final Set<PinnedSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   /** Shared by operations and exclusive for close: using a closed native handle crashes the JVM. */
@@ -65,7 +67,8 @@ public final class RocksDbStore implements KeyValueStore {
     }
   }
 
-  private RocksDbStore(Path directory, RocksDbOptions options) throws RocksDBException {
+  private RocksDbStore(Path directory, RocksDbOptions options, LongSupplier freeBytes)
+      throws RocksDBException {
     this.directory = directory;
     this.options = options;
     List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -75,6 +78,8 @@ public final class RocksDbStore implements KeyValueStore {
     families.put(Table.CHUNKS, handles.get(1));
     writeOptions = options.addNativeObject(new WriteOptions()).setDisableWAL(true);
     latestReadOptions = options.addNativeObject(new ReadOptions());
+    compactionLimiter = new CompactionLimiter(database, families, freeBytes);
+    compactionLimiter.updateOptions(0);
   }
 
   /**
@@ -83,6 +88,11 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
+    return open(directory, settings, new FileDisk(directory)::getFreeBytes);
+  }
+
+  /** {@code freeBytes} supplies the free space of the file system of {@code directory}. */
+  static RocksDbStore open(Path directory, Settings settings, LongSupplier freeBytes) {
     FileDisk disk = new FileDisk(directory);
     disk.syncParents();
     CorruptionMarker.checkAbsent(disk);
@@ -91,7 +101,7 @@ public final class RocksDbStore implements KeyValueStore {
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
-      return new RocksDbStore(directory, options);
+      return new RocksDbStore(directory, options, freeBytes);
     } catch (RocksDBException e) {
       options.close();
       RuntimeException failure = translateException(directory, e);
@@ -172,12 +182,33 @@ public final class RocksDbStore implements KeyValueStore {
 
   @Override
   public long getUnflushedBytes() {
+    return Math.max(0, getMemtableBytes(Table.STATE) - options.memtableFilterBytes)
+        + getMemtableBytes(Table.CHUNKS);
+  }
+
+  private long getMemtableBytes(Table table) {
     return callDatabase(
-        () -> database.getAggregatedLongProperty("rocksdb.cur-size-all-mem-tables"));
+        () -> database.getLongProperty(getFamily(table), "rocksdb.cur-size-all-mem-tables"));
+  }
+
+  /** Suspends or resumes RocksDB's compactions according to the free space. */
+  @Override
+  public boolean reclaimSpace() {
+    updateCompactionLimits();
+    return false;
+  }
+
+  private void updateCompactionLimits() {
+    callDatabase(
+        () -> {
+          compactionLimiter.updateOptions(getUnflushedBytes());
+          return true;
+        });
   }
 
   @Override
   public void flush() {
+    updateCompactionLimits();
     // RocksDB 11.8 can wait for one family's memtable id in another family, and return early. With
     // every family in one atomic flush, waiting for any of them suffices. See
     // journal/library-assumptions.md.

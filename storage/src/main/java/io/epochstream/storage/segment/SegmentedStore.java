@@ -164,8 +164,9 @@ public final class SegmentedStore implements KeyValueStore {
   @Override
   public boolean reclaimSpace() {
     removeUnindexedBytes();
+    boolean hasIndexWork = index.reclaimSpace();
     synchronized (compactor) {
-      return compactor.runStep();
+      return compactor.runStep() || hasIndexWork;
     }
   }
 
