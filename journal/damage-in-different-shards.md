@@ -5,6 +5,16 @@ the rebuild presumably the second. Three shards then waited for an operator, alt
 
 **Cause.** A node quarantines its whole log and store for any damage, so both nodes count as damaged in every shard.
 
-**Open.** No fix was tried. The options are a quarantine per shard, a background scrub, and another source after a damaged snapshot read.
+**Open.** No fix was run, because reading the code gave no small and safe one.
+
+| Option | Obstacle |
+| --- | --- |
+| Continue from the third node alone | It may lack a commit that only the two quarantined logs have |
+| Let the quarantined log vouch for the third node if it has no gap | `wal.lost` records only a lower bound of each commit. Recovery would also need each group's last position, vote and membership, and a new quorum rule |
+| Salvage at the start | It needs space for a copy of all data, and removes `wal.lost`. It would have to prove first that it loses no entry and no split |
+| Quarantine per shard | The shards share segment files, one index and one `CORRUPT` marker, which names no shard. All records would need a check before any shard starts |
+| Scrub in the background | It makes two undetected faults rarer, but does not handle them |
+
+No data is lost: `cluster salvage` on both nodes keeps their intact shards.
 
 **Test.** `DamagedDirectoryTest.damagedRecordsOfDifferentShardsOnTwoNodesStopNoShard`, which is expected to fail.

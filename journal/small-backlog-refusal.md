@@ -1,6 +1,6 @@
-# An almost full node refuses a small backlog that fits
+# An almost full node refused a small backlog that fit
 
-**Open.** **Found by** an independent model-run test of the [smaller quota](preallocation-on-a-full-disk.md), which caused it. Release 0.2.0 does not have it.
+**Found by** an independent model-run test of the [smaller quota](preallocation-on-a-full-disk.md), which caused it. Release 0.2.0 does not have it.
 
 **Trigger.** A node has 7 MiB free, or 30 MiB and 24 MiB of unflushed index rows. It lacks 20 records of 50 kB, and a second node dies.
 
@@ -15,7 +15,10 @@ In the latter case, the node measured only 3.04 MiB as available, although the f
 The change was not kept. The backlog would leave about 1 MiB by that measurement, which the small batches can exceed, and a failed write stops the node.
 With one shared quota, two large batches could leave nothing for the deletes of current replicas.
 
-**Fix left to try.** Flush the index when it causes a refusal, so that the measurement has file sizes instead of memtable sizes.
-Then replace the limits of 8 and 16 MiB with one margin that grows with the backlog, from a minimum that covers the quota of small batches.
+**Fix.** One margin replaces the limits of 8 and 16 MiB: 3 MiB, which covers the quota of small batches, plus the size of the backlogs, up to 56 MiB.
+Snapshots still leave 16 MiB. The measurement no longer counts the memtable's Bloom filter of 1 MiB. It also flushes the index if the unflushed rows fit but take over
+half of the free space. In one run of each case on three real processes, the node served and deleted 24 of 24 streams, with at least 4 MiB left.
 
-**Test.** `LogSpaceTest.groupCommitsIfItsBacklogFitsOnlyInsideTheMargin` is the expected failure, for one batch and for several.
+**Cost.** Less space remains for errors of estimates. A backlog of 13 to 56 MiB needs up to 3 MiB more.
+
+**Test.** `LogSpaceTest.groupCommitsIfItsBacklogFitsOnlyInsideTheMargin`, and `UnwrittenChangesTest.measurementFlushesRowsThatTakeMostOfTheFreeSpace`.

@@ -4,14 +4,16 @@ An independent model-run test of the core killed two of five nodes under load. W
 
 **Cause.** A former leader had up to three uncommitted entries. A marker cannot pass the commit index, and segments are deleted oldest first.
 
-**Fix.** Once such a group's entries leave the retained log, the node reads them, and appends a truncation and the same entries in one block. These
-are existing record types, so the format is unchanged. The rewrite is dropped if the group's log changed during the read. The next one
+**Fix.** Once such a group's entries leave the retained log, the node appends copies of them, 4 MiB per block. The copies replace the originals only when they
+reach the group's last index, also in a replay, so a crash leaves one whole log. The rewrite ends if the group's log changes. The next one
 waits until other writes have added as many bytes, so rewrites cannot sustain themselves.
 
-**Cost.** One copy of the entries per retained log.
+A first version appended a truncation and all entries in one block. That block was built on the heap, so a shard with over 64 MiB above its marker,
+such as a busy one that waits for recovery after a crash, still filled the disk.
 
-**Limits.** The block is built on the heap, so a group with more than 64 MiB above its marker is not rewritten. That can be a busy shard that
-waits for recovery after a crash. A rewrite in several blocks needs a new record type, because a crash after the truncation would lose
-the later entries. That was not tried.
+**Cost.** One copy of the entries per retained log, and a log of about three times their size. The record type raises the segment format to version 4.
 
-**Test.** `LogSpaceTest.groupWithoutAMajorityKeepsItsEntriesButNoOldSegments`, and two tests of `rewriteSuffix` in `WriteAheadLogTest`.
+**Limits.** A copy above 64 MiB starts only if it fits above the disk's reserve of 1 GiB.
+
+**Test.** `LogSpaceTest.groupWithoutAMajorityKeepsItsEntriesButNoOldSegments` and `groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog`, and the tests of
+`rewriteSuffix` in `WriteAheadLogTest`, which crash at every sync and at random.

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,15 +25,19 @@ final class CatchUpQuota {
   static final long CRITICAL_BYTES = 256L << 20;
 
   /**
-   * Backlogs leave as much free space as they have bytes, within these bounds. It covers errors of
-   * estimates, and the outcomes and deletes of current replicas.
+   * Backlogs leave {@link #MIN_AVAILABLE_BYTES} plus as much free space as they have bytes, up to
+   * this total, because the error of their estimate grows with their size.
    */
-  private static final long MIN_MARGIN_BYTES = 16L << 20;
-
   private static final long MAX_MARGIN_BYTES = 56L << 20;
 
-  /** The free space that a replica without a backlog leaves. */
-  private static final long MIN_AVAILABLE_BYTES = 8L << 20;
+  /** The minimum margin of a snapshot, whose size is estimated from a sample. */
+  private static final long MIN_SNAPSHOT_MARGIN_BYTES = 16L << 20;
+
+  /**
+   * The free space that a replica without a backlog leaves: the disk usage of {@link #QUOTA_BYTES},
+   * and 1 MiB for errors of estimates.
+   */
+  private static final long MIN_AVAILABLE_BYTES = 3L << 20;
 
   /**
    * The bytes that such replicas accept below {@link #MIN_AVAILABLE_BYTES}, in batches of at most
@@ -120,6 +125,10 @@ final class CatchUpQuota {
    * lacks {@code backlogBytes}. Reserves that backlog if it fits.
    */
   boolean tryReserve(int groupId, long batchBytes, long backlogBytes) {
+    return tryReserve(groupId, batchBytes, backlogBytes, MIN_AVAILABLE_BYTES);
+  }
+
+  private boolean tryReserve(int groupId, long batchBytes, long backlogBytes, long minMarginBytes) {
     if (batchBytes == 0 || !isDiskFull()) {
       return true;
     }
@@ -132,7 +141,7 @@ final class CatchUpQuota {
             .sum();
     if (backlogBytes == 0
         ? hasSpaceForBatch(batchBytes)
-        : hasSpaceForBacklogs(reservedBytes + batchBytes + backlogBytes)) {
+        : hasSpaceForBacklogs(reservedBytes + batchBytes + backlogBytes, minMarginBytes)) {
       reservationsByGroup.put(groupId, new Reservation(backlogBytes, loop.nanoTime()));
       return true;
     }
@@ -154,7 +163,11 @@ final class CatchUpQuota {
    */
   boolean tryReservePage(int groupId, long remainingDiskBytes) {
     // Pages bypass the log. Even the last one counts as a backlog, because entries follow it.
-    return tryReserve(groupId, PAGE_BYTES, Math.max(1, remainingDiskBytes / WRITE_AMPLIFICATION));
+    return tryReserve(
+        groupId,
+        PAGE_BYTES,
+        Math.max(1, remainingDiskBytes / WRITE_AMPLIFICATION),
+        MIN_SNAPSHOT_MARGIN_BYTES);
   }
 
   void releaseReservation(int groupId) {
@@ -179,8 +192,9 @@ final class CatchUpQuota {
         || batchBytes <= Math.min(MAX_QUOTA_BATCH_BYTES, QUOTA_BYTES - usedQuotaBytes);
   }
 
-  private boolean hasSpaceForBacklogs(long totalBytes) {
-    long marginBytes = Math.min(Math.max(totalBytes, MIN_MARGIN_BYTES), MAX_MARGIN_BYTES);
+  private boolean hasSpaceForBacklogs(long totalBytes, long minMarginBytes) {
+    long marginBytes =
+        Longs.constrainToRange(MIN_AVAILABLE_BYTES + totalBytes, minMarginBytes, MAX_MARGIN_BYTES);
     return WRITE_AMPLIFICATION * totalBytes + marginBytes <= availableBytes;
   }
 

@@ -39,7 +39,7 @@ final class Checkpointer {
   /** Within that time, a group that writes by itself waits for this multiple of the limit. */
   private static final int REUSED_WRITE_LIMIT_FACTOR = 2;
 
-  /** A rewrite holds a group's entries on the heap, and appends them as one block. */
+  /** The largest rewrite that may use the disk's reserve. A larger one must fit the spare space. */
   private static final long MAX_REWRITTEN_BYTES = 64L << 20;
 
   private final EventLoop loop;
@@ -245,10 +245,12 @@ final class Checkpointer {
     if (wal.getAppendedPosition() < nextRewritePosition) {
       return;
     }
+    long maxBytes = Math.max(MAX_REWRITTEN_BYTES, spareDiskBytes.getAsLong());
+    // While the oldest group keeps its segments, a rewrite of another would free nothing.
     wal.getPinningGroups(retainedBytes).stream()
         .filter(this::isStalled)
-        .filter(groupId -> wal.isSuffixWithin(groupId, MAX_REWRITTEN_BYTES))
         .min(Comparator.comparingLong(wal::getFirstPosition))
+        .filter(groupId -> wal.isSuffixWithin(groupId, maxBytes))
         .ifPresent(
             groupId -> {
               nextRewritePosition = Long.MAX_VALUE;

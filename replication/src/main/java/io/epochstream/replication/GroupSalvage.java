@@ -336,10 +336,12 @@ public final class GroupSalvage {
       ScannedGroup source = log.getGroup(groupId);
       LogEntry entry = log.readSuccessor(groupId, position.index(), position.term(), sources);
       // A source whose own earlier term differs may continue a history that lost that entry.
-      if (entry == null
-          && isTermCommitted
-          && source.estimateTerm(position.index()) == position.term()) {
-        entry = readFirstEntryOfTerm(source, position.index() + 1, position.term() + 1);
+      if (entry == null && source.estimateTerm(position.index()) == position.term()) {
+        long nextTerm = source.estimateTerm(position.index() + 1);
+        if ((isTermCommitted && nextTerm == position.term() + 1)
+            || (nextTerm > position.term() && hasSavedCommit(source, position.index()))) {
+          entry = readFirstEntryOfTerm(source, position.index() + 1, nextTerm);
+        }
       }
       if (entry != null
           && entry.index() <= supersededLogs.getLastUsableIndex(log)
@@ -348,6 +350,15 @@ public final class GroupSalvage {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether {@code source} recorded that its entry at {@code index} is committed, after
+   * which a replica never truncates it. A marker beyond a gap may refer to a replacement.
+   */
+  private static boolean hasSavedCommit(ScannedGroup source, long index) {
+    SnapshotMarker marker = source.findContiguousMarker(index);
+    return marker != null && GroupMetadata.decode(marker.metadata()).commitIndex() >= index;
   }
 
   /** Returns null unless {@code index} has the empty entry that starts {@code term}. */

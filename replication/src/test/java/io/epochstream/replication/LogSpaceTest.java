@@ -85,7 +85,7 @@ class LogSpaceTest {
     cluster.awaitProgress();
   }
 
-  /** A backlog takes twice its size, and 16 MiB must remain. */
+  /** A backlog takes twice its size, and its size plus 3 MiB must remain. */
   @ParameterizedTest
   @CsvSource({"0, 1, -2", "38, 1, 36", "50, 2, 24", "75, 3, 25", "200, 4, 126"})
   void groupsCommitAsFarAsTheirBacklogsFit(
@@ -97,25 +97,6 @@ class LogSpaceTest {
 
     assertThat(listCommittingGroups(cluster)).hasSize(expectedGroupCount).contains(3);
     assertThat(freeBytes.getAsLong()).isGreaterThan(minFreeMebibytes << 20);
-  }
-
-  /** A compaction needs as much free space as the index, which is assumed to have 56 MiB. */
-  @ParameterizedTest
-  @CsvSource({"90, 2", "115, 3"})
-  void catchUpLeavesSpaceForAnIndexCompaction(int freeMebibytes, int minGroupCount)
-      throws Exception {
-    TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
-    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
-
-    cluster.getNode(2).crash();
-
-    assertThat(listCommittingGroups(cluster))
-        .hasSizeGreaterThanOrEqualTo(minGroupCount)
-        .contains(3);
-    assertThat(freeBytes.getAsLong()).isGreaterThan(16L << 20);
-    KnownIssues.expectFailure(
-        "A compaction of the index can stop an almost full node",
-        () -> assertThat(freeBytes.getAsLong()).isGreaterThan(56L << 20));
   }
 
   @ParameterizedTest
@@ -170,18 +151,14 @@ class LogSpaceTest {
   /** One entry is a single batch above 64 KiB, and eight entries are several batches. */
   @ParameterizedTest
   @CsvSource({"7, 1", "15, 8"})
-  void groupCommitsIfItsBacklogFitsOnlyInsideTheMargin(int freeMebibytes, int entryCount)
-      throws Exception {
+  void groupCommitsIfItsBacklogFitsOnlyInsideTheMargin(int freeMebibytes, int entryCount) {
     TestCluster cluster = startClusterWithMissingEntries(entryCount, 0);
-    limitFreeSpace(cluster.getNode(3), freeMebibytes);
+    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
 
     cluster.getNode(2).crash();
 
-    List<Integer> groupIds = listCommittingGroups(cluster);
-    assertThat(groupIds).contains(1);
-    KnownIssues.expectFailure(
-        "An almost full node refuses a small backlog that fits",
-        () -> assertThat(groupIds).contains(0));
+    assertThat(listCommittingGroups(cluster)).containsExactly(0, 1);
+    assertThat(freeBytes.getAsLong()).isGreaterThan(3L << 20);
   }
 
   @Test
@@ -216,24 +193,34 @@ class LogSpaceTest {
     assertThat(listCommittingGroups(cluster)).hasSize(1);
   }
 
+  /** The log holds at most the entries, as many bytes of other groups, and the next copy. */
   @Test
-  void groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog() throws Exception {
+  void groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog() {
     TestCluster cluster = startClusterWithTwoGroups();
     TestNode survivor = cluster.getNode(1);
     cluster.proposing = false;
     cluster.runMillis(100);
     cluster.getNode(2).crash();
     cluster.getNode(3).crash();
-    survivor.loop.execute(() -> survivor.stateMachines.get(0).proposeIfLeading(64 << 20));
-    cluster.proposing = true;
+    for (int entryIndex = 0; entryIndex < 2; entryIndex++) {
+      survivor.loop.execute(() -> survivor.stateMachines.get(0).proposeIfLeading(33 << 20));
+    }
     cluster.runMillis(10_000);
-    long startBytes = survivor.wal.getSizeBytes();
+    assertThat(survivor.wal.isSuffixWithin(0, 64 << 20)).isFalse();
+    long startIndex = survivor.getStatus(1).commitIndex();
 
-    cluster.runMillis(30_000);
+    long peakBytes = 0;
+    for (int entryIndex = 0; entryIndex < 200; entryIndex++) {
+      for (int nodeId : SECOND_GROUP_VOTERS) {
+        TestNode node = cluster.getNode(nodeId);
+        node.loop.execute(() -> node.stateMachines.get(1).proposeIfLeading(1 << 20));
+      }
+      cluster.runMillis(200);
+      peakBytes = Math.max(peakBytes, survivor.wal.getSizeBytes());
+    }
 
-    KnownIssues.expectFailure(
-        "A stalled shard with a long log fills the disk",
-        () -> assertThat(survivor.wal.getSizeBytes() - startBytes).isLessThan(2 * RETAINED_BYTES));
+    assertThat(survivor.getStatus(1).commitIndex() - startIndex).isGreaterThan(180);
+    assertThat(peakBytes).isLessThan((3 * 66L + 10) << 20);
   }
 
   /** Group 0 is on the nodes 1 to 3, and group 1 on {@link #SECOND_GROUP_VOTERS}. */

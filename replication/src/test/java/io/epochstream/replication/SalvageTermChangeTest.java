@@ -11,6 +11,7 @@ import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
 import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
@@ -59,31 +60,20 @@ class SalvageTermChangeTest {
   }
 
   @Test
-  void secondSalvageRetainsTheTermChangeThatTheFirstContinued() throws Exception {
-    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "old");
-    log.appendToOtherGroup(1, "first").appendEntry(3, 2, "").appendEntry(4, 2, "new");
-    ScannedLog replaced = log.scanDamagedCopy("first");
-    assertThat(findLastPosition(replaced)).isEqualTo(new LogPosition(2, 4));
-    // The damaged block stands for the first salvage's output.
-    ScannedLog current =
-        new LogBuilder()
-            .appendEntry(1, 1, "output")
-            .appendToOtherGroup(1, "later")
-            .scanDamagedCopy("output");
-    GroupSalvage salvage =
-        new GroupSalvage(
-            GROUP_ID,
-            new NodeLogs(List.of(current), List.of(replaced), Set.of()),
-            Map.of(),
-            List.of(),
-            new Membership(List.of(1), List.of()),
-            0);
+  void savedCommitIndexContinuesAnEntryAcrossASkippedTerm() {
+    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").saveCommitIndex(1);
+    log.appendToOtherGroup(1, "first").appendEntry(2, 3, "").appendEntry(3, 3, "new");
 
-    LogPosition last = salvage.createPlan(replaced, new MemoryKeyValueStore(), 0).last();
+    assertThat(findLastPosition(log.scanDamagedCopy("first"))).isEqualTo(new LogPosition(3, 3));
+  }
 
-    KnownIssues.expectFailure(
-        "A repeated salvage can omit entries that the first retained",
-        () -> assertThat(last).isEqualTo(new LogPosition(2, 4)));
+  @Test
+  void commitIndexAfterAGapDoesNotConfirmAReplacedEntry() {
+    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
+    log.saveCommitIndex(1).replaceEntry(2, 2, "", "adjacent");
+    log.saveCommitIndex(2).appendEntry(3, 3, "");
+
+    assertThat(findLastPosition(log.scanDamagedCopy("adjacent"))).isEqualTo(new LogPosition(1, 2));
   }
 
   @Test
@@ -192,6 +182,18 @@ class SalvageTermChangeTest {
 
     LogBuilder appendToOtherGroup(long index, String payload) {
       return writeBlock(OTHER_GROUP_ID, createEntry(index, 1, payload));
+    }
+
+    LogBuilder saveCommitIndex(long commitIndex) {
+      GroupMetadata metadata =
+          new GroupMetadata(
+              GroupMetadata.State.COMPLETE,
+              new Configuration(new Membership(List.of(1, 2, 3), List.of())),
+              commitIndex,
+              LogPosition.ORIGIN);
+      wal.saveSnapshotMarker(GROUP_ID, new SnapshotMarker(0, 0, metadata.encode()));
+      loop.runAllTimers();
+      return this;
     }
 
     /** The block also has the other group's first entry, with {@code otherPayload}. */

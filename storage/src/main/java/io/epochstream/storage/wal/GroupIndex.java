@@ -12,18 +12,23 @@ final class GroupIndex {
 
   private final LongArrayList fields = new LongArrayList();
   private long firstIndex = 1;
+
+  /**
+   * The consecutive copies before {@link #nextCopyIndex} that have not replaced their originals.
+   */
+  private final LongArrayList copyFields = new LongArrayList();
+
+  private long nextCopyIndex;
   HardState hardState = HardState.INITIAL;
   SnapshotMarker marker = SnapshotMarker.INITIAL;
 
   /** Applies {@code record}, which is stored at {@code position}. Appends and replay share this. */
   void applyRecord(LogRecord record, long position) {
     switch (record.type()) {
-      case ENTRY -> {
-        fields.add(position);
-        fields.add(record.term());
-        fields.add(((long) record.payload().length << Byte.SIZE) | (record.argument() & 0xff));
-      }
+      case ENTRY -> addFields(fields, record, position);
+      case ENTRY_COPY -> addCopy(record, position);
       case TRUNCATE_SUFFIX -> {
+        discardCopies();
         // During replay the truncated entries may have been in a deleted segment.
         firstIndex = Math.min(firstIndex, record.index());
         fields.size(getFieldOffset(record.index()));
@@ -33,6 +38,7 @@ final class GroupIndex {
       case RESET -> {
         setMarker(record);
         fields.clear();
+        discardCopies();
         firstIndex = record.index() + 1;
       }
       case LOG_END -> {
@@ -50,12 +56,43 @@ final class GroupIndex {
         .applyRecord(record, position);
   }
 
+  private static void addFields(LongArrayList target, LogRecord record, long position) {
+    target.add(position);
+    target.add(record.term());
+    target.add(((long) record.payload().length << Byte.SIZE) | (record.argument() & 0xff));
+  }
+
+  /** Replaces only a whole suffix, so that positions always ascend with indexes. */
+  private void addCopy(LogRecord record, long position) {
+    if (record.index() != nextCopyIndex) {
+      discardCopies();
+    }
+    addFields(copyFields, record, position);
+    nextCopyIndex = record.index() + 1;
+    if (record.index() == getLastIndex()) {
+      long fromIndex = nextCopyIndex - copyFields.size() / FIELD_COUNT;
+      // During replay the originals may have been in a deleted segment.
+      firstIndex = Math.min(firstIndex, fromIndex);
+      fields.size(getFieldOffset(fromIndex));
+      fields.addAll(copyFields);
+      discardCopies();
+    }
+  }
+
+  private void discardCopies() {
+    copyFields.clear();
+    copyFields.trim();
+  }
+
   private void setMarker(LogRecord record) {
     marker = new SnapshotMarker(record.index(), record.term(), record.payload());
   }
 
   void releasePrefix(long throughIndex) {
     if (throughIndex >= firstIndex) {
+      if (throughIndex >= nextCopyIndex - copyFields.size() / FIELD_COUNT) {
+        discardCopies();
+      }
       fields.removeElements(0, getFieldOffset(throughIndex + 1));
       fields.trim(2 * fields.size());
       firstIndex = throughIndex + 1;

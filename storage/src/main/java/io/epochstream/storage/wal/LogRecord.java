@@ -32,7 +32,13 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
     RESET(5),
 
     /** The group's last index at the start of a segment, from which replay can begin. */
-    LOG_END(7);
+    LOG_END(7),
+
+    /**
+     * A copy of an existing entry. Consecutive copies replace their originals once they reach the
+     * group's last index.
+     */
+    ENTRY_COPY(8);
 
     final byte code;
 
@@ -53,6 +59,11 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
   static LogRecord ofEntry(int groupId, LogEntry entry) {
     return new LogRecord(
         Type.ENTRY, groupId, entry.index(), entry.term(), entry.kind(), entry.payload());
+  }
+
+  static LogRecord ofEntryCopy(int groupId, LogEntry entry) {
+    return new LogRecord(
+        Type.ENTRY_COPY, groupId, entry.index(), entry.term(), entry.kind(), entry.payload());
   }
 
   static LogRecord ofHardState(int groupId, HardState state) {
@@ -114,7 +125,9 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
       return record;
     }
     int payloadLength = stored.position(Integer.BYTES).getInt();
-    if (stored.get() != Type.ENTRY.code || payloadLength > stored.limit() - HEADER_BYTES) {
+    byte code = stored.get();
+    if ((code != Type.ENTRY.code && code != Type.ENTRY_COPY.code)
+        || payloadLength > stored.limit() - HEADER_BYTES) {
       return null;
     }
     for (byte[] payload : copies.listPayloads(stored.getInt(), stored.getLong())) {

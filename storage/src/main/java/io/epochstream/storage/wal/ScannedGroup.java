@@ -18,6 +18,10 @@ public final class ScannedGroup {
   private final NavigableMap<Long, Slot> slots = new TreeMap<>();
   private final NavigableMap<Long, SnapshotMarker> markers = new TreeMap<>();
   private final Map<ScannedGroup, OptionalLong> conflictingTerms = new HashMap<>();
+
+  /** The last marker after each number of gaps, unless entries were removed before the next gap. */
+  private final Map<Integer, SnapshotMarker> lastMarkersByGapCount = new HashMap<>();
+
   private HardState hardState = HardState.INITIAL;
   private long highestTerm;
   private int resetCount;
@@ -43,7 +47,14 @@ public final class ScannedGroup {
         slots.put(
             record.index(), new Slot(record.term(), (byte) record.argument(), gapCount, location));
       }
-      case TRUNCATE_SUFFIX -> slots.tailMap(record.index()).clear();
+      case ENTRY_COPY ->
+          slots.put(
+              record.index(),
+              new Slot(record.term(), (byte) record.argument(), gapCount, location));
+      case TRUNCATE_SUFFIX -> {
+        slots.tailMap(record.index()).clear();
+        lastMarkersByGapCount.remove(gapCount);
+      }
       case HARD_STATE -> {
         hasHardState = true;
         hardState = new HardState(record.term(), record.argument());
@@ -72,6 +83,12 @@ public final class ScannedGroup {
   /** Returns the markers since the last reset, by index. */
   public NavigableMap<Long, SnapshotMarker> getMarkers() {
     return markers;
+  }
+
+  /** Returns the last marker that no gap separates from the record of {@code index}, or null. */
+  public @Nullable SnapshotMarker findContiguousMarker(long index) {
+    Slot slot = slots.get(index);
+    return slot == null ? null : lastMarkersByGapCount.get(slot.gapCount());
   }
 
   /** Returns the indexes whose terms are known. */
@@ -184,8 +201,10 @@ public final class ScannedGroup {
   }
 
   private void addMarker(LogRecord record, int gapCount) {
-    markers.put(
-        record.index(), new SnapshotMarker(record.index(), record.term(), record.payload()));
+    SnapshotMarker snapshotMarker =
+        new SnapshotMarker(record.index(), record.term(), record.payload());
+    markers.put(record.index(), snapshotMarker);
+    lastMarkersByGapCount.put(gapCount, snapshotMarker);
     slots.merge(
         record.index(),
         new Slot(record.term(), (byte) 0, gapCount, null),

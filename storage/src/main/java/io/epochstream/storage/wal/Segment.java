@@ -33,7 +33,10 @@ final class Segment {
   static final int HEADER_BYTES = 28;
   static final int BLOCK_HEADER_BYTES = 20;
   private static final int MAGIC = 0x4553574c; // "ESWL"
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+
+  /** Has the same header, and predates {@link LogRecord.Type#ENTRY_COPY}. */
+  private static final int VERSION_WITHOUT_COPIES = 3;
 
   /** Has the base position in place of the owner's stamp. */
   private static final int UNSTAMPED_FORMAT_VERSION = 2;
@@ -83,7 +86,7 @@ final class Segment {
     int version = header.getInt();
     // Not corruption: the node must not discard data that a newer release wrote.
     checkState(
-        version == FORMAT_VERSION || version == UNSTAMPED_FORMAT_VERSION,
+        version >= UNSTAMPED_FORMAT_VERSION && version <= FORMAT_VERSION,
         "log segment %s has format version %s, but this release reads only up to version %s",
         fileName,
         version,
@@ -93,7 +96,7 @@ final class Segment {
         new Segment(
             parseBasePosition(fileName),
             header.getLong(),
-            version == FORMAT_VERSION ? storedStamp : StorageOwner.NO_STAMP,
+            version == UNSTAMPED_FORMAT_VERSION ? StorageOwner.NO_STAMP : storedStamp,
             null);
     segment.cachedFile = file;
     return segment;
@@ -119,9 +122,10 @@ final class Segment {
             : header.getLong(Long.BYTES);
     for (long stamp : new long[] {owner.stamp(), owner.previousStamp()}) {
       Segment segment = new Segment(basePosition, block.getLong(0), stamp, null);
+      int checksum = header.getInt(HEADER_BYTES - Integer.BYTES);
       if (storedStamp == stamp
-          || computeChecksum(segment.encodeHeader())
-              == header.getInt(HEADER_BYTES - Integer.BYTES)) {
+          || computeChecksum(segment.encodeHeader()) == checksum
+          || computeChecksum(segment.encodeHeader(VERSION_WITHOUT_COPIES)) == checksum) {
         segment.cachedFile = file;
         return segment;
       }
@@ -233,10 +237,14 @@ final class Segment {
   }
 
   byte[] encodeHeader() {
+    return encodeHeader(FORMAT_VERSION);
+  }
+
+  private byte[] encodeHeader(int version) {
     byte[] header = new byte[HEADER_BYTES];
     ByteBuffer.wrap(header)
         .putInt(MAGIC)
-        .putInt(FORMAT_VERSION)
+        .putInt(version)
         .putLong(ownerStamp)
         .putLong(salt)
         .putInt(computeChecksum(header));

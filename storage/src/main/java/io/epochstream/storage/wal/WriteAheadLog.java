@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog implements AutoCloseable {
   public static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
   public static final int MAX_PAYLOAD_BYTES = 64 << 20;
+  private static final long MAX_COPY_BATCH_BYTES = 4 << 20;
 
   private final Disk disk;
   private final EventLoop loop;
@@ -205,31 +207,61 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /**
    * Appends the group's entries above its snapshot marker again, so that they keep no old segment
-   * alive. The truncation and the entries share a block, so a crash retains one whole copy.
+   * alive. Each batch is read once the previous one is durable. The originals stay in use until the
+   * last entry is copied, so a crash retains one whole copy. The rewrite ends early if the marker
+   * or the entries change.
    *
-   * @param callback receives the number of appended bytes, which is 0 if the marker or the entries
-   *     changed during the read
+   * @param callback receives the number of appended bytes
    */
   public void rewriteSuffix(int groupId, LongConsumer callback) {
     GroupIndex group = getGroup(groupId);
-    long fromIndex = group.marker.index() + 1;
+    long markerIndex = group.marker.index();
     long lastIndex = group.getLastIndex();
     long lastPosition = group.getPosition(lastIndex);
+    BooleanSupplier isUnchanged =
+        () ->
+            group.marker.index() == markerIndex
+                && group.getLastIndex() == lastIndex
+                && group.getPosition(lastIndex) == lastPosition;
+    copyEntries(groupId, markerIndex + 1, isUnchanged, 0, callback);
+  }
+
+  private void copyEntries(
+      int groupId,
+      long fromIndex,
+      BooleanSupplier isUnchanged,
+      long copiedBytes,
+      LongConsumer callback) {
+    long lastIndex = getLastIndex(groupId);
+    long batchBytes = Math.min(segmentBytes, MAX_COPY_BATCH_BYTES);
     readEntries(
         groupId,
         fromIndex,
-        lastIndex,
-        Long.MAX_VALUE,
+        Math.min(lastIndex, fromIndex + batchBytes / LogRecord.HEADER_BYTES),
+        batchBytes,
         entries -> {
-          long startPosition = appendedPosition;
-          if (group.marker.index() + 1 == fromIndex
-              && group.getLastIndex() == lastIndex
-              && group.getPosition(lastIndex) == lastPosition) {
-            truncateSuffix(groupId, fromIndex);
-            entries.forEach(entry -> appendEntry(groupId, entry));
-            segments.deleteUnusedSegments();
+          if (!isUnchanged.getAsBoolean()) {
+            callback.accept(copiedBytes);
+            return;
           }
-          callback.accept(appendedPosition - startPosition);
+          long startPosition = appendedPosition;
+          entries.forEach(entry -> appendRecord(LogRecord.ofEntryCopy(groupId, entry)));
+          long totalBytes = copiedBytes + appendedPosition - startPosition;
+          long nextIndex = fromIndex + entries.size();
+          if (nextIndex > lastIndex) {
+            segments.deleteUnusedSegments();
+            callback.accept(totalBytes);
+            return;
+          }
+          whenDurable(
+              appendedPosition,
+              () -> {
+                if (isUnchanged.getAsBoolean()) {
+                  copyEntries(groupId, nextIndex, isUnchanged, totalBytes, callback);
+                } else {
+                  callback.accept(totalBytes);
+                }
+              });
         });
   }
 

@@ -29,6 +29,8 @@ import java.util.random.RandomGenerator;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteAheadLogTest {
   private static final int SEGMENT_BYTES = 1_000;
@@ -124,6 +126,36 @@ class WriteAheadLogTest {
       List<LogEntry> entries = readEntries(1, 3, Long.MAX_VALUE);
       loop.runUntilIdle();
       assertThat(entries).hasSize(18);
+    }
+  }
+
+  @Test
+  void rewriteInSeveralBlocksIsRecoveredAndScannedAfterACrashAtAnySync() {
+    openLog(disk);
+    appendDurably(1, 100);
+    long startPosition = log.getAppendedPosition();
+    List<MemoryDisk> images = new ArrayList<>();
+    disk.setSyncListener(
+        () -> {
+          assertThat(log.getPendingBytes()).isLessThan(3 * SEGMENT_BYTES);
+          images.add(disk.copy());
+        });
+
+    log.rewriteSuffix(1, appendedBytes -> {});
+    loop.runUntilIdle();
+
+    assertThat(log.getFirstPosition(1)).isGreaterThan(startPosition);
+    images.add(disk.copy());
+    for (MemoryDisk image : images) {
+      try (ScannedLog scannedLog = new ScannedLog(image, OWNER)) {
+        for (long index = 0; index < 100; index++) {
+          assertThat(scannedLog.getGroup(1).readSuccessor(index, 1)).isNotNull();
+        }
+      }
+      openLog(image);
+      List<LogEntry> entries = readEntries(1, 1, Long.MAX_VALUE);
+      loop.runUntilIdle();
+      assertThat(entries).hasSize(100);
     }
   }
 
@@ -372,8 +404,9 @@ class WriteAheadLogTest {
     assertThat(log.getAppendedPosition()).isEqualTo(position);
   }
 
-  @Test
-  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition(boolean rewritesSuffixes) {
     for (int seed = 0; seed < 300; seed++) {
       RandomGenerator random = new SplittableRandom(seed);
       disk = new MemoryDisk();
@@ -393,8 +426,17 @@ class WriteAheadLogTest {
                     for (int i = random.nextInt(4); i >= 0; i--) {
                       runRandomOperation(random);
                     }
+                    if (rewritesSuffixes) {
+                      rewriteRandomSuffix(random);
+                    }
                     statesByPosition.put(log.getAppendedPosition(), describeLog());
-                    loop.runTasks(random.nextInt(5));
+                    try {
+                      loop.runTasks(random.nextInt(rewritesSuffixes ? 40 : 5));
+                    } finally {
+                      // A rewrite advances the position without changing the state.
+                      statesByPosition.put(
+                          log.getAppendedPosition(), statesByPosition.lastEntry().getValue());
+                    }
                   }
                 })
             .hasCauseInstanceOf(PowerLossException.class);
@@ -406,6 +448,14 @@ class WriteAheadLogTest {
         assertThat(describeLog()).as("seed %d", seed).isIn(expectedStates);
       }
     }
+  }
+
+  private void rewriteRandomSuffix(RandomGenerator random) {
+    int groupId = random.nextInt(3);
+    for (int i = random.nextInt(40); i >= 0; i--) {
+      appendEntry(groupId, random.nextInt(99));
+    }
+    log.rewriteSuffix(groupId, appendedBytes -> {});
   }
 
   private void runRandomOperation(RandomGenerator random) {
