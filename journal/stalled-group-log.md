@@ -17,3 +17,5 @@ such as a busy one that waits for recovery after a crash, still filled the disk.
 
 **Test.** `LogSpaceTest.groupWithoutAMajorityKeepsItsEntriesButNoOldSegments` and `groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog`, and the tests of
 `rewriteSuffix` in `WriteAheadLogTest`, which crash at every sync and at random.
+On five real processes, a replica without its store had 80 MB of entries, and another shard received 600 MB. In one run each, the log grew to 666 MiB
+before the change, and its largest sample was 252 MiB after it.
