@@ -194,6 +194,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
 | [catch-up-margins](catch-up-margins.md) | A node near 64 MiB refused small backlogs |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
+| [changed-tests](changed-tests.md) | Audit of the tests that changed since 0.2.0 |
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
 | [child-of-reset-run](child-of-reset-run.md) | A reset run got a child's result without its records |
@@ -248,15 +249,18 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [emptied-node-blocks-history-selection](emptied-node-blocks-history-selection.md) | An emptied node blocked the selection of the stopped history |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
-| [end-between-two-resets](end-between-two-resets.md) | An inherited child misses an end between two resets of one run |
+| [end-between-two-resets](end-between-two-resets.md) | An inherited child missed an end between two resets of one run |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
 | [escaped-record-heap](escaped-record-heap.md) | A record of control characters exhausted a small heap |
 | [expanded-responses](expanded-responses.md) | Small records became large responses outside the output limit |
+| [expiry-after-unreachable-reader](expiry-after-unreachable-reader.md) | An unreachable Java reader postpones an expiry by up to 5 s |
 | [extended-activity-timeout](extended-activity-timeout.md) | An extended activity timeout did not apply to a running attempt |
 | [fast-clock-beside-unknown-voter](fast-clock-beside-unknown-voter.md) | One fast clock beside a dead voter set the shard's wall clock |
 | [fast-clock-fences-new-names](fast-clock-fences-new-names.md) | A fast clock beside an unknown voter fenced names that never existed |
+| [finished-handles](finished-handles.md) | Handles of finished attempts stayed in a connection's memory |
 | [first-append-uploaded-twice](first-append-uploaded-twice.md) | A Java client's first plain append to a stream was uploaded twice |
 | [first-log-sector](first-log-sector.md) | One bad sector made a salvage discard a log segment |
+| [fixture-create-resend](fixture-create-resend.md) | A test fixture failed on a documented 503 |
 | [follower-switch-deadline](follower-switch-deadline.md) | A switch to a follower failed plain appends |
 | [forced-children](forced-children.md) | Streams timed out after `cluster recover` beside a dead voter |
 | [forced-without-source](forced-without-source.md) | A forced recovery without any state hid its replicas |
@@ -266,9 +270,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [free-space-measure](free-space-measure.md) | Free space ignored the store's volume and large batches |
 | [fsync-gaps](fsync-gaps.md) | Two gaps in durability |
 | [future-start-after-delete](future-start-after-delete.md) | A zombie with a wrong clock entered a deleted name |
+| [handshake-bursts](handshake-bursts.md) | A burst of new connections evicted its own handshakes |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
-| [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
-| [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run follows a copied stamp |
+| [index-compaction-space](index-compaction-space.md) | A compaction of the index stopped an almost full node |
+| [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run followed a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
@@ -277,9 +282,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [large-tests](large-tests.md) | The large tests in CI |
 | [last-copy](last-copy.md) | A returning replica could discard the last copy |
 | [late-activity-timeout](late-activity-timeout.md) | An unreachable Temporal server delayed an activity's timeout |
-| [late-node-copies-lost-history](late-node-copies-lost-history.md) | A restored node that starts late copies a lost history into the forced one |
+| [late-node-copies-lost-history](late-node-copies-lost-history.md) | A restored node that starts late copied a lost history into the forced one |
 | [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
+| [later-data-lacks-child](later-data-lacks-child.md) | Keeping the later data leaves a split's child without a copy |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
 | [long-run-chains](long-run-chains.md) | A write read every run since the previous write |
 | [lost-child-acknowledges-writes](lost-child-acknowledges-writes.md) | A returning child of a lost split serves requests before it is replaced |
@@ -305,14 +311,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
-| [outage-fails-child-of-continued-root](outage-fails-child-of-continued-root.md) | An outage of Temporal fails the write of a continued root's child |
+| [outage-fails-child-of-continued-root](outage-fails-child-of-continued-root.md) | An outage of Temporal failed the write of a continued root's child |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
 | [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
 | [output-in-other-histories](output-in-other-histories.md) | Output in the histories of children and reset runs |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
 | [overtaken-open](overtaken-open.md) | A pipelined open overtakes a refused one |
-| [page-read-waits-past-ttl](page-read-waits-past-ttl.md) | A short TTL can pass while a page read waits in an overloaded node |
-| [parallel-opens-resend-records](parallel-opens-resend-records.md) | Parallel attempts on an overloaded stream resend their records |
+| [page-read-waits-past-ttl](page-read-waits-past-ttl.md) | A short TTL passed while a page read waited in an overloaded node |
+| [parallel-opens-resend-records](parallel-opens-resend-records.md) | Parallel attempts on an overloaded stream resent their records |
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
 | [partial-removal](partial-removal.md) | A refused removal removed its first node |
 | [partial-resend-text](partial-resend-text.md) | A partial resend stored invalid UTF-8 |
@@ -332,7 +338,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [read-delays-follower-switch](read-delays-follower-switch.md) | A pending read delayed the switch to a follower |
 | [recover-ineffective-after-restore](recover-ineffective-after-restore.md) | `cluster recover` needed two runs after a restore across a forced recovery |
 | [recover-misses-child-shard](recover-misses-child-shard.md) | The child of a missed split needed a second `cluster recover` |
-| [relay-root-hides-other-history](relay-root-hides-other-history.md) | Two histories accept writes while one relay root cannot reach the other history |
+| [relay-root-hides-other-history](relay-root-hides-other-history.md) | Two histories accepted writes while one relay root could not reach the other history |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
@@ -341,6 +347,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
 | [removed-keys](removed-keys.md) | A removed key kept its connections |
 | [removed-node-stops-repaired-cluster](removed-node-stops-repaired-cluster.md) | One removed node stopped all shards of a repaired cluster |
+| [removed-voter-misses-loss](removed-voter-misses-loss.md) | A removed voter does not report that its restored shard has stopped |
 | [replacement-node-bypasses-refusal](replacement-node-bypasses-refusal.md) | A forced cluster with a new node takes over later nodes |
 | [replay-connection-limit](replay-connection-limit.md) | A replay showed nothing without a free connection |
 | [replayed-empty-text](replayed-empty-text.md) | Replicas differed on a replayed text stream of empty records |
@@ -359,7 +366,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [restore-across-forced-recovery](restore-across-forced-recovery.md) | A restore from before a forced recovery replaced moved shards and stopped the others |
 | [restore-merges-two-logs](restore-merges-two-logs.md) | A restored replica appended a later log to its own |
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
-| [restored-node-awaits-removed-voters](restored-node-awaits-removed-voters.md) | A restored node waits for removed voters |
+| [restored-node-awaits-removed-voters](restored-node-awaits-removed-voters.md) | A restored node waited for removed voters |
 | [restored-voters](restored-voters.md) | A backup on removed nodes took over from the current nodes |
 | [reused-forced-term](reused-forced-term.md) | A second forced recovery from one backup reuses the terms of the first |
 | [reused-id-invalid-part](reused-id-invalid-part.md) | A stopped answer that reused a call id replayed as an invalid message |
@@ -373,6 +380,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-gap-before-later-term](salvage-gap-before-later-term.md) | A second salvage restored entries that the first discarded |
 | [salvage-log-precedence](salvage-log-precedence.md) | A second salvage preferred a discarded history to a peer's log |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
+| [salvage-output-copy](salvage-output-copy.md) | A repeated salvage omitted entries that the first retained |
 | [salvage-padding-stamp](salvage-padding-stamp.md) | A salvage's padding hid a former stamp |
 | [salvage-repaired-segment](salvage-repaired-segment.md) | A salvage dropped a segment that 0.2.0 had repaired |
 | [salvage-report-charset](salvage-report-charset.md) | The salvage report lost the names of streams |
@@ -383,7 +391,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-term-change](salvage-term-change.md) | A salvage dropped intact entries after a leader change |
 | [salvage-term-reuse](salvage-term-reuse.md) | A second salvage appended a discarded history |
 | [salvage-twice-replaced-log](salvage-twice-replaced-log.md) | A replaced log overrode a peer's log after two salvages by 0.2.0 |
-| [salvage-waiting-shard](salvage-waiting-shard.md) | A repeated salvage can ignore the damaged state of a shard that never ran |
+| [salvage-waiting-shard](salvage-waiting-shard.md) | A repeated salvage ignored the damaged state of a shard that never ran |
 | [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
@@ -400,8 +408,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |
-| [slow-temporal-misroutes-child-write](slow-temporal-misroutes-child-write.md) | An inherited child writes to the old stream if Temporal is slow |
-| [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refuses a small backlog that fits |
+| [slow-temporal-misroutes-child-write](slow-temporal-misroutes-child-write.md) | An inherited child wrote to the old stream if Temporal was slow |
+| [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refused a small backlog that fit |
 | [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
@@ -421,9 +429,9 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ends an approved call of an earlier answer |
 | [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
-| [stopped-node-isolates-restored-nodes](stopped-node-isolates-restored-nodes.md) | A stopped node makes a restored cluster refuse peer sessions until a restart |
+| [stopped-node-isolates-restored-nodes](stopped-node-isolates-restored-nodes.md) | A stopped node made a restored cluster refuse peer sessions until a restart |
 | [stopped-node-stops-restored-node](stopped-node-stops-restored-node.md) | A stopped node stopped a restored node that started late |
-| [stopped-root-hides-resumed-history](stopped-root-hides-resumed-history.md) | Two histories accept writes while the resumed one's relay root is stopped |
+| [stopped-root-hides-resumed-history](stopped-root-hides-resumed-history.md) | Two histories accepted writes while the resumed one's relay root was stopped |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
@@ -444,6 +452,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [ttl-behind-small-appends](ttl-behind-small-appends.md) | A stream expired while its reader's client queued many small appends |
 | [ttl-during-node-pause](ttl-during-node-pause.md) | A stream expired under a reader with a backlog while its node was paused |
 | [ttl-during-upload](ttl-during-upload.md) | A stream expired while its reader's client uploaded a large record |
+| [ttl-grace-period](ttl-grace-period.md) | Leaders postpone the end of a TTL while a node is behind |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
