@@ -47,3 +47,6 @@ each regression. `RandomOwnershipTest` accepts only these deviations:
 | `laterStreamsByRun` | A later stream for a run that has none, and never had one that ended. The answer must not change. Formerly, any later stream was accepted, and no answer was recorded after a delete |
 
 The test resets only the current run, looks up no child, has no waiting reader and purges no tombstone.
+
+Its seed 77095 fails, and no fix was attempted. An execution without output is reset, ends, and its stream is deleted. `getStreamName` of its first run returns
+a new stream, and later throws `FENCED` although that stream exists.

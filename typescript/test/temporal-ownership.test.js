@@ -1071,7 +1071,12 @@ test.concurrent(
   async (context) => {
     const fixture = await createOwnershipFixture(context);
     const { expect, baseName, temporalClient, testId } = fixture;
-    const runId = await fixture.startExecution(["root", ["waitForSignal"], ["child", [["waitForSignal"]]]]);
+    const activity = ["activity", "model", { taskQueue: testId }];
+    const runId = await fixture.startExecution([
+      "root",
+      ["waitForSignal"],
+      ["child", [activity, ["waitForSignal"]]],
+    ]);
     await fixture.waitForStream(baseName, { nextOffset: 1 });
     await expect
       .poll(
@@ -1088,6 +1093,40 @@ test.concurrent(
     await commitRecords(plugin.client, baseName, [1, 0, 1], ["child"], {
       producer: `child/${(await child.describe()).runId}`,
     });
+    const request = { namespace: "default", identity: "worker epochstream1:writer-without-owner" };
+    const { taskToken } = await temporalClient.withDeadline(Date.now() + 70_000, () =>
+      temporalClient.workflowService.pollActivityTaskQueue({ ...request, taskQueue: { name: testId } }),
+    );
+    await temporalClient.workflowService.respondActivityTaskCompleted({ ...request, taskToken });
+
+    expect(await fixture.getStreamName(resetRunId)).toBe(baseName);
+
+    await child.signal("resume");
+    await fixture.expectTranscript(baseName, "root", "child", "end:completed");
+  },
+);
+
+test.concurrent(
+  "a reset run keeps the stream that a lookup returned under release 0.2.0",
+  async (context) => {
+    const fixture = await createOwnershipFixture(context);
+    const { expect, baseName, temporalClient, testId } = fixture;
+    const runId = await fixture.startExecution([["waitForSignal"]]);
+    await expect
+      .poll(
+        async () =>
+          (await fixture.getHandle().fetchHistory()).events.at(-1).workflowTaskCompletedEventAttributes,
+      )
+      .toBeTruthy();
+    const { namespaceInfo } = await temporalClient.workflowService.describeNamespace({
+      namespace: "default",
+    });
+    await commitRecords(plugin.client, baseName, [1, 1, 1], ["root"], {
+      reference: `temporal2/${namespaceInfo.id}/default/${runId}/${runId}/${testId}`,
+    });
+    await fixture.getHandle().terminate();
+    // In release 0.2.0, a lookup of this run returns `baseName` and stores nothing.
+    const resetRunId = await fixture.resetRun(runId);
 
     const name = await fixture.getStreamName(resetRunId);
 

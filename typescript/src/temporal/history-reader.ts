@@ -448,6 +448,46 @@ export class HistoryReader {
     return lastTimeMs;
   }
 
+  /**
+   * Resolves to whether a worker of release 0.2.0 or earlier completed a write after `end`, for a descendant of
+   * the runs that a reset started after it. Reads at most `MAX_NEARBY_RUNS` histories, from the latest run on.
+   */
+  async hasChildStampWithoutOwner(run: Run, end: RunEnd): Promise<boolean> {
+    const latestRun = (await this.findCurrentRun(run).catch(ignoreNotFound)) ?? run;
+    const runsById = new Map([[latestRun.runId, latestRun]]);
+    let runCount = 0;
+    for (const next of runsById.values()) {
+      if (runCount++ === MAX_NEARBY_RUNS) {
+        break;
+      }
+      const info = await this.findRunInfo(next);
+      const isDescendant = next.workflowId !== run.workflowId;
+      if (info === undefined || (!isDescendant && info.runNumber < end.taskId)) {
+        continue;
+      }
+      for await (const event of this.readEventsInReverse(next)) {
+        const writer = readStamp(event) ?? NO_WRITER;
+        if (
+          isDescendant &&
+          writer !== NO_WRITER &&
+          findOwnerId(writer) === undefined &&
+          toMilliseconds(event.eventTime!) > end.endedAtMs
+        ) {
+          return true;
+        }
+        const child = event.childWorkflowExecutionStartedEventAttributes?.workflowExecution;
+        if (child) {
+          runsById.set(child.runId!, { ...run, workflowId: child.workflowId!, runId: child.runId! });
+        }
+      }
+      const runId = isDescendant ? (await this.#findRunEnd(next))?.nextRunId : info.previousRunId;
+      if (runId) {
+        runsById.set(runId, { ...next, runId });
+      }
+    }
+    return false;
+  }
+
   /** Resolves to whether the `writer` of a descendant of `run` names an owner other than the runs up to `end`. */
   async #namesOtherStream(writer: string | undefined, run: Run, end: RunEnd): Promise<boolean> {
     const ownerId = findOwnerId(writer);

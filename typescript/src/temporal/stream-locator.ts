@@ -238,7 +238,7 @@ export class StreamLocator {
   /**
    * Records `run` in the open `stream`, or resolves to false if the search must be repeated. Closes the stream
    * if its chain had ended before a reset led to `run`. Another process may be about to close it, which would
-   * split the run's output.
+   * split the run's output. A stream that the run's children have shared under release 0.2.0 stays open.
    */
   async #continueStream(stream: StreamDescription, run: Run, startedAtMs: number): Promise<boolean> {
     const { isReset, previousRunId, runNumber } = await this.#history.getRunInfo(run);
@@ -251,7 +251,11 @@ export class StreamLocator {
     }
     const end = await this.#history.findNearbyEndBeforeReset(owner, run).catch(ignoreNotFound);
     // A later run may miss that end and continue the stream, unless the reference names its run.
-    if (end !== undefined && (await this.prepareClose(stream, { ...run, runId: end.runId }))) {
+    if (
+      end !== undefined &&
+      !(await this.#history.hasChildStampWithoutOwner(run, end)) &&
+      (await this.prepareClose(stream, { ...run, runId: end.runId }))
+    ) {
       await this.#client.admin.closeStream(stream, end.reason);
       return false;
     }

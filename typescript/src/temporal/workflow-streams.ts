@@ -92,10 +92,7 @@ export class WorkflowStreams {
     return {
       stream: await this.#locator.locateStream(owner, startedAtMs),
       producer: header ? chainProducer : `${ACTIVITY_PRODUCER_PREFIX}${run.runId}/${task}`,
-      writerSuffix:
-        root && !this.#separateChildStreams
-          ? OWNER_SEPARATOR + (owner === run ? SELF_OWNER : owner.runId)
-          : "",
+      writerSuffix: root ? OWNER_SEPARATOR + (owner === run ? SELF_OWNER : owner.runId) : "",
       epoch: [runNumber, task, attemptNumber],
       concurrentTasks: await this.#pendingActivities.removeClosedActivities(
         run,

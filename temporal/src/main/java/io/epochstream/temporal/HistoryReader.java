@@ -440,6 +440,47 @@ final class HistoryReader {
   }
 
   /**
+   * Returns whether a worker of release 0.2.0 or earlier completed a write after {@code end}, for a
+   * descendant of the runs that a reset started after it. Reads at most {@link #MAX_NEARBY_RUNS}
+   * histories, from the latest run on.
+   */
+  boolean hasChildStampWithoutOwner(RunReference run, RunEnd end) {
+    Queue<RunReference> pendingRuns =
+        new ArrayDeque<>(
+            List.of(findRetained(() -> findCurrentRun(run)).flatMap(found -> found).orElse(run)));
+    for (int runCount = 0; !pendingRuns.isEmpty() && runCount < MAX_NEARBY_RUNS; runCount++) {
+      RunReference next = pendingRuns.remove();
+      RunInfo info = findRunInfo(next).orElse(null);
+      boolean isDescendant = !next.workflowId().equals(run.workflowId());
+      if (info == null || (!isDescendant && info.runNumber() < end.taskId())) {
+        continue;
+      }
+      for (Iterator<HistoryEvent> events = readEventsInReverse(next); events.hasNext(); ) {
+        HistoryEvent event = events.next();
+        if (isDescendant
+            && CompletionStamp.findWriter(event)
+                .filter(writer -> CompletionStamp.findOwnerId(writer).isEmpty())
+                .isPresent()
+            && Timestamps.toMillis(event.getEventTime()) > end.endedAtMs()) {
+          return true;
+        }
+        if (event.hasChildWorkflowExecutionStartedEventAttributes()) {
+          pendingRuns.add(
+              new RunReference(
+                  run.namespace(),
+                  event.getChildWorkflowExecutionStartedEventAttributes().getWorkflowExecution()));
+        }
+      }
+      String runId =
+          isDescendant ? findRunEnd(next).map(RunEnd::nextRunId).orElse("") : info.previousRunId();
+      if (!runId.isEmpty()) {
+        pendingRuns.add(next.withRunId(runId));
+      }
+    }
+    return false;
+  }
+
+  /**
    * Returns whether the {@code event} of a descendant of {@code run} names an owner other than the
    * runs up to {@code end}.
    */

@@ -297,7 +297,8 @@ final class StreamLocator {
   /**
    * Records {@code run} in the open {@code stream}, or returns false if the search must be
    * repeated. Closes the stream if its chain had ended before a reset led to {@code run}. Another
-   * process may be about to close it, which would split the run's output.
+   * process may be about to close it, which would split the run's output. A stream that the run's
+   * children have shared under release 0.2.0 stays open.
    */
   private boolean continueStream(StreamInfo stream, RunReference run, long startedAtMs) {
     HistoryReader.RunInfo info = history.getRunInfo(run);
@@ -308,7 +309,8 @@ final class StreamLocator {
     }
     Optional<RunEnd> end =
         HistoryReader.findRetained(() -> history.findNearbyEndBeforeReset(owner, run))
-            .flatMap(found -> found);
+            .flatMap(found -> found)
+            .filter(found -> !history.hasChildStampWithoutOwner(run, found));
     // A later run may miss that end and continue the stream, unless the reference names its run.
     if (end.map(found -> run.withRunId(found.runId()))
         .filter(lastRun -> lastRun.equals(owner) || recordLastRun(stream.name(), lastRun))

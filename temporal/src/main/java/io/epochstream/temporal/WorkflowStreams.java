@@ -232,7 +232,7 @@ final class WorkflowStreams implements AutoCloseable {
                 pendingActivities.removeClosedActivities(run, position).listConcurrentTasks())
             .timeout(timeout)
             .reference(history.getReference(run).toText());
-    if (info.root() != null && !separateChildStreams) {
+    if (info.root() != null) {
       attempt.writer(
           UUID.randomUUID() + OWNER_SEPARATOR + (owner.equals(run) ? SELF_OWNER : owner.runId()));
     }

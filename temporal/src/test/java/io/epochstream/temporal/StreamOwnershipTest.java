@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.FencedException;
@@ -34,6 +35,7 @@ import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
@@ -755,6 +757,77 @@ class StreamOwnershipTest extends OwnershipTestBase {
 
       assertThat(writer.getId().stream()).isEqualTo(baseName);
     }
+  }
+
+  /** Release 0.2.0 leaves the stream's reference unchanged, and names no owner in a stamp. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetRunKeepsAStreamThatItsChildSharedBeforeAnUpgrade(boolean writesAfterReset) {
+    startWorker(IDLE_RESOLVER);
+    startExecution();
+    WorkflowExecution child = startAbandonedChild();
+    if (!writesAfterReset) {
+      completeActivityWithoutOwner(child);
+    }
+    writeRecord(ACTIVITY, "root");
+    endRun("terminated");
+    resetCurrentRun(/* usesLastTask= */ true);
+    if (writesAfterReset) {
+      completeActivityWithoutOwner(child);
+    }
+
+    writeRecord(ACTIVITY, "reset");
+    endRun("completed");
+
+    assertThat(readStream(baseName))
+        .isEqualTo(
+            writesAfterReset
+                ? List.of("root", "reset", "end:completed")
+                : List.of("root", "end:terminated"));
+  }
+
+  @Test
+  void resetRunGetsAnotherStreamAfterItsChildWritesToASeparateOne() {
+    startWorker(
+        createPluginBuilder()
+            .streamNamer(streamNamer)
+            .runResolver(false)
+            .separateChildStreams(true));
+    startExecution();
+    writeRecord(ACTIVITY, "root");
+    endRun("terminated");
+    resetCurrentRun();
+
+    writeRecord(CHILD, "child");
+
+    assertThat(worker.getStreamName(currentRun)).isNotEqualTo(baseName);
+  }
+
+  private void completeActivityWithoutOwner(WorkflowExecution child) {
+    AtomicBoolean isCompleted = new AtomicBoolean();
+    worker.addScript("signal", () -> TestWorker.runActivity("complete"));
+    worker.addScript(
+        "complete",
+        () -> {
+          var context = Activity.getExecutionContext();
+          context.doNotCompleteOnReturn();
+          worker
+              .getClient()
+              .getWorkflowServiceStubs()
+              .blockingStub()
+              .respondActivityTaskCompleted(
+                  RespondActivityTaskCompletedRequest.newBuilder()
+                      .setNamespace("default")
+                      .setTaskToken(ByteString.copyFrom(context.getTaskToken()))
+                      .setIdentity("worker epochstream1:writer-without-owner")
+                      .build());
+          isCompleted.set(true);
+        });
+    worker
+        .getClient()
+        .newUntypedWorkflowStub(child.getWorkflowId())
+        .signal("runInSignal", "signal");
+    poll().untilTrue(isCompleted);
   }
 
   @Test
