@@ -22,9 +22,11 @@ Two earlier versions failed existing tests:
 which a replica also learns when they start on copied files. Such a replica waits for any silent voter. A replica that may have been restored
 installs a snapshot instead of a suffix, which costs a full copy if it only lagged.
 
-**Open.** After a restore of volume snapshots, a replica that has heard from no majority still takes the later data after 2 s. It cannot tell
-itself from a lagging replica whose former peers are gone, and that one must recover without an operator. Left to try: compare a hash of
-the last committed entry with the source, while the source retains it.
+**Third fix.** After a restore of volume snapshots, a replica that had heard from no majority still took the later data after 2 s. The first
+leader after any start without a leader now logs a [restore id](restored-node-awaits-removed-voters.md). A later log that lacks the replica's
+committed id is from another history, so the replica waits. That costs one entry per group and such start.
+
+**Limit.** A log keeps eight ids. If the later history has had eight more such starts than the restored one, the replica still takes its data.
 
 **Test.** `RestoredVotersTest.restoredMajorityWaitsForADeadVoter`, `restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter` and
-`restoredReplicaKeepsItsLogBesideTwoDeadVoters`, whose case of volume snapshots is an expected failure.
+`restoredReplicaKeepsItsLogBesideTwoDeadVoters`.

@@ -26,6 +26,7 @@ record Configuration(
     long generation,
     List<Long> restoreIds) {
   private static final int MAX_RESTORE_ID_COUNT = 8;
+  private static final int RESTORE_ID_RANDOM_BITS = 40;
 
   static final Configuration NONE = new Configuration(Membership.NONE);
 
@@ -76,6 +77,25 @@ record Configuration(
     ids.add(value);
     return new Configuration(
         membership, suspendedIds, suspensionTerm, promotableIds, generation, List.copyOf(ids));
+  }
+
+  /**
+   * Returns an id with the next sequence number in its high bits, and otherwise {@code randomBits}.
+   */
+  long createRestoreId(long randomBits) {
+    return (getRestoreCount() + 1) << RESTORE_ID_RANDOM_BITS
+        | randomBits >>> (Long.SIZE - RESTORE_ID_RANDOM_BITS);
+  }
+
+  private long getRestoreCount() {
+    return getLastRestoreId() >>> RESTORE_ID_RANDOM_BITS;
+  }
+
+  /** Returns false if the last id of {@code earlier} may have been dropped as too old. */
+  boolean lacksRestoreIdOf(Configuration earlier) {
+    return !earlier.restoreIds.isEmpty()
+        && getRestoreCount() - earlier.getRestoreCount() < MAX_RESTORE_ID_COUNT
+        && !restoreIds.contains(earlier.getLastRestoreId());
   }
 
   /** Returns 0 if {@code restoreIds} is empty. */

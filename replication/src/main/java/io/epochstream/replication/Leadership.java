@@ -403,8 +403,10 @@ final class Leadership {
 
   /** Lets a voter that misses a later move tell this log from one of before the restore. */
   private void appendRestoreId() {
-    if (log.lacksRestoreId() && isConfigurationChangeable()) {
-      appendConfiguration(log.getConfiguration().withRestoreId(node.loop().getRandom().nextLong()));
+    if (log.needsRestoreId() && isConfigurationChangeable()) {
+      Configuration current = log.getConfiguration();
+      appendConfiguration(
+          current.withRestoreId(current.createRestoreId(node.loop().getRandom().nextLong())));
     }
   }
 

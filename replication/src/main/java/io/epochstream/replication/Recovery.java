@@ -251,7 +251,18 @@ final class Recovery {
 
   /** Returns whether the local log is restored, and a later generation may be from before that. */
   private boolean mayPrecedeRestore() {
-    return log.isRestored() && !isRestoreContinued();
+    return log.isRestored() ? !isRestoreContinued() : isRestoreIdLost();
+  }
+
+  /** Returns whether a peer's log of a later generation lacks a restore id that has committed. */
+  private boolean isRestoreIdLost() {
+    Configuration committed = log.getCommittedConfiguration();
+    return replies.values().stream()
+        .filter(
+            reply ->
+                reply.hasState()
+                    && reply.latest().generation() > log.getConfiguration().generation())
+        .anyMatch(reply -> reply.latest().lacksRestoreIdOf(committed));
   }
 
   /** Returns whether the peers' logs of later generations have the id of the local restore. */
@@ -602,10 +613,9 @@ final class Recovery {
           snapshotBytes,
           TimeUnit.NANOSECONDS.toMillis(snapshotEndNanos - startNanos));
       if (mayHaveLostState
-          && log.isRestored()
+          && log.getLastIndex() > 0
           && replies.values().stream().noneMatch(ProbeReply::leading)) {
-        // A start without a leader may be a further restore, from volume snapshots.
-        log.recordRestore();
+        log.recordColdStart();
       }
       if (node.isCopied(log.getGroupId())) {
         // Until the group has a leader, slower peers must not take this replica for an original.

@@ -47,6 +47,10 @@ final class ReplicaLog {
   private int divergedNodeId;
   private long restoredGeneration;
   private long backupRestoreId;
+
+  /** The last restore id when this replica started without a leader, or null if it had one. */
+  private @Nullable Long startRestoreId;
+
   private long writePosition;
 
   /** The last released entry, whose term the write-ahead log forgets. It starts at the marker. */
@@ -327,6 +331,20 @@ final class ReplicaLog {
   /** Returns whether the log is restored, and no leader has logged an id for that restore yet. */
   boolean lacksRestoreId() {
     return isRestored() && getConfiguration().getLastRestoreId() == backupRestoreId;
+  }
+
+  /** Records a start without a leader, which may be a restore of volume snapshots. */
+  void recordColdStart() {
+    startRestoreId = getConfiguration().getLastRestoreId();
+    if (isRestored()) {
+      recordRestore();
+    }
+  }
+
+  /** Returns whether no leader has logged an id since the latest possible restore. */
+  boolean needsRestoreId() {
+    return lacksRestoreId()
+        || (startRestoreId != null && startRestoreId == getConfiguration().getLastRestoreId());
   }
 
   /** Makes {@link #isRestored} true until the voters change, also across restarts. */

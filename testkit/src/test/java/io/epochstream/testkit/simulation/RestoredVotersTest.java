@@ -12,7 +12,6 @@ import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -289,11 +288,16 @@ class RestoredVotersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isVolumeSnapshot) throws Exception {
+  @CsvSource({"false, 0", "true, 0", "true, 9"})
+  void restoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isVolumeSnapshot, int restartCount) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
+      for (int i = 0; i < restartCount; i++) {
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(2));
+      }
       List<NodeStorage> backups = takeBackup(cluster);
       if (!isVolumeSnapshot) {
         backups.forEach(RestoredVotersTest::recordCopy);
@@ -310,16 +314,9 @@ class RestoredVotersTest {
       laterNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
-      boolean keepsLog = hasRestoredLog(cluster.getNode(1));
-      if (isVolumeSnapshot) {
-        // A merged log would apply record 2 twice, which stops the node.
-        assertThat(cluster.getNode(1).getProcess().isAlive()).isTrue();
-        KnownIssues.expectFailure(
-            "A replica from a volume snapshot takes the later data while a voter is down",
-            () -> assertThat(keepsLog).isTrue());
-      } else {
-        assertThat(keepsLog).as(cluster.describeReplicas()).isTrue();
-      }
+      // A merged log would apply record 2 twice, which stops the node.
+      assertThat(cluster.getNode(1).getProcess().isAlive()).isTrue();
+      assertThat(hasRestoredLog(cluster.getNode(1))).as(cluster.describeReplicas()).isTrue();
     }
   }
 
