@@ -1,7 +1,8 @@
 /// <reference types="node" />
+import { AsyncResource } from "node:async_hooks";
 import { hostname } from "node:os";
 import { fileURLToPath } from "node:url";
-import type { Client } from "@temporalio/client";
+import type { Client, WorkflowService } from "@temporalio/client";
 import type {
   BundleOptions,
   BundlerPlugin,
@@ -34,7 +35,7 @@ export interface Execution {
 
 interface WorkerState {
   delivery: OutcomeDelivery;
-  worker?: Worker;
+  service?: WorkflowService;
 }
 
 const WORKFLOW_MODULE = fileURLToPath(new URL("workflow.js", import.meta.url));
@@ -88,7 +89,7 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
 
   configureWorker(options: WorkerOptions): WorkerOptions {
     checkWorkerOptions(options);
-    const history = new HistoryReader(() => state.worker!.connection!.workflowService);
+    const history = new HistoryReader(() => state.service!);
     const streams = new WorkflowStreams(this.client, history, this.#options);
     const delivery = new OutcomeDelivery(
       this.client.admin,
@@ -135,7 +136,7 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
         "a later plugin changed identity or payloadCodecs; put EpochStreamPlugin last in plugins",
       );
     }
-    state.worker = worker;
+    state.service = worker.connection && bindAsyncContext(worker.connection.workflowService);
     const converter = worker.options.loadedDataConverter;
     converter.failureConverter = wrapFailureConverter(converter.failureConverter, findStamp);
     try {
@@ -144,6 +145,22 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
       await state.delivery.drainTasks();
     }
   }
+}
+
+/**
+ * Makes each call of `service` in the current asynchronous context. An activity's context has its cancellation
+ * signal, which from SDK 1.29.0 on fails every call on the worker's connection.
+ */
+function bindAsyncContext(service: WorkflowService): WorkflowService {
+  const context = new AsyncResource("epochstream");
+  return new Proxy(service, {
+    get: (target, methodName) => (request: unknown) =>
+      context.runInAsyncScope(
+        Reflect.get(target, methodName) as (request: unknown) => unknown,
+        target,
+        request,
+      ),
+  });
 }
 
 /**
