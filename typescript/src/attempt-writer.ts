@@ -16,6 +16,10 @@ import { awaitCallback } from "./timeout.js";
 const MAX_LISTED_ATTEMPTS = 1024;
 /** Covers the default limits of a stream, and ends the listing if attempts keep preparing. */
 const MAX_LISTING_COUNT = 70;
+/** How long a `prepare` queries the attempts of one list before it checks which are still prepared. */
+const RELISTING_INTERVAL_MS = 1_000;
+/** A shorter `getOutcome` call does not count toward `writeTimeoutMs`, because a list can be long. */
+const SLOW_QUERY_THRESHOLD_MS = 1_000;
 
 export interface AttemptOptions {
   stream: string;
@@ -54,22 +58,18 @@ export class AttemptWriter<T = unknown> {
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedBytes = 0;
   #recordCount = 0;
-  /** The time that the current `prepare` has waited for `getOutcome`. */
+  /** The time that the current `prepare` has waited for slow `getOutcome` calls that decided nothing. */
   #outcomeWaitMs = 0;
   /** The attempts that were prepared when this one opened. */
   #listedAttempts: PreparedAttempt[] = [];
   #state: "open" | "failed" | "sealed" = "open";
 
-  private constructor(
-    pool: NodePool,
-    batcher: AppendBatcher,
-    { writerSuffix = "", ...options }: AttemptOptions,
-  ) {
+  private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
     this.#pool = pool;
     this.#batcher = batcher;
     this.#options = options;
     // Browsers have crypto.randomUUID only in secure contexts.
-    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-") + writerSuffix;
+    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-") + (options.writerSuffix ?? "");
     const { stream, producer = DEFAULT_PRODUCER, epoch } = options;
     this.id = { stream, producer, epoch, writer };
   }
@@ -183,7 +183,8 @@ export class AttemptWriter<T = unknown> {
   }
 
   async #sendOpen(): Promise<PreparedAttempt[]> {
-    return (await this.#sendOperation<{ prepared: PreparedAttempt[] }>("open", this.#options)).prepared;
+    const fields = { ...this.#options, writerSuffix: undefined };
+    return (await this.#sendOperation<{ prepared: PreparedAttempt[] }>("open", fields)).prepared;
   }
 
   /** Resends the `open` for more attempts, as long as its list is full and changes. */
@@ -192,15 +193,31 @@ export class AttemptWriter<T = unknown> {
     for (let listingCount = 0; listingCount < MAX_LISTING_COUNT; listingCount++) {
       const listed = this.#listedAttempts;
       const others = listed.filter(({ producer }) => producer !== this.id.producer);
-      for (const attempt of others) {
-        await this.#resolvePredecessor(attempt);
-      }
+      await this.#resolveListedAttempts(others);
       if (listed.length < MAX_LISTED_ATTEMPTS || others.length === 0) {
         return;
       }
       this.#listedAttempts = await this.#sendOpen();
       if (getIds(this.#listedAttempts) === getIds(listed)) {
         return;
+      }
+    }
+  }
+
+  /** Skips the attempts that other clients decide meanwhile. */
+  async #resolveListedAttempts(attempts: PreparedAttempt[]): Promise<void> {
+    const getId = (attempt: PreparedAttempt) => JSON.stringify(attempt, ["producer", "epoch"]);
+    let remaining = [...attempts];
+    let listedAtMs = performance.now();
+    while (remaining.length > 0) {
+      await this.#resolvePredecessor(remaining.shift()!);
+      if (remaining.length > 0 && performance.now() - listedAtMs >= RELISTING_INTERVAL_MS) {
+        const prepared = await this.#sendOpen();
+        listedAtMs = performance.now();
+        if (prepared.length < MAX_LISTED_ATTEMPTS) {
+          const preparedIds = new Set(prepared.map(getId));
+          remaining = remaining.filter((attempt) => preparedIds.has(getId(attempt)));
+        }
       }
     }
   }
@@ -217,7 +234,10 @@ export class AttemptWriter<T = unknown> {
     const startMs = performance.now();
     const remainingMs = Math.max(0, timeoutMs - this.#outcomeWaitMs);
     const outcome = await awaitCallback(this.#options.getOutcome?.(attempt), remainingMs, createError);
-    this.#outcomeWaitMs += performance.now() - startMs;
+    const elapsedMs = performance.now() - startMs;
+    if (outcome !== "completed" && outcome !== "failed" && elapsedMs >= SLOW_QUERY_THRESHOLD_MS) {
+      this.#outcomeWaitMs += elapsedMs;
+    }
     await new StreamAdmin(this.#pool).deliverOutcome(attempt, outcome ?? "unknown");
   }
 
