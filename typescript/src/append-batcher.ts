@@ -1,6 +1,6 @@
-import { EpochStreamError } from "./error.js";
+import { createUnavailableError, EpochStreamError } from "./error.js";
 import { getUtf8Length } from "./json.js";
-import type { NodePool } from "./node-pool.js";
+import { canResend, type NodePool, type ResendState } from "./node-pool.js";
 
 interface PendingAppend {
   /** The JSON members of the operation, without braces. */
@@ -10,6 +10,8 @@ interface PendingAppend {
 
 const BATCH_INTERVAL_MS = 5;
 const MAX_OPERATION_COUNT = 1000;
+/** A batch that fails this late may have waited for one unavailable shard, as its resend would. */
+const MAX_BATCH_FAILURE_DURATION_MS = 1_000;
 /** A request stays below 1 MiB, which is the default limit of nginx, unless a single record exceeds that. */
 export const MAX_BATCH_BYTES = 1 << 19;
 
@@ -62,31 +64,50 @@ export class AppendBatcher {
     this.#lastSendMs = performance.now();
     clearTimeout(this.#timer);
     this.#timer = undefined;
-    const statuses = appends.length === 1 ? Promise.resolve([]) : this.#sendBatch(appends);
-    // An append that the batch did not acknowledge is sent alone, and gets its own resends or error.
+    if (appends.length === 1) {
+      appends[0]!.settle(this.#sendAlone(appends[0]!.fields));
+      return;
+    }
+    const state = { ...this.#pool.createResendState(), maxFailureDurationMs: MAX_BATCH_FAILURE_DURATION_MS };
+    const statuses = this.#sendBatch(appends, state);
     appends.forEach(({ fields, settle }, index) =>
-      settle(statuses.then((values) => values[index] === 200 || this.#sendAlone(fields))),
+      settle(
+        statuses.then((values) => values[index] === 200 || this.#resendAlone(fields, values[index], state)),
+      ),
     );
   }
 
-  /** Returns each append's status, or none if one of them may have caused the request's refusal. */
-  async #sendBatch(appends: PendingAppend[]): Promise<number[]> {
+  /** Returns each append's status, or none if one of them may have caused the request's failure. */
+  async #sendBatch(appends: PendingAppend[], state: ResendState): Promise<number[]> {
     const operations = appends.map(({ fields }) => `{"op":"append",${fields}}`).join(",");
     try {
       const { results } = await this.#pool.postJson<{ results: { status: number }[] }>(
         "/v1/attempts/batch",
         `{"operations":[${operations}]}`,
+        [],
+        state,
       );
       return results.map(({ status }) => status);
     } catch (error) {
-      if (error instanceof EpochStreamError && !error.isRetryable) {
+      if (error instanceof EpochStreamError && (!error.isRetryable || canResend(state))) {
         return [];
       }
       throw error;
     }
   }
 
-  #sendAlone(fields: string): Promise<unknown> {
-    return this.#pool.postJson("/v1/attempts/append", `{${fields}}`);
+  /** Gives an append that its batch did not acknowledge its own resends or error, until the batch's deadline. */
+  #resendAlone(fields: string, status: number | undefined, batchState: ResendState): Promise<unknown> {
+    if (!canResend(batchState)) {
+      throw createUnavailableError(
+        `the append was not acknowledged within writeTimeoutMs (${this.#pool.writeTimeoutMs})`,
+      );
+    }
+    const { deadlineMs, sendCount, maybeApplied } = batchState;
+    return this.#sendAlone(fields, { deadlineMs, sendCount, maybeApplied: maybeApplied || status === 503 });
+  }
+
+  #sendAlone(fields: string, state?: ResendState): Promise<unknown> {
+    return this.#pool.postJson("/v1/attempts/append", `{${fields}}`, [], state);
   }
 }

@@ -23,6 +23,16 @@ export interface Target {
   slowerUrl?: string;
 }
 
+/** The history of a write's copies. An operation that leaves a batch continues with a copy of it. */
+export interface ResendState {
+  deadlineMs: number;
+  sendCount: number;
+  /** Whether an earlier copy may have taken effect. */
+  maybeApplied: boolean;
+  /** A copy that fails after this duration or later is not resent. */
+  maxFailureDurationMs?: number;
+}
+
 /**
  * A request's timeout starts short and grows slowly, because a proxy may send several resends in a row
  * to the same silent node. The maximum exceeds the 5 s after which a node reports `UNAVAILABLE` itself.
@@ -123,13 +133,22 @@ export class NodePool {
    * Sends an idempotent write, and resends it after transient failures for `writeTimeoutMs`. After an
    * unanswered copy, a 401, a 403 or one of `ambiguousCodes` becomes `UNAVAILABLE`.
    */
-  async postJson<Reply>(path: string, body: string, ambiguousCodes: string[] = []): Promise<Reply> {
-    return JSON.parse((await this.sendRequest("POST", path, body, {}, ambiguousCodes)).text) as Reply;
+  async postJson<Reply>(
+    path: string,
+    body: string,
+    ambiguousCodes: string[] = [],
+    state?: ResendState,
+  ): Promise<Reply> {
+    return JSON.parse((await this.sendRequest("POST", path, body, {}, ambiguousCodes, state)).text) as Reply;
   }
 
   /** Sends a query, with the same resends as `postJson`. */
   async getJson<Reply>(path: string): Promise<Reply> {
     return JSON.parse((await this.sendRequest("GET", path)).text) as Reply;
+  }
+
+  createResendState(): ResendState {
+    return { deadlineMs: performance.now() + this.writeTimeoutMs, sendCount: 0, maybeApplied: false };
   }
 
   /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
@@ -139,13 +158,15 @@ export class NodePool {
     body?: string,
     extraHeaders: Record<string, string> = {},
     ambiguousCodes: string[] = [],
+    state = this.createResendState(),
   ): Promise<{ headers: Headers; text: string }> {
-    const deadlineMs = performance.now() + this.writeTimeoutMs;
+    const { deadlineMs, maxFailureDurationMs = Infinity } = state;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
-    let maybeApplied = false;
-    for (let failureCount = 0; ; failureCount++) {
+    for (;;) {
+      const failureCount = state.sendCount++;
+      const sendStartMs = performance.now();
       const timeoutMs = Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS);
       const timer = new RequestTimer();
       let target: Target | undefined;
@@ -171,19 +192,23 @@ export class NodePool {
           error = this.handleFailure(target, cause, error);
         } catch (refusal) {
           const isAmbiguous = isAccessRefusal(refusal) || hasCode(refusal, ...ambiguousCodes);
-          throw maybeApplied && isAmbiguous ? createUnknownResultError(refusal) : refusal;
+          throw state.maybeApplied && isAmbiguous ? createUnknownResultError(refusal) : refusal;
         }
-        maybeApplied ||= method !== "GET" && target !== undefined && !isDefiniteRefusal(error);
+        state.maybeApplied ||= method !== "GET" && target !== undefined && !isDefiniteRefusal(error);
       } finally {
         timer.stop();
       }
-      // A process that was frozen past the deadline, as serverless ones are, still gets one resend.
-      if (failureCount > 0 && performance.now() >= deadlineMs) {
-        throw maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
+      if (!canResend(state) || performance.now() - sendStartMs >= maxFailureDurationMs) {
+        throw state.maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
       }
       await waitForBackoff(failureCount);
     }
   }
+}
+
+/** A process that was frozen past the deadline, as serverless ones are, still gets one resend. */
+export function canResend({ sendCount, deadlineMs }: ResendState): boolean {
+  return sendCount < 2 || performance.now() < deadlineMs;
 }
 
 /**
