@@ -14,10 +14,9 @@ import io.epochstream.protocol.wire.ResponseSize;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@code POST /v1/attempts/*}. A single operation runs as a batch of one. */
 final class AttemptEndpoint {
   private static final Response UNANSWERED =
-      new Response.Refused(ErrorCode.UNAVAILABLE, "the operation has no response");
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE,
+          "the operation has no result within the request timeout; it may still take effect");
 
   /** A reply takes no further list of prepared attempts once its lists have this size. */
   private static final long MAX_LISTED_BYTES = 4 << 20;
@@ -46,6 +47,7 @@ final class AttemptEndpoint {
     Batch batch =
         new Batch(
             exchange,
+            computeDeadlineNanos(exchange),
             results -> {
               if (results.get(0) instanceof Response.Refused refusal) {
                 exchange.sendRefusal(refusal);
@@ -61,13 +63,20 @@ final class AttemptEndpoint {
   }
 
   void executeBatch(HttpExchange exchange) {
-    pacer.submitBatch(exchange, () -> startBatch(exchange));
+    long deadlineNanos = computeDeadlineNanos(exchange);
+    pacer.submitBatch(exchange, () -> startBatch(exchange, deadlineNanos));
   }
 
-  private void startBatch(HttpExchange exchange) {
+  /** The waits for the pacer, the descriptions and the commands share one request timeout. */
+  private static long computeDeadlineNanos(HttpExchange exchange) {
+    return exchange.getLoop().nanoTime() + HttpGateway.CHANNEL_OPTIONS.requestTimeout().toNanos();
+  }
+
+  private void startBatch(HttpExchange exchange, long deadlineNanos) {
     Batch batch =
         new Batch(
             exchange,
+            deadlineNanos,
             results -> {
               results.forEach(exchange::recordResponse);
               exchange.sendBytes(
@@ -78,6 +87,7 @@ final class AttemptEndpoint {
     for (JsonFields fields : operations) {
       batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
     }
+    batch.scheduleTimeout();
     batch.start();
   }
 
@@ -90,21 +100,28 @@ final class AttemptEndpoint {
       int index, Command.AttemptCommand command, ContentKindCache.@Nullable Entry cachedKind) {}
 
   /**
-   * Looks up all unknown content kinds first, so that the commands are then sent in their order.
+   * Sends the commands of each stream in their order, after the lookup of its content kind if that
+   * is unknown. No stream waits for the lookup of another.
    */
   private final class Batch {
     private final HttpExchange exchange;
+    private final long deadlineNanos;
     private final Consumer<List<Response>> onResults;
     private final List<Step> steps = new ArrayList<>();
     private final List<Response> results = new ArrayList<>();
     private final Map<AttemptId, ContentKind> openedKinds = new HashMap<>();
-    private final Set<String> unknownStreams = new LinkedHashSet<>();
+
+    /** The streams that need a description, each with the steps that wait for it. */
+    private final Map<String, List<Step>> unknownStreams = new LinkedHashMap<>();
+
     private final Map<String, Response> descriptions = new HashMap<>();
     private int answeredStepCount;
     private long listedBytes;
+    private boolean timeoutScheduled;
 
-    Batch(HttpExchange exchange, Consumer<List<Response>> onResults) {
+    Batch(HttpExchange exchange, long deadlineNanos, Consumer<List<Response>> onResults) {
       this.exchange = exchange;
+      this.deadlineNanos = deadlineNanos;
       this.onResults = onResults;
     }
 
@@ -131,7 +148,7 @@ final class AttemptEndpoint {
       } else if (command instanceof Command.Append) {
         kind = kindCache.findEntry(command.attempt());
         if (kind == null) {
-          unknownStreams.add(command.stream());
+          unknownStreams.computeIfAbsent(command.stream(), unused -> new ArrayList<>());
         }
       }
       return kind;
@@ -143,20 +160,37 @@ final class AttemptEndpoint {
         return;
       }
       exchange.checkClusterAdmission();
-      if (unknownStreams.isEmpty()) {
-        steps.forEach(this::sendCommand);
+      for (Step step : steps) {
+        List<Step> waitingSteps = unknownStreams.get(step.command().stream());
+        if (waitingSteps == null) {
+          sendCommand(step);
+        } else {
+          waitingSteps.add(step);
+        }
       }
-      for (String stream : unknownStreams) {
-        kindCache.describeStream(
-            stream,
-            exchange.trackClusterRequest(
-                response -> {
-                  descriptions.put(stream, response);
-                  if (descriptions.size() == unknownStreams.size()) {
-                    exchange.runHandler(() -> steps.forEach(this::sendCommand));
-                  }
-                }));
+      unknownStreams.forEach(this::sendAfterDescription);
+    }
+
+    /** A single cluster request needs no call, because the channel applies the same timeout. */
+    void scheduleTimeout() {
+      if (!timeoutScheduled) {
+        timeoutScheduled = true;
+        exchange.scheduleTimeoutResponse(deadlineNanos, () -> onResults.accept(results));
       }
+    }
+
+    private void sendAfterDescription(String stream, List<Step> waitingSteps) {
+      kindCache.describeStream(
+          stream,
+          exchange.trackClusterRequest(
+              response -> {
+                descriptions.put(stream, response);
+                exchange.runHandler(
+                    () -> {
+                      scheduleTimeout();
+                      waitingSteps.forEach(this::sendCommand);
+                    });
+              }));
     }
 
     private void sendCommand(Step step) {

@@ -19,7 +19,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class BatchPacer {
   private static final long MAX_NANOS_PER_POLL = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final long QUEUE_TIMEOUT_SECONDS = 5;
+
+  /** Below the request timeout, so that a batch from a full queue has time for its results. */
+  private static final long QUEUE_TIMEOUT_SECONDS = 4;
+
   private static final Response.Refused QUEUE_TIMEOUT_REFUSAL =
       new Response.Refused(
           ErrorCode.OVERLOADED,

@@ -270,12 +270,30 @@ public final class HttpExchange {
   /** Finishes after a disconnect. Unanswered cluster requests then still hold memory. */
   void abandon() {
     markFinished();
-    if (unansweredRequestCount > 0) {
+    chargeUnansweredRequests();
+    request.discardHead();
+    request.discardBody();
+  }
+
+  /**
+   * Runs {@code responder} if the response is unfinished at {@code deadlineNanos}. Unanswered
+   * cluster requests then count as abandoned.
+   */
+  void scheduleTimeoutResponse(long deadlineNanos, Runnable responder) {
+    Runnable handler =
+        () -> {
+          chargeUnansweredRequests();
+          responder.run();
+        };
+    long delayNanos = Math.max(0, deadlineNanos - getLoop().nanoTime());
+    cancelOnFinish(getLoop().schedule(delayNanos, () -> runHandler(handler)));
+  }
+
+  private void chargeUnansweredRequests() {
+    if (unansweredRequestCount > 0 && abandonedCharge == null) {
       abandonedCharge =
           gateway.getAbandonedRequests(request.getMethod()).addRequest(estimateAbandonedBytes());
     }
-    request.discardHead();
-    request.discardBody();
   }
 
   private long estimateAbandonedBytes() {

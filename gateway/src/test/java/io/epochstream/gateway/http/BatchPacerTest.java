@@ -78,10 +78,16 @@ class BatchPacerTest extends HttpConnectionFixture {
     sendBatches(2, LARGE_PADDING_BYTES);
     sendText(encodeBatch("queued", LARGE_PADDING_BYTES) + encodeBatch("pipelined", 0));
     cluster.advanceTime(Duration.ZERO);
-    cluster.advanceTime(Duration.ofSeconds(6));
+    cluster.advanceTime(Duration.ofMillis(4_500));
 
     assertThat(startedStreams).containsExactly("w0", "w1", "queued");
     assertThat(readText()).isEmpty();
+    cluster.advanceTime(Duration.ofMillis(500));
+    assertThat(readText())
+        .startsWith("HTTP/1.1 200")
+        .contains("UNAVAILABLE")
+        .doesNotContain("OVERLOADED");
+    assertThat(startedStreams).doesNotContain("pipelined");
   }
 
   private long measureRenewalIntervalMs(int paddingBytes) {
