@@ -1,11 +1,12 @@
-# A Stop ends an approved call of an earlier answer
+# A Stop ended an approved call of an earlier answer
 
-**Open.** An independent model-run test of the chat transport showed it on real processes. No fix was tried.
+An independent model-run test of the chat transport approved one of two calls, sent a message, stopped its answer, and approved the other call.
+The first tool did not run.
 
-**Trigger.** That answer still has an open approval request. The approved tool does not run.
+**Cause.** Since [that fix](stop-after-stream-end-keeps-approval.md), `markAnswerStopped` collected the approvals of all messages.
 
-**Cause.** Since [that fix](stop-after-stream-end-keeps-approval.md), `markAnswerStopped` collects the approvals of all messages.
+**Fix.** It collects those of [the latest answer's message](new-message-restores-stopped-approval.md). That is the last message, unless the
+answer continues an earlier one.
 
-**Fix left to try.** Collect only those of the last message.
-
-**Test.** An expected failure in `stopped-answers.test.js`.
+**Test.** `stopped-answers.test.js`, "a stop keeps the approval of an earlier answer" and "a stop of an answer that continues an earlier message".
+The case also passes in Chromium.

@@ -755,9 +755,34 @@ test("a stopped call stays ended after an answer to another message", async () =
   startAnswer.mockImplementation(() => startClosedAnswer(FINAL_ANSWER));
   await chat.sendMessage({ text: "?" });
   const states = await continueFirstAnswer(chat, startAnswer);
-  await expectFailure("A new message restores an approval from before a Stop", () =>
-    expect(states).toEqual(["output-error", "approval-responded"]),
-  );
+  expect(states).toEqual(["output-error", "approval-responded"]);
+});
+
+test("a stop of an answer that continues an earlier message ends only that message's calls", async () => {
+  const createMessage = (id) => ({
+    id,
+    role: "assistant",
+    parts: [
+      {
+        type: "tool-pay",
+        toolCallId: id,
+        input: {},
+        state: "approval-responded",
+        approval: { id, approved: true },
+      },
+    ],
+  });
+  const startAnswer = vi.fn().mockRejectedValue(new Error("startAnswer failed"));
+  const chat = createPlainChat({ client, startAnswer }, { messages: ["earlier", "last"].map(createMessage) });
+  const continueMessage = async (messageId) => {
+    const request = { chatId: chat.id, trigger: "submit-message", messageId, messages: chat.messages };
+    await expect(chat.transport.sendMessages(request)).rejects.toThrow("startAnswer failed");
+    return getToolStates({ lastMessage: startAnswer.mock.lastCall[0].continuedMessage });
+  };
+  await continueMessage("earlier");
+  chat.transport.markAnswerStopped(chat.id);
+  expect(await continueMessage("last")).toEqual(["approval-responded"]);
+  expect(await continueMessage("earlier")).toEqual(["output-error"]);
 });
 
 test("a stop keeps the approval of an earlier answer", async () => {
@@ -772,7 +797,5 @@ test("a stop keeps the approval of an earlier answer", async () => {
   await chat.sendMessage({ text: "?" });
   chat.transport.markAnswerStopped(chat.id);
   const states = await continueFirstAnswer(chat, startAnswer);
-  await expectFailure("A Stop ends an approved call of an earlier answer", () =>
-    expect(states).toEqual(["approval-responded", "approval-responded"]),
-  );
+  expect(states).toEqual(["approval-responded", "approval-responded"]);
 });

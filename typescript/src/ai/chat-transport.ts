@@ -63,8 +63,8 @@ interface AnswerState {
   isStopRequested: boolean;
   /** The approvals that had a response at the stop. Absent unless the answer is stopped. */
   stoppedApprovalIds?: Set<string>;
-  /** The approvals whose calls had a response but no result at a stop. The next answer to start ends those calls. */
-  approvalIdsToEnd?: Set<string>;
+  /** The id of the message that the answer continues. If absent, the answer writes the chat's last message. */
+  messageId?: string;
   /** The results that `startAnswer` received in `continuedMessage`, and that the page's message lacks. */
   initialResults?: Chunk[];
   /** Absent until the read has started. */
@@ -83,6 +83,11 @@ export class EpochStreamChatTransport<
   readonly #options: ChatTransportOptions<Message>;
   /** The latest answer of each chat, by chat id. */
   readonly #answerStates = new Map<string, AnswerState>();
+  /**
+   * The approvals whose calls had a response but no result at a stop, by `getMessageKey`. The next answer
+   * that continues the message ends those calls.
+   */
+  readonly #approvalIdsToEnd = new Map<string, Set<string>>();
 
   constructor(options: ChatTransportOptions<Message>) {
     this.#options = options;
@@ -99,12 +104,15 @@ export class EpochStreamChatTransport<
     this.#answerStates.set(chatId, state);
     state.isStopRequested = true;
     state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
-    const parts = this.#options.getMessages?.(chatId).flatMap((message) => message.parts) ?? [];
-    state.approvalIdsToEnd = new Set(
-      parts.flatMap((part) =>
-        "toolCallId" in part && part.state === "approval-responded" ? part.approval.id : [],
-      ),
+    const message = this.#options
+      .getMessages?.(chatId)
+      .findLast(({ id }) => state.messageId === undefined || id === state.messageId);
+    const approvalIds = message?.parts.flatMap((part) =>
+      "toolCallId" in part && part.state === "approval-responded" ? part.approval.id : [],
     );
+    if (message && approvalIds?.length) {
+      this.#approvalIdsToEnd.set(getMessageKey(chatId, message.id), new Set(approvalIds));
+    }
     return state.getPageResults?.() ?? [];
   }
 
@@ -123,13 +131,15 @@ export class EpochStreamChatTransport<
   }
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
-    const approvalIdsToEnd = this.#answerStates.get(request.chatId)?.approvalIdsToEnd;
-    const state: AnswerState = { isStopRequested: false, approvalIdsToEnd };
-    this.#answerStates.set(request.chatId, state);
     let { messages } = request;
     let continuedMessage = findContinuedMessage(request);
+    const messageId = continuedMessage === messages.at(-1) ? undefined : continuedMessage?.id;
+    const state: AnswerState = { isStopRequested: false, messageId };
+    this.#answerStates.set(request.chatId, state);
+    const approvalIdsToEnd =
+      continuedMessage && this.#approvalIdsToEnd.get(getMessageKey(request.chatId, continuedMessage.id));
     // No chunk could end these calls if the stop followed the end of the read.
-    if (continuedMessage && approvalIdsToEnd?.size) {
+    if (continuedMessage && approvalIdsToEnd) {
       const { message, results } = endRespondedCalls(continuedMessage, approvalIdsToEnd);
       messages = messages.map((original) => (original === continuedMessage ? message : original));
       continuedMessage = message;
@@ -153,7 +163,7 @@ export class EpochStreamChatTransport<
     checkAnswer("findAnswer", answer);
     let state = this.#answerStates.get(request.chatId);
     if (state?.stream !== answer.stream) {
-      state = { stream: answer.stream, isStopRequested: false };
+      state = { stream: answer.stream, isStopRequested: false, messageId: answer.continuedMessage?.id };
       this.#answerStates.set(request.chatId, state);
     }
     return this.#openAnswer(answer, state, true, request);
@@ -244,7 +254,7 @@ export class EpochStreamChatTransport<
       yield* state.initialResults ?? [];
     }
     // Those calls have ended, or a replay reopens their requests for a new response.
-    state.approvalIdsToEnd = undefined;
+    this.#approvalIdsToEnd.delete(getMessageKey(chatId, pageMessageId));
     let isFinished = false;
     let firstOffset: number | undefined;
     const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber };
@@ -336,6 +346,10 @@ function endRespondedCalls<Message extends UIMessage>(
       : { ...part, state: "output-denied" };
   });
   return { message: { ...message, parts }, results };
+}
+
+function getMessageKey(chatId: string, messageId: string): string {
+  return JSON.stringify([chatId, messageId]);
 }
 
 /** Mirrors the SDK's choice of the message that it applies the answer's chunks to. */
