@@ -4,6 +4,7 @@ import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { expect, inject, test } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { expectFailure } from "./support/known-issues.js";
 import { startNginx, startShippedNginx } from "./support/nginx.js";
 import { startProxy } from "./support/proxy.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
@@ -140,4 +141,22 @@ test("the shipped configuration passes a tail of 100 streams with long names", a
   const response = await fetch(`${proxyUrl}/v1/events?${query}`, { headers: { Cookie: "x".repeat(12_000) } });
   await response.body.cancel();
   expect(response.status).toBe(200);
+});
+
+test("the shipped configuration passes stream names with dot segments", async (context) => {
+  const proxyUrl = await startShippedNginx(context, inject("nodeUrls"));
+  const proxyClient = new EpochStreamClient({ urls: proxyUrl });
+  const readRecords = async (url, stream) =>
+    (await fetch(`${url}/v1/stream/${encodeURIComponent(stream)}`)).text();
+  const [belowRoot, aboveRoot] = ["nginx/../../../x", "nginx/../../../../x"];
+  for (const stream of [belowRoot, aboveRoot]) {
+    await commitRecords(proxyClient, stream, [0, 1, 1], [1], { close: true });
+    expect(await startReader(proxyClient, stream).finished).toEqual([1]);
+    expect(await readRecords(nodeUrl, stream)).toBe("[1]");
+  }
+  expect(await readRecords(proxyUrl, belowRoot)).toBe("[1]");
+  const body = await readRecords(proxyUrl, aboveRoot);
+  await expectFailure("nginx refuses a path whose stream name has too many `..` segments", () =>
+    expect(body).toBe("[1]"),
+  );
 });
