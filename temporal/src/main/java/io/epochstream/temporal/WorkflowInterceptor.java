@@ -7,15 +7,11 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
-import io.temporal.common.converter.DataConverterException;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
-import io.temporal.failure.ActivityFailure;
 import io.temporal.failure.CanceledFailure;
-import io.temporal.failure.TemporalFailure;
-import io.temporal.failure.TimeoutFailure;
 import io.temporal.internal.sync.DestroyWorkflowThreadError;
 import io.temporal.internal.sync.ReadOnlyException;
 import io.temporal.workflow.CancellationScope;
@@ -23,6 +19,7 @@ import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.Workflow;
 import io.temporal.workflow.WorkflowInfo;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +29,13 @@ import org.jspecify.annotations.Nullable;
  * it does not affect determinism. The SDK runs one thread of an instance at a time.
  */
 final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
+  /**
+   * Ends the names of the SDK's threads that deliver the failure of an activity or a local
+   * activity. With other names, a failure counts as an undecodable result, which is safe: the
+   * activity is closed, and a local activity's marker decides its records.
+   */
+  private static final String FAILURE_CALLBACK_SUFFIX = "activity failure callback";
+
   private final EarlyResumption earlyResumption;
   private final OutputRegistry outputs;
   private final Function<Object, byte[]> serializer;
@@ -49,6 +53,11 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private @Nullable WorkflowInfo info;
   private long activityCount;
   private boolean mayResumeEarly;
+  private long callbackCount;
+  private Callback currentCallback = new Callback(0, /* isActivityFailure= */ false);
+
+  /** A thread on which the SDK completes a promise. Numbers follow the order of creation. */
+  private record Callback(long number, boolean isActivityFailure) {}
 
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
@@ -78,7 +87,14 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
       earlyOutput = createOutput();
       registerOutput();
     }
-    return super.newCallbackThread(runnable, name);
+    Callback callback =
+        new Callback(++callbackCount, name != null && name.endsWith(FAILURE_CALLBACK_SUFFIX));
+    return super.newCallbackThread(
+        () -> {
+          currentCallback = callback;
+          runnable.run();
+        },
+        name);
   }
 
   @Override
@@ -194,22 +210,24 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
       activityCount = activityNumber;
       Range<Long> activity = Range.closedOpen(activityNumber, activityNumber + 1);
       pendingActivities.add(activity);
-      CancellationScope scope = CancellationScope.current();
+      // The SDK creates the callbacks for a task's events before it runs any of them, so only a
+      // callback that is created after the scope's cancellation can deliver that cancellation.
+      AtomicLong callbackCountAtCancellation = new AtomicLong(Long.MAX_VALUE);
+      CancellationScope.current()
+          .getCancellationRequest()
+          .thenApply(reason -> callbackCountAtCancellation.getAndSet(callbackCount));
       output
           .getResult()
           .handle(
               (result, failure) -> {
-                // A custom FailureConverter can return any exception for a cancellation.
+                // The cause covers an inner interceptor that cancels its own scope.
                 boolean mayBeCanceled =
                     failure != null
-                        && !(failure instanceof DataConverterException)
                         && input.getOptions().getCancellationType()
                             != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
-                        && (failure.getCause() instanceof CanceledFailure
-                            || failure instanceof CanceledFailure
-                            || (scope.isCancelRequested()
-                                && !(failure instanceof ActivityFailure
-                                    || failure instanceof TimeoutFailure)));
+                        && (currentCallback.number() > callbackCountAtCancellation.get()
+                            || (!isCompleted(failure)
+                                && failure.getCause() instanceof CanceledFailure));
                 updateTaskOutput(
                     receivingTask -> {
                       if (isCompleted(failure) && !mayBeCanceled) {
@@ -226,9 +244,12 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
       return output;
     }
 
-    /** A promise also fails if its result cannot be decoded, which is still a completion. */
-    private static boolean isCompleted(@Nullable RuntimeException failure) {
-      return !(failure instanceof TemporalFailure);
+    /**
+     * A promise also fails if its result cannot be decoded, which is still a completion. The
+     * application's converters and codecs choose the exception in both cases.
+     */
+    private boolean isCompleted(@Nullable RuntimeException failure) {
+      return failure == null || !currentCallback.isActivityFailure();
     }
 
     /** An abandoned activity continues and is retried after its promise has failed. */

@@ -9,6 +9,7 @@ import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
+import io.temporal.api.enums.v1.RetryState;
 import io.temporal.api.failure.v1.Failure;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.RetryOptions;
@@ -22,6 +23,7 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.failure.ActivityFailure;
 import io.temporal.failure.ApplicationFailure;
 import io.temporal.failure.CanceledFailure;
 import io.temporal.failure.DefaultFailureConverter;
@@ -177,9 +179,14 @@ class SdkExtensionsTest extends TemporalTestBase {
     workflow.terminate("the test has finished");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @ResourceLock(RESOLVER_LOCK)
-  void failedActivityInACanceledScopeIsWithdrawnBeforeItsSuccessor() throws Exception {
+  void failedActivityInACanceledScopeIsWithdrawnBeforeItsSuccessor(boolean isConverted)
+      throws Exception {
+    if (isConverted) {
+      useCustomFailureConverter(message -> ApplicationFailure.newFailure(message, "Domain"));
+    }
     CompletableFuture<byte[]> taskToken = new CompletableFuture<>();
     CountDownLatch taskStarted = new CountDownLatch(1);
     CountDownLatch eventsBuffered = new CountDownLatch(1);
@@ -232,9 +239,24 @@ class SdkExtensionsTest extends TemporalTestBase {
     assertThat(items).containsExactly("withdraw", "cleanup");
   }
 
-  @Test
-  void abandonedActivityWithAnApplicationFailureIsNotFenced() throws Exception {
-    useCustomFailureConverter(message -> ApplicationFailure.newFailure(message, "Domain"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedActivityWithAnApplicationFailureIsNotFenced(boolean isWrapped) throws Exception {
+    useCustomFailureConverter(
+        message -> {
+          var failure = ApplicationFailure.newFailure(message, "Domain");
+          return isWrapped
+              ? new ActivityFailure(
+                  message,
+                  0,
+                  0,
+                  "RunScript",
+                  "1",
+                  RetryState.RETRY_STATE_UNSPECIFIED,
+                  "worker",
+                  failure)
+              : failure;
+        });
     CountDownLatch written = new CountDownLatch(1);
     CountDownLatch resumed = new CountDownLatch(1);
     worker.addScript("await write", () -> awaitLatch(written));
