@@ -7,10 +7,11 @@ record meanwhile failed with `IN_DOUBT`, 10 s after all of them had committed. R
 
 **Cause.** `prepare` queried every attempt in the list from its `open`, however old, and `writeTimeoutMs` bounded the total.
 
-**Fix.** Only queries that take 1 s or more and decide nothing count toward that total. After each second of queries, the TypeScript writer
+**Fix.** Only queries that take 1 s or more and decide nothing count toward that total, in the Java writer too, which had the same limit.
+After each second of queries, the TypeScript writer
 resends its `open`, and skips the attempts that are no longer prepared. It also no longer copies its options, which dropped a `getOutcome`
 that was a class method.
 
 **Cost.** The time of a `prepare` can grow with the number of prepared attempts.
 
-**Test.** `many-predecessors.test.js`.
+**Test.** `many-predecessors.test.js`, `ClientTimeoutTest`.

@@ -59,6 +59,7 @@ public final class AsyncAttemptWriter {
   private boolean opened;
   private boolean predecessorsSettled;
   private Cancellable settleTimer = () -> {};
+  private long settleDeadlineNanos;
   private boolean waitingForBuffer;
   private boolean prepared;
   private boolean aborted;
@@ -193,7 +194,10 @@ public final class AsyncAttemptWriter {
     listener.onOpened();
   }
 
-  /** Limits the total time for which a prepare waits for the queries about its predecessors. */
+  /**
+   * Limits the total time for which a prepare waits for the slow queries that decide none of its
+   * predecessors.
+   */
   private void scheduleSettleTimeout() {
     if (opened && preparation != null && !predecessorsSettled && failure == null) {
       long timeoutNanos = getSettleTimeoutNanos() + MIN_QUERY_TIMEOUT_NANOS;
@@ -203,7 +207,17 @@ public final class AsyncAttemptWriter {
               "the attempt's predecessors were not settled within "
                   + TimeUnit.NANOSECONDS.toMillis(timeoutNanos)
                   + " ms; check the OutcomeSource and the cluster");
-      settleTimer = client.getLoop().schedule(timeoutNanos, () -> failAttempt(refusal));
+      settleDeadlineNanos = client.getLoop().nanoTime() + timeoutNanos;
+      checkSettleDeadline(refusal);
+    }
+  }
+
+  private void checkSettleDeadline(Response.Refused refusal) {
+    long remainingNanos = settleDeadlineNanos - client.getLoop().nanoTime();
+    if (remainingNanos > 0) {
+      settleTimer = client.getLoop().schedule(remainingNanos, () -> checkSettleDeadline(refusal));
+    } else {
+      failAttempt(refusal);
     }
   }
 
@@ -367,7 +381,7 @@ public final class AsyncAttemptWriter {
     var unused =
         client
             .getOutcomeDelivery()
-            .settleAttempts(attempts)
+            .settleAttempts(attempts, progressNanos -> settleDeadlineNanos += progressNanos)
             .whenComplete(
                 (allDecided, error) -> {
                   if (error == null) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 final class OutcomeDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeDelivery.class);
+  private static final Duration SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final StreamAdmin admin;
@@ -90,15 +92,27 @@ final class OutcomeDelivery {
 
   /**
    * Settles {@code attempts} in list order, and returns whether the engine had decided them all.
+   *
+   * @param onProgress gets the duration in nanoseconds of each step that decided an attempt or took
+   *     under {@link #SLOW_QUERY_THRESHOLD}
    */
-  CompletableFuture<Boolean> settleAttempts(List<AttemptInfo> attempts) {
+  CompletableFuture<Boolean> settleAttempts(List<AttemptInfo> attempts, LongConsumer onProgress) {
     CompletableFuture<Boolean> result = CompletableFuture.completedFuture(true);
     for (AttemptInfo attempt : attempts) {
       result =
           result.thenCompose(
-              allDecided ->
-                  deliverOutcome(attempt, queryOutcomeWithTimeout(attempt))
-                      .thenApply(outcome -> allDecided && isDecided(outcome)));
+              allDecided -> {
+                long startNanos = loop.nanoTime();
+                return deliverOutcome(attempt, queryOutcomeWithTimeout(attempt))
+                    .thenApply(
+                        outcome -> {
+                          long elapsedNanos = loop.nanoTime() - startNanos;
+                          if (isDecided(outcome) || elapsedNanos < SLOW_QUERY_THRESHOLD.toNanos()) {
+                            onProgress.accept(elapsedNanos);
+                          }
+                          return allDecided && isDecided(outcome);
+                        });
+              });
     }
     return result;
   }

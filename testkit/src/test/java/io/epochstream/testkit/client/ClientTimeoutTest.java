@@ -86,6 +86,29 @@ class ClientTimeoutTest extends ChannelFixture {
         .withMessageContaining("not settled within 121000 ms");
   }
 
+  @Test
+  void prepareOutlastsManyFastQueriesForPredecessors() {
+    List<AttemptInfo> predecessors = Collections.nCopies(400, PREDECESSORS.get(0));
+    cluster.script =
+        request -> request instanceof Command.Open ? new Response.Opened(predecessors) : null;
+    cluster.outcomeExecutor =
+        call -> cluster.scheduler.schedule(Duration.ofMillis(150).toNanos(), call);
+    CompletableFuture<Void> prepared =
+        cluster
+            .createClient(ChannelOptions.DEFAULT)
+            .openAttempt(
+                AttemptSpec.builder("s", new Epoch(1, 2, 1), 5).build(), new AttemptListener() {})
+            .prepare(false);
+    cluster.runForMillis(59_000);
+    assertThat(prepared).isNotDone();
+    cluster.runForMillis(3000);
+    // The scripted open never reached the store, so this is its answer to the prepare.
+    assertThat(prepared)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("NOT_OPEN");
+  }
+
   private void assertPrepareFailsAfter30Seconds(String expectedMessage) {
     cluster.outcomeExecutor = blockedCall -> {};
     CompletableFuture<Void> prepared =
