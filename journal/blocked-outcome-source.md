@@ -11,6 +11,7 @@ and 16 all of a client's writers.
 source through `SourceCallLimiter`, which interrupts it after 30 s and frees the pool's thread and the resolver's slot. An interrupt alone
 would not do, because a socket read ignores it. Callbacks on the event loop cannot have a deadline, and are documented not to block.
 
-**Cost.** One more thread hand-off per call. A call that needs over 30 s no longer succeeds.
+**Cost.** One more thread hand-off per call. A call that needs over 30 s no longer succeeds, so
+[the Temporal adapter keeps its progress](long-history-outcome-timeout.md).
 
 **Tests.** `ClientTimeoutTest`, `SourceCallLimiterTest`.

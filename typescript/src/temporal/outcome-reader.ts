@@ -10,6 +10,24 @@ import { readStamp } from "./stamp.js";
 /** Starts the producer of an activity without the header. Its task is the id of its scheduled event. */
 export const ACTIVITY_PRODUCER_PREFIX = "activity/";
 export const ATTEMPTS_PER_MILLISECOND = 1000;
+const MIN_CACHED_SCAN_EVENTS = 256;
+const MAX_CACHED_SCANS = 20_000;
+
+interface ScanResult {
+  outcome: Outcome;
+  /** Set for a running activity. */
+  scheduledEventId?: number;
+}
+
+/** The result for the events up to `eventId`. */
+interface Scan extends ScanResult {
+  eventId: number;
+  /** A failover can replace the event with one of another version. */
+  failoverVersion: string;
+}
+
+/** A query continues after its caller's timeout, so the next one can use its result. */
+const scansByReader = new WeakMap<HistoryReader, Map<string, Scan>>();
 
 /** Decides an attempt that the cluster has listed, which may belong to another engine. */
 export async function getListedOutcome(history: HistoryReader, attempt: PreparedAttempt): Promise<Outcome> {
@@ -17,37 +35,75 @@ export async function getListedOutcome(history: HistoryReader, attempt: Prepared
   return (run && (await getOutcome(history, run, attempt).catch(ignoreNotFound))) ?? "unknown";
 }
 
+/** Skips the events of a long history that an earlier query for `attempt` has read. */
+export async function getOutcome(history: HistoryReader, run: Run, attempt: WriterId): Promise<Outcome> {
+  const scans = scansByReader.get(history) ?? new Map<string, Scan>();
+  scansByReader.set(history, scans);
+  const key = JSON.stringify([run.runId, attempt.producer, attempt.epoch, attempt.writer]);
+  let position: Omit<Scan, keyof ScanResult> | undefined;
+  let eventCount = 0;
+  const result = await scanHistory(history, run, attempt, (event) => {
+    const [eventId, failoverVersion] = [Number(event.eventId), String(event.version)];
+    eventCount++;
+    // The events of a speculative or transient workflow task can be replaced.
+    if (!event.workflowTaskScheduledEventAttributes && !event.workflowTaskStartedEventAttributes) {
+      position ??= { eventId, failoverVersion };
+    }
+    const scan = scans.get(key);
+    return scan?.eventId === eventId && scan.failoverVersion === failoverVersion ? scan : undefined;
+  });
+  if (
+    position &&
+    result.outcome !== "unknown" &&
+    (scans.delete(key) || eventCount >= MIN_CACHED_SCAN_EVENTS)
+  ) {
+    scans.set(key, { ...result, ...position });
+    if (scans.size > MAX_CACHED_SCANS) {
+      scans.delete(scans.keys().next().value!);
+    }
+  }
+  return result.outcome;
+}
+
 /**
  * Reads from the newest event back to the start of the attempt's task. No number of retries proves a failure,
  * because an activity reset makes an old attempt's token valid again.
  */
-export async function getOutcome(
+async function scanHistory(
   history: HistoryReader,
   run: Run,
   { producer, epoch: [, task], writer }: WriterId,
-): Promise<Outcome> {
+  findEarlierResult: (event: HistoryEvent) => ScanResult | undefined,
+): Promise<ScanResult> {
   const hasHeader = !producer.startsWith(ACTIVITY_PRODUCER_PREFIX);
   const startedEventId = hasHeader ? task % TASKS_PER_ACTIVITY : 0;
   /** The closing events of activities, by the id of their scheduled event. */
   const closingEvents = new Map<number, HistoryEvent>();
   let isTaskClosed = false;
+  const decideActivity = (scheduledEventId: number): ScanResult => {
+    const closingEvent = closingEvents.get(scheduledEventId);
+    if (closingEvent) {
+      return { outcome: readStamp(closingEvent) === undefined ? "unknown" : "failed" };
+    }
+    return isTaskClosed ? { outcome: "failed" } : { outcome: "running", scheduledEventId };
+  };
   for await (const event of history.readEventsInReverse(run)) {
+    const earlier = findEarlierResult(event);
     if (readStamp(event) === writer) {
-      return "completed";
+      return { outcome: "completed" };
+    }
+    if (earlier && earlier.outcome !== "running") {
+      return earlier;
     }
     const eventId = Number(event.eventId);
     isTaskClosed ||= closesRun(event);
     if (startedEventId > 0) {
-      if (eventId <= startedEventId) {
-        return isTaskClosed ? "failed" : "running";
+      if (earlier || eventId <= startedEventId) {
+        return { outcome: isTaskClosed ? "failed" : "running" };
       }
       isTaskClosed ||= closesWorkflowTask(event);
-    } else if (hasHeader ? getScheduledTask(event) === task : eventId === task) {
-      const closingEvent = closingEvents.get(eventId);
-      if (closingEvent) {
-        return readStamp(closingEvent) === undefined ? "unknown" : "failed";
-      }
-      return isTaskClosed ? "failed" : "running";
+    } else if (earlier || (hasHeader ? getScheduledTask(event) === task : eventId === task)) {
+      return decideActivity(earlier?.scheduledEventId ?? eventId);
     } else {
       const closed = getClosedActivity(event);
       if (closed) {
@@ -55,7 +111,7 @@ export async function getOutcome(
       }
     }
   }
-  return "unknown";
+  return { outcome: "unknown" };
 }
 
 export function getScheduledTask(event: HistoryEvent): number | undefined {

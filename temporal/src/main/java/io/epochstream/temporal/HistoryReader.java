@@ -60,6 +60,7 @@ final class HistoryReader {
   private static final int MAX_OUTPUT_RUNS = 64;
 
   private final Supplier<WorkflowServiceStubs> service;
+  private final OutcomeEventReader outcomeEvents = new OutcomeEventReader(this);
   private final Cache<RunReference, RunInfo> runs =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
 
@@ -675,6 +676,13 @@ final class HistoryReader {
                           request.setNextPageToken(token).build()));
           return new Page(response.getHistory(), response.getNextPageToken());
         });
+  }
+
+  /**
+   * Like {@link #readEventsInReverse}, but cached, and with only the fields that decide outcomes.
+   */
+  Iterator<HistoryEvent> readOutcomeEvents(RunReference run) {
+    return outcomeEvents.readEventsInReverse(run);
   }
 
   private static Iterator<HistoryEvent> readPages(Function<ByteString, Page> readPage) {

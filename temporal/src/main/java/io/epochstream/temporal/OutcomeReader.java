@@ -87,7 +87,7 @@ record OutcomeReader(HistoryReader history) {
     Set<Long> closedActivities = new HashSet<>();
     Set<Long> unstampedActivities = new HashSet<>();
     boolean taskClosed = false;
-    for (Iterator<HistoryEvent> events = history.readEventsInReverse(run); events.hasNext(); ) {
+    for (Iterator<HistoryEvent> events = history.readOutcomeEvents(run); events.hasNext(); ) {
       HistoryEvent event = events.next();
       if (CompletionStamp.isCompletionOf(event, attempt)) {
         return new HistoryResult(Outcome.COMPLETED, "");
