@@ -36,6 +36,7 @@ export interface RunStatus {
   runId: string;
   firstRunId: string;
   startedAtMs: number;
+  /** Also true for a paused run. */
   isRunning: boolean;
   /** Absent for a run that is running or has continued as new. */
   endReason: string | undefined;
@@ -73,6 +74,7 @@ export const END_REASONS: Record<number, string> = {
   7: "timed-out",
 };
 const STATUS_RUNNING = 1;
+const STATUS_PAUSED = 8;
 /** Temporal's other terminations, such as by a parent's close, have other identities. */
 const RESETTER_IDENTITY = "history-resetter";
 const GRPC_NOT_FOUND = 5;
@@ -173,7 +175,7 @@ export class HistoryReader {
       runId: info.execution!.runId!,
       firstRunId: info.firstRunId!,
       startedAtMs: toMilliseconds(info.startTime!),
-      isRunning: status === STATUS_RUNNING,
+      isRunning: status === STATUS_RUNNING || status === STATUS_PAUSED,
       endReason: END_REASONS[status],
       resetRunId: description.workflowExtendedInfo?.resetRunId ?? "",
       pendingActivities: description.pendingActivities,

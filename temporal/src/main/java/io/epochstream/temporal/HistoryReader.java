@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryReader {
   private static final int MAX_CACHED_RUNS = 20_000;
+  private static final int MAX_INTERRUPTED_SEARCHES = 256;
   private static final int PAGE_SIZE = 32;
   private static final int MAX_LISTED_RUNS = 1000;
 
@@ -73,6 +74,13 @@ final class HistoryReader {
   /** The arguments for which {@link #findEndBefore} followed a reset and found no end. */
   private final Cache<SearchKey, Boolean> searchesWithoutEnd =
       CacheBuilder.newBuilder().maximumSize(MAX_CACHED_RUNS).build();
+
+  /** Lets {@link #findEndWithoutOutput} finish although the resolver interrupts each call. */
+  private final Cache<RunReference, OutputSearch> interruptedSearches =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_INTERRUPTED_SEARCHES)
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .build();
 
   /** Entries expire before a namespace can be deleted and created again, with another id. */
   private final Cache<String, String> namespaceIds =
@@ -122,6 +130,19 @@ final class HistoryReader {
   private record SearchKey(RunReference earlierRun, long runNumber, int maxRunCount) {}
 
   private record Page(History history, ByteString nextPageToken) {}
+
+  /** The progress of {@link #findEndWithoutOutput}. One thread uses it at a time. */
+  private static final class OutputSearch {
+    final Queue<RunReference> pendingRuns;
+    final Set<RunReference> visitedRuns = new HashSet<>();
+    final boolean skipsExpiredRuns;
+    @Nullable RunEnd lastEnd;
+
+    OutputSearch(List<RunReference> initialRuns, boolean skipsExpiredRuns) {
+      this.pendingRuns = new ArrayDeque<>(initialRuns);
+      this.skipsExpiredRuns = skipsExpiredRuns;
+    }
+  }
 
   HistoryReader(Supplier<WorkflowServiceStubs> service) {
     this.service = service;
@@ -244,12 +265,26 @@ final class HistoryReader {
    */
   Optional<RunEnd> findEndWithoutOutput(RunReference run, boolean skipsExpiredRuns) {
     String firstRunId = getRunInfo(run).firstRunId();
-    Queue<RunReference> pendingRuns = new ArrayDeque<>(List.of(run.withRunId(firstRunId), run));
-    Set<RunReference> visitedRuns = new HashSet<>();
-    RunEnd lastEnd = null;
-    while (!pendingRuns.isEmpty()) {
-      RunReference next = pendingRuns.remove();
-      if (!visitedRuns.add(next) || (skipsExpiredRuns && findRunInfo(next).isEmpty())) {
+    OutputSearch search = interruptedSearches.asMap().remove(run);
+    if (search == null || search.skipsExpiredRuns != skipsExpiredRuns) {
+      search = new OutputSearch(List.of(run.withRunId(firstRunId), run), skipsExpiredRuns);
+    }
+    try {
+      return continueOutputSearch(run, firstRunId, search);
+    } catch (RuntimeException e) {
+      interruptedSearches.put(run, search);
+      throw e;
+    }
+  }
+
+  private Optional<RunEnd> continueOutputSearch(
+      RunReference run, String firstRunId, OutputSearch search) {
+    Queue<RunReference> pendingRuns = search.pendingRuns;
+    // A run stays in the queue until all of its requests have succeeded.
+    for (; !pendingRuns.isEmpty(); search.visitedRuns.add(pendingRuns.remove())) {
+      RunReference next = pendingRuns.element();
+      if (search.visitedRuns.contains(next)
+          || (search.skipsExpiredRuns && findRunInfo(next).isEmpty())) {
         continue;
       }
       // The end is read first, so that no event can follow the scan of an ended run.
@@ -259,7 +294,8 @@ final class HistoryReader {
         if (end == null) {
           return Optional.empty();
         }
-        lastEnd = lastEnd == null || end.taskId() > lastEnd.taskId() ? end : lastEnd;
+        search.lastEnd =
+            search.lastEnd == null || end.taskId() > search.lastEnd.taskId() ? end : search.lastEnd;
       }
       for (Iterator<HistoryEvent> events = readEvents(next); events.hasNext(); ) {
         HistoryEvent event = events.next();
@@ -280,7 +316,7 @@ final class HistoryReader {
           .filter(runId -> !runId.isEmpty())
           .forEach(runId -> pendingRuns.add(next.withRunId(runId)));
     }
-    return Optional.ofNullable(lastEnd)
+    return Optional.ofNullable(search.lastEnd)
         .filter(end -> end.nextRunId().isEmpty() && !end.isCausedByReset());
   }
 
@@ -716,9 +752,11 @@ final class HistoryReader {
         .orElse(Duration.ZERO);
   }
 
+  /** Also returns true for a paused run. */
   boolean isRunning(RunReference run) {
-    return describeRun(run).getWorkflowExecutionInfo().getStatus()
-        == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING;
+    WorkflowExecutionStatus status = describeRun(run).getWorkflowExecutionInfo().getStatus();
+    return status == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_RUNNING
+        || status == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED;
   }
 
   /** Returns the latest run of the chain of {@code run}, or empty if that chain has ended. */

@@ -11,11 +11,14 @@ import io.epochstream.testsupport.KnownIssues;
 import io.grpc.ClientInterceptor;
 import io.grpc.Status;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.workflow.Workflow;
 import java.io.IOException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -91,6 +94,46 @@ class LongRunChainTest extends OwnershipTestBase {
     KnownIssues.expectFailure(
         "After a delete, the lookup of an ended execution without a stream reads each of its runs",
         () -> assertThat(requestCount).hasValueLessThan(RUN_COUNT));
+  }
+
+  @Test
+  void searchForOutputResumesAfterEachTimeout() {
+    endRun("terminated");
+    startExecution();
+    addRuns(20);
+    endRun("terminated");
+    var history =
+        new HistoryReader(
+            () -> {
+              if (requestCount.incrementAndGet() % 15 == 0) {
+                throw new CancellationException("injected timeout");
+              }
+              return worker.getClient().getWorkflowServiceStubs();
+            });
+    var run = new RunReference("default", currentRun);
+
+    poll()
+        .ignoreException(CancellationException.class)
+        .until(() -> history.findEndWithoutOutput(run, /* skipsExpiredRuns= */ true).isPresent());
+  }
+
+  @Test
+  void pausedRunHasNotClosed() {
+    ClientInterceptor interceptor =
+        TestInterceptors.rewriteResponses(
+            DescribeWorkflowExecutionResponse.class,
+            description -> {
+              var paused = description.toBuilder();
+              paused
+                  .getWorkflowExecutionInfoBuilder()
+                  .setStatus(WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_PAUSED);
+              return paused.build();
+            });
+
+    try (var reader = createReader(interceptor)) {
+      var history = new HistoryReader(reader.getClient()::getWorkflowServiceStubs);
+      assertThat(history.isRunning(new RunReference("default", currentRun))).isTrue();
+    }
   }
 
   @Test
