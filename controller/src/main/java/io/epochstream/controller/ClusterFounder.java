@@ -3,6 +3,7 @@ package io.epochstream.controller;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
+import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.protocol.NodeInfo;
@@ -20,24 +21,63 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
   /** The first map spreads along a tree, in which each node sends it to this many others. */
   private static final int FAN_OUT = 64;
 
+  private static final int MAX_CONCURRENT_CONFIRMATIONS = 64;
+
   private final int nodeCount;
   private final int replicationFactor;
-  private final Consumer<List<NodeInfo>> callback;
   private final List<NodeInfo> nodes = new ArrayList<>();
   private final Map<HostAndPort, Integer> indexesByAddress = new HashMap<>();
   private final ListMultimap<String, NodeInfo> nodesByMachine = ArrayListMultimap.create();
-  private boolean complete;
 
-  /**
-   * Passes the nodes, numbered from {@code founder} as 1, to {@code callback} once there are {@code
-   * nodeCount} on {@code replicationFactor} machines.
-   */
-  public ClusterFounder(
-      NodeInfo founder, int nodeCount, int replicationFactor, Consumer<List<NodeInfo>> callback) {
+  /** Enlists nodes until there are {@code nodeCount} on {@code replicationFactor} machines. */
+  public ClusterFounder(NodeInfo founder, int nodeCount, int replicationFactor) {
     this.nodeCount = nodeCount;
     this.replicationFactor = replicationFactor;
-    this.callback = callback;
     addCandidate(founder);
+  }
+
+  /**
+   * Passes the nodes, numbered from the founder as 1, to {@code callback}, or an empty list if
+   * there are too few. It first removes each node that has stopped or restarted since its
+   * enlistment, because only the enlisted process creates that node's shards. Calls must not
+   * overlap.
+   */
+  public void confirmNodes(ControlClient client, Consumer<List<NodeInfo>> callback) {
+    if (hasEnoughNodes()) {
+      confirmBatch(client, 1, new ArrayList<>(nodes.subList(0, 1)), callback);
+    } else {
+      callback.accept(List.of());
+    }
+  }
+
+  private void confirmBatch(
+      ControlClient client,
+      int startIndex,
+      List<NodeInfo> confirmedNodes,
+      Consumer<List<NodeInfo>> callback) {
+    if (startIndex == nodes.size()) {
+      nodes.clear();
+      indexesByAddress.clear();
+      nodesByMachine.clear();
+      confirmedNodes.forEach(this::addCandidate);
+      callback.accept(hasEnoughNodes() ? List.copyOf(nodes) : List.of());
+      return;
+    }
+    int endIndex = Math.min(nodes.size(), startIndex + MAX_CONCURRENT_CONFIRMATIONS);
+    List<NodeInfo> batch = List.copyOf(nodes.subList(startIndex, endIndex));
+    client.sendToAll(
+        batch,
+        node -> new ControlMessage.ConfirmEnlistment(),
+        replies -> {
+          batch.stream()
+              .filter(node -> replies.get(node.id()) instanceof ControlMessage.Accepted)
+              .forEach(confirmedNodes::add);
+          confirmBatch(client, endIndex, confirmedNodes, callback);
+        });
+  }
+
+  private boolean hasEnoughNodes() {
+    return nodes.size() >= nodeCount && nodesByMachine.keySet().size() >= replicationFactor;
   }
 
   /**
@@ -45,7 +85,7 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
    */
   @Override
   public void handleRequest(ControlMessage request, Consumer<ControlMessage> replyCallback) {
-    if (complete || !(request instanceof ControlMessage.Join join)) {
+    if (hasEnoughNodes() || !(request instanceof ControlMessage.Join join)) {
       replyCallback.accept(new ControlMessage.Unavailable("the cluster is being founded"));
       return;
     }
@@ -94,10 +134,6 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
       nodesByMachine.remove(replaced.machine(), replaced);
     }
     nodesByMachine.put(node.machine(), node);
-    if (nodes.size() >= nodeCount && nodesByMachine.keySet().size() >= replicationFactor) {
-      complete = true;
-      callback.accept(List.copyOf(nodes));
-    }
     return index;
   }
 }

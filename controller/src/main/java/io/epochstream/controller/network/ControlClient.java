@@ -6,6 +6,7 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage.Envelope;
 import io.epochstream.controller.network.ControlMessage.Unavailable;
+import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -14,9 +15,12 @@ import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * Sends control requests. They are rare, so each has its own connection and none stays idle. Owned
@@ -27,6 +31,8 @@ public final class ControlClient {
 
   /** The reply to a join holds the whole map, and its sender may be answering many joins. */
   private static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
+
+  private static final long HEDGE_DELAY_NANOS = 500_000_000;
 
   private final EventLoop loop;
   private final Network network;
@@ -45,22 +51,67 @@ public final class ControlClient {
   }
 
   /**
+   * Sends a request to each of {@code nodes}, whose ids must be distinct, and passes the replies by
+   * node id to {@code callback}, inline if {@code nodes} is empty.
+   */
+  public void sendToAll(
+      List<NodeInfo> nodes,
+      Function<NodeInfo, ControlMessage> requestFactory,
+      Consumer<Map<Integer, ControlMessage>> callback) {
+    Map<Integer, ControlMessage> replies = new HashMap<>();
+    if (nodes.isEmpty()) {
+      callback.accept(replies);
+    }
+    for (NodeInfo node : nodes) {
+      sendRequest(
+          node.address(),
+          requestFactory.apply(node),
+          reply -> {
+            replies.put(node.id(), reply);
+            if (replies.size() == nodes.size()) {
+              callback.accept(replies);
+            }
+          });
+    }
+  }
+
+  /**
    * Tries the voters of {@code groupId} in order, until one gives a reply other than {@link
    * Unavailable}.
    */
   public void sendToLeader(
       ClusterMap map, int groupId, ControlMessage request, Consumer<ControlMessage> callback) {
+    sendToFirstAvailable(listVoterAddresses(map, groupId), 0, request, callback);
+  }
+
+  /**
+   * Like {@link #sendToLeader}, but also tries the next voter while one is silent, so that their
+   * timeouts overlap.
+   */
+  public void sendHedgedToLeader(
+      ClusterMap map, int groupId, ControlMessage request, Consumer<ControlMessage> callback) {
+    List<HostAndPort> addresses = listVoterAddresses(map, groupId);
+    if (addresses.size() <= 1) {
+      sendToFirstAvailable(addresses, 0, request, callback);
+    } else {
+      new HedgedCall(addresses, request, callback).sendOnce(0);
+    }
+  }
+
+  private static Unavailable createNoLeaderReply(List<HostAndPort> addresses) {
+    return new Unavailable("no leader answered among " + addresses);
+  }
+
+  private static List<HostAndPort> listVoterAddresses(ClusterMap map, int groupId) {
     ShardDescriptor group = map.findShard(groupId);
-    List<HostAndPort> addresses =
-        group == null
-            ? List.of()
-            : group.membership().voters().stream()
-                .map(map::findNode)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparing(NodeRecord::down))
-                .map(node -> node.info().address())
-                .toList();
-    sendToFirstAvailable(addresses, 0, request, callback);
+    return group == null
+        ? List.of()
+        : group.membership().voters().stream()
+            .map(map::findNode)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(NodeRecord::down))
+            .map(node -> node.info().address())
+            .toList();
   }
 
   private void sendToFirstAvailable(
@@ -69,7 +120,7 @@ public final class ControlClient {
       ControlMessage request,
       Consumer<ControlMessage> callback) {
     if (index == addresses.size()) {
-      loop.execute(() -> callback.accept(new Unavailable("no leader answered among " + addresses)));
+      loop.execute(() -> callback.accept(createNoLeaderReply(addresses)));
       return;
     }
     sendRequest(
@@ -82,6 +133,50 @@ public final class ControlClient {
             callback.accept(reply);
           }
         });
+  }
+
+  private final class HedgedCall {
+    private final List<HostAndPort> addresses;
+    private final ControlMessage request;
+    private final Consumer<ControlMessage> callback;
+    private int sentCount;
+    private int unavailableCount;
+    private boolean finished;
+
+    HedgedCall(
+        List<HostAndPort> addresses, ControlMessage request, Consumer<ControlMessage> callback) {
+      this.addresses = addresses;
+      this.request = request;
+      this.callback = callback;
+    }
+
+    void sendOnce(int index) {
+      if (finished || index < sentCount || index == addresses.size()) {
+        return;
+      }
+      sentCount++;
+      Cancellable timer = loop.schedule(HEDGE_DELAY_NANOS, () -> sendOnce(index + 1));
+      sendRequest(
+          addresses.get(index),
+          request,
+          reply -> {
+            timer.cancel();
+            if (!(reply instanceof Unavailable)) {
+              finishCall(reply);
+            } else if (++unavailableCount == addresses.size()) {
+              finishCall(createNoLeaderReply(addresses));
+            } else {
+              sendOnce(index + 1);
+            }
+          });
+    }
+
+    private void finishCall(ControlMessage reply) {
+      if (!finished) {
+        finished = true;
+        callback.accept(reply);
+      }
+    }
   }
 
   private final class Call implements ConnectionHandler {

@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlMessage.Identified.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmIntact.class),
   @JsonSubTypes.Type(ControlMessage.Join.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmEnlistment.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmMachine.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
   @JsonSubTypes.Type(ControlMessage.HistoryConflict.class),
@@ -102,6 +104,15 @@ public sealed interface ControlMessage {
    * Asks any node for an identity. The id of {@code node} is ignored. Answered by {@link Joined}.
    */
   record Join(NodeInfo node) implements ControlMessage {}
+
+  /** Accepted only by a joining process that has received {@link Enlisted}. */
+  record ConfirmEnlistment() implements ControlMessage {}
+
+  /**
+   * Accepted by the node {@code nodeId} if its {@code --machine} equals {@code machine}, and
+   * refused if it differs.
+   */
+  record ConfirmMachine(int nodeId, String machine) implements ControlMessage {}
 
   /** The only request that a node of another cluster answers, with {@link Identified}. */
   record Identify() implements ControlMessage {}

@@ -83,6 +83,11 @@ public final class JoinClient {
     return "the node is waiting for the nodes in --join: " + progress;
   }
 
+  /** Returns whether a founder has enlisted this process. */
+  public boolean isEnlisted() {
+    return source != null;
+  }
+
   private void queryNodes(List<HostAndPort> addresses) {
     SeedQueryResult.querySeeds(
         loop,
@@ -125,7 +130,7 @@ public final class JoinClient {
                 source = enlisted.source();
                 scheduleRetry(enlisted.progress());
               } else if (!(reply instanceof ControlMessage.Unavailable unavailable)) {
-                callback.accept(new Result(reply, source != null));
+                callback.accept(new Result(reply, isEnlisted()));
               } else if (index + 1 < addresses.size()) {
                 sendJoin(addresses, index + 1);
               } else {

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.controller.ClusterFounder;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
@@ -157,7 +158,13 @@ final class ClusterDiscovery {
             node.address()
                 + " is waiting to join too; --join must name a member, or the node prepared with 'cluster init'");
     port.setProgress(client::describeProgress);
-    serveControlRequests(clusterId, (request, callback) -> callback.accept(unavailable));
+    serveControlRequests(
+        clusterId,
+        (request, callback) ->
+            callback.accept(
+                request instanceof ControlMessage.ConfirmEnlistment && client.isEnlisted()
+                    ? new ControlMessage.Accepted()
+                    : unavailable));
     client.start();
     return NodeIdentity.storeJoinReply(disk, reply.join());
   }
@@ -185,17 +192,16 @@ final class ClusterDiscovery {
   }
 
   private @Nullable List<NodeInfo> collectNodes(FoundingRequest request) {
-    CompletableFuture<List<NodeInfo>> nodes = new CompletableFuture<>();
     ClusterFounder founder =
-        new ClusterFounder(
-            describeNode(), request.nodeCount(), request.replicationFactor(), nodes::complete);
+        new ClusterFounder(describeNode(), request.nodeCount(), request.replicationFactor());
     port.setProgress(founder::describeProgress);
     serveControlRequests("", founder);
     for (SeedQueryResult queryResult = queryNodes(listOtherSeeds());
         queryResult.addressesByClusterId().isEmpty();
         queryResult = queryNodes(listOtherSeeds())) {
-      if (queryResult.permitsFounding() && nodes.isDone()) {
-        return nodes.join();
+      List<NodeInfo> nodes = queryResult.permitsFounding() ? confirmNodes(founder) : List.of();
+      if (!nodes.isEmpty()) {
+        return nodes;
       }
       String seedProgress =
           queryResult.permitsFounding() ? "" : "; " + queryResult.describeUnreachableSeeds();
@@ -203,6 +209,13 @@ final class ClusterDiscovery {
       Uninterruptibles.sleepUninterruptibly(SEED_QUERY_INTERVAL);
     }
     return null;
+  }
+
+  private List<NodeInfo> confirmNodes(ClusterFounder founder) {
+    CompletableFuture<List<NodeInfo>> nodes = new CompletableFuture<>();
+    ControlClient client = new ControlClient(port.getLoop(), network, "");
+    port.getLoop().execute(() -> founder.confirmNodes(client, nodes::complete));
+    return nodes.join();
   }
 
   private void serveControlRequests(String clusterId, ControlSession.RequestHandler handler) {

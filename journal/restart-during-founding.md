@@ -1,0 +1,18 @@
+# A shard never started if all its nodes were down at the founding
+
+An independent model-run test of the operator's tools stopped enlisted nodes, started the last node, and restarted the others. 2 of 6 shards stayed
+unavailable with one replica, and 4 of 14 with three.
+
+**Cause.** Only the process that the founder has enlisted may create shards, but `ClusterFounder` counted its node forever.
+
+**Fix.** Just before the founding, the founder sends `ConfirmEnlistment` to each node, 64 at a time. It drops those that have stopped or
+restarted, and waits until enough have enlisted again. That also drops the old address of a node whose `--advertise` was corrected.
+
+**Rejected.** A file that records the enlistment: a restored copy of it would create a shard again, without its records.
+
+**Cost.** One request per node. A running node that does not answer within 2 s is dropped too, and enlists again within about 30 s.
+
+**Left open.** Nodes that stop after their confirmation, and before they have stored the first map, cannot be told from emptied ones.
+That file, with a single-use permission that each node must obtain from the founder's process, could cover them; it has not been tried.
+
+**Tests.** `FoundingRestartTest`, in which `nodeThatStopsAfterItsConfirmationCreatesItsShards` is an expected failure.
