@@ -1,6 +1,6 @@
 # A new machine can be taken for one whose stored name has U+FFFD
 
-Open, and no fix has been tried. An independent model-run test found this regression from the fix for
+Partly fixed. An independent model-run test found this regression from the fix for
 [stored machine names](argument-locale.md#stored-machine-names).
 
 **Trigger.** 0.1.0 or 0.2.0 ran `--machine 東京-1` in the POSIX locale, and `大阪-1` joins after the upgrade. With another zone, the join
@@ -9,7 +9,11 @@ is refused. With the same zone, the node joins as the old machine, and its resta
 **Cause.** The stored name has U+FFFD for each non-ASCII byte, so `ControlPlane.resolveMachineName` compares only the ASCII characters
 and the number of other bytes.
 
-**Fix left to try.** Record the original name in the cluster map when the old node starts with it, and then match joins exactly.
-Requiring an equal zone for a match is simpler, but fixes only the refused join.
+**Fix.** For such a match, the node that answers the join sends `ConfirmMachine` to the nodes of the stored machine, which compare the name
+with their `--machine`. The new machine is distinct if one of them refuses and none accepts.
 
-**Test.** `ClusterDiscoveryTest.newMachineIsDistinctFromOneStoredInThePosixLocale`, an expected failure.
+**Left open.** If none of them runs with `--machine`, the match stands, because two names for one machine could put two voters on it.
+Renaming the machine in the map would cover that, but a concurrent join or a forced recovery could leave it under both names.
+
+**Tests.** `ClusterDiscoveryTest.newMachineIsDistinctFromOneStoredInThePosixLocale`, and
+`newMachineIsDistinctFromOneWhoseOriginalNameIsUnknown`, an expected failure.

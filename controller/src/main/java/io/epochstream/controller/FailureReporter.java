@@ -35,6 +35,9 @@ public final class FailureReporter {
   private Cancellable timer;
   private int tickCount;
 
+  /** The successor that did not answer the latest ping, or 0. */
+  private int unreachableSuccessorId;
+
   public FailureReporter(ControlContext context) {
     this.context = context;
     timer = context.loop().schedule(context.settings().reportInterval().toNanos(), this::runTick);
@@ -42,6 +45,16 @@ public final class FailureReporter {
 
   public void close() {
     timer.cancel();
+  }
+
+  /** Returns the nodes whose health, as this node last observed it, differs from their record. */
+  public Set<Integer> listMisrecordedNodeIds() {
+    Set<Integer> nodeIds = new TreeSet<>(reportTicks.keySet());
+    NodeRecord successor = context.map().findLiveSuccessor(context.nodeId());
+    if (successor != null && successor.id() == unreachableSuccessorId && !isAlive(successor.id())) {
+      nodeIds.add(successor.id());
+    }
+    return nodeIds;
   }
 
   private void runTick() {
@@ -100,7 +113,10 @@ public final class FailureReporter {
               successor.info().address(),
               new ControlMessage.Ping(successor.id()),
               reply -> {
-                if (!(reply instanceof ControlMessage.Pong)) {
+                if (reply instanceof ControlMessage.Pong) {
+                  unreachableSuccessorId = 0;
+                } else {
+                  unreachableSuccessorId = successor.id();
                   reportNode(successor.id());
                 }
               });

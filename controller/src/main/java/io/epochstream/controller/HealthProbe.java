@@ -1,15 +1,16 @@
 package io.epochstream.controller;
 
+import com.google.common.collect.Streams;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.GroupStatus;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -27,9 +28,22 @@ public final class HealthProbe {
     this.context = context;
   }
 
-  /** Pings the members of the groups that may have no leader. A healthy cluster has none. */
-  public CompletableFuture<Map<Integer, ControlMessage>> pingLeaderlessGroups() {
-    return pingNodes(streamLeaderlessGroupMembers());
+  /**
+   * Pings the members of the groups that may have no leader. A healthy cluster has none.
+   *
+   * @param suspectIds the nodes whose health differs from their record. If there is one, the
+   *     controller may be down, so any group may have no leader
+   */
+  public CompletableFuture<Map<Integer, ControlMessage>> pingLeaderlessGroups(
+      Set<Integer> suspectIds) {
+    if (suspectIds.isEmpty()) {
+      return pingNodes(streamLeaderlessGroupMembers());
+    }
+    return pingNodes(
+        Streams.concat(
+            streamLeaderlessGroupMembers(),
+            streamGroupMembers(group -> suspectIds.stream().anyMatch(group.membership()::contains)),
+            context.map().streamMembers()));
   }
 
   /** Pings the suspects, and as many other members as the limit allows. */
@@ -43,8 +57,12 @@ public final class HealthProbe {
   }
 
   private Stream<NodeRecord> streamLeaderlessGroupMembers() {
+    return streamGroupMembers(this::mayLackLeader);
+  }
+
+  private Stream<NodeRecord> streamGroupMembers(Predicate<ShardDescriptor> groupFilter) {
     return context.map().getShards().stream()
-        .filter(this::mayLackLeader)
+        .filter(groupFilter)
         .flatMap(group -> group.membership().getMembers().stream())
         .map(context.map()::findNode)
         .filter(Objects::nonNull);
@@ -58,25 +76,13 @@ public final class HealthProbe {
   }
 
   private CompletableFuture<Map<Integer, ControlMessage>> pingNodes(Stream<NodeRecord> candidates) {
-    List<NodeRecord> nodes = candidates.distinct().limit(MAX_PINGED_NODES).toList();
-    if (nodes.isEmpty()) {
-      return CompletableFuture.completedFuture(Map.of());
-    }
-    Map<Integer, ControlMessage> replies = new HashMap<>();
     CompletableFuture<Map<Integer, ControlMessage>> result = new CompletableFuture<>();
-    for (NodeRecord node : nodes) {
-      context
-          .client()
-          .sendRequest(
-              node.info().address(),
-              new ControlMessage.Ping(node.id()),
-              reply -> {
-                replies.put(node.id(), reply);
-                if (replies.size() == nodes.size()) {
-                  result.complete(replies);
-                }
-              });
-    }
+    context
+        .client()
+        .sendToAll(
+            candidates.distinct().limit(MAX_PINGED_NODES).map(NodeRecord::info).toList(),
+            node -> new ControlMessage.Ping(node.id()),
+            result::complete);
     return result;
   }
 }

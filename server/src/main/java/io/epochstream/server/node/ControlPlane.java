@@ -32,7 +32,6 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.shard.ShardContext;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +58,7 @@ public final class ControlPlane {
   private final RejoinRequester rejoinRequester;
   private final ZoneRequester zoneRequester;
   private @Nullable QuarantineMonitor quarantineMonitor;
+  private @Nullable String configuredMachine;
 
   ControlPlane(
       ControlContext context,
@@ -107,6 +107,11 @@ public final class ControlPlane {
     quarantineMonitor = new QuarantineMonitor(context, quarantine, executor, this::isReady);
   }
 
+  /** Sets the value of {@code --machine}, which an earlier release may have stored with U+FFFD. */
+  void setConfiguredMachine(@Nullable String machine) {
+    configuredMachine = machine;
+  }
+
   /** Returns the handler for an inbound control connection. */
   public ConnectionHandler acceptConnection(Connection connection) {
     return new ControlSession(context.loop(), connection, clusterId, this::handleRequest, relay);
@@ -123,7 +128,7 @@ public final class ControlPlane {
    */
   public void fetchStatus(Consumer<Supplier<ClusterStatus>> callback) {
     var pings = healthProbe.pingMembers();
-    context.sendToController(
+    sendOperatorRequest(
         new ControlMessage.GetStatistics(),
         controllerReply -> {
           var unused =
@@ -140,7 +145,7 @@ public final class ControlPlane {
    */
   CompletableFuture<Integer> countUnavailableGroups() {
     return healthProbe
-        .pingLeaderlessGroups()
+        .pingLeaderlessGroups(failureReporter.listMisrecordedNodeIds())
         .thenApply(
             replies ->
                 replies.isEmpty()
@@ -170,7 +175,14 @@ public final class ControlPlane {
   /** Changes all of {@code nodeIds}. A refusal changes none. */
   void setNodeState(
       List<Integer> nodeIds, NodeRecord.State state, Consumer<ControlMessage> callback) {
-    context.sendToController(new ControlMessage.SetNodeState(nodeIds, state), callback);
+    sendOperatorRequest(new ControlMessage.SetNodeState(nodeIds, state), callback);
+  }
+
+  /** Replies before the operator's command times out, even if all voters are silent. */
+  private void sendOperatorRequest(ControlMessage request, Consumer<ControlMessage> callback) {
+    context
+        .client()
+        .sendHedgedToLeader(context.map(), ClusterMap.CONTROLLER_GROUP_ID, request, callback);
   }
 
   /**
@@ -255,7 +267,16 @@ public final class ControlPlane {
       callback.accept(
           new Unavailable("node " + context.nodeId() + " has a stopped history of the cluster"));
     } else if (request instanceof ControlMessage.Join join) {
-      callback.accept(answerJoin(join.node()));
+      resolveMachineName(
+          join.node(), candidate -> callback.accept(answerJoin(join.node(), candidate)));
+    } else if (request instanceof ControlMessage.ConfirmMachine query
+        && query.nodeId() == context.nodeId()
+        && configuredMachine != null
+        && configuredMachine.indexOf('\uFFFD') < 0) {
+      callback.accept(
+          configuredMachine.equals(query.machine())
+              ? new Accepted()
+              : new Refused("node " + context.nodeId() + " has --machine=" + configuredMachine));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
       callback.accept(
           new ControlMessage.Pong(
@@ -293,7 +314,7 @@ public final class ControlPlane {
    * node. This includes a removed node: a restarted replica probes it unless a checkpoint or a peer
    * shows that its removal has committed.
    */
-  private ControlMessage answerJoin(NodeInfo joiningNode) {
+  private ControlMessage answerJoin(NodeInfo joiningNode, NodeInfo candidate) {
     NodeRecord member = context.map().findNodeAt(joiningNode.address());
     if (member != null) {
       NodeInfo node = member.info();
@@ -304,7 +325,6 @@ public final class ControlPlane {
               "%s is node %d, with --machine=%s; use that value, or remove that node first"
                   .formatted(node.address(), node.id(), node.machine()));
     }
-    NodeInfo candidate = resolveMachineName(joiningNode);
     if (context
         .map()
         .streamMembers()
@@ -330,17 +350,43 @@ public final class ControlPlane {
     return new Unavailable("the controller has not assigned a node id yet");
   }
 
-  /** Returns {@code node} with the name under which the map has its machine, if it has one. */
-  private NodeInfo resolveMachineName(NodeInfo node) {
-    return context
-        .map()
-        .streamMembers()
-        .map(NodeRecord::info)
-        .filter(member -> NodeIdentity.matchesMachine(member, node.machine()))
-        .map(NodeInfo::machine)
-        .max(Comparator.comparing(node.machine()::equals))
-        .map(machine -> new NodeInfo(node.id(), node.address(), machine, node.zone()))
-        .orElse(node);
+  /**
+   * Passes {@code node} to {@code callback}, with the name under which the map has its machine. A
+   * stored name with U+FFFD matches several names, so the nodes of that machine are asked. If none
+   * knows, the match stands, because two names for one machine could put two voters on it.
+   */
+  private void resolveMachineName(NodeInfo node, Consumer<NodeInfo> callback) {
+    if (context.map().findNodeAt(node.address()) != null) {
+      callback.accept(node);
+      return;
+    }
+    List<NodeInfo> members =
+        context
+            .map()
+            .streamMembers()
+            .map(NodeRecord::info)
+            .filter(member -> NodeIdentity.matchesMachine(member, node.machine()))
+            .toList();
+    if (members.isEmpty()
+        || members.stream().map(NodeInfo::machine).anyMatch(node.machine()::equals)) {
+      callback.accept(node);
+      return;
+    }
+    context
+        .client()
+        .sendToAll(
+            members,
+            member -> new ControlMessage.ConfirmMachine(member.id(), node.machine()),
+            replies -> {
+              boolean isDistinct =
+                  replies.values().stream().anyMatch(Refused.class::isInstance)
+                      && replies.values().stream().noneMatch(Accepted.class::isInstance);
+              callback.accept(
+                  isDistinct
+                      ? node
+                      : new NodeInfo(
+                          node.id(), node.address(), members.get(0).machine(), node.zone()));
+            });
   }
 
   private void confirmRemoval(
