@@ -15,9 +15,13 @@ public final class RefusalCounts {
     return counts.get(code);
   }
 
+  public void recordRefusal(ErrorCode code) {
+    counts.incrementAndGet(code);
+  }
+
   void recordResponse(Response response) {
     if (response instanceof Response.Refused refusal) {
-      counts.incrementAndGet(refusal.code());
+      recordRefusal(refusal.code());
     }
   }
 }

@@ -47,6 +47,9 @@ public final class PortListener implements AutoCloseable {
      * Returns the endpoint for {@code service}, which is null for a connection without a preamble.
      */
     Endpoint selectEndpoint(@Nullable Service service);
+
+    /** Reports an HTTP connection that the listener refuses near the limit on open files. */
+    default void onHttpRefusal() {}
   }
 
   /**

@@ -149,6 +149,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     ConnectionLog.logFailure(channel.remoteAddress(), SOCKET_LIMIT_DETAIL);
     channel.config().setAutoRead(false);
     if (service == null) {
+      selector.onHttpRefusal();
       UnavailableResponder.sendResponse(channel, received, SOCKET_LIMIT_DETAIL);
     } else {
       channel.close();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SocketLimitTest {
@@ -21,6 +22,7 @@ class SocketLimitTest {
   void nearTheLimitOnlyNodesConnectUntilSocketsClose() throws IOException {
     byte[] http = "GET ".getBytes(UTF_8);
     byte[] peer = Unpooled.copyInt(Preamble.encode(Service.PEER)).array();
+    AtomicInteger refusalCount = new AtomicInteger();
     try (NettyEventLoop loop = new NettyEventLoop("accept");
         PortListener listener =
             PortListener.bind(
@@ -28,16 +30,26 @@ class SocketLimitTest {
                 HostAndPort.fromParts("127.0.0.1", 0),
                 TransportSecurity.NONE,
                 new SocketLimit(3),
-                service ->
-                    new PortListener.Endpoint(
+                new PortListener.EndpointSelector() {
+                  @Override
+                  public PortListener.Endpoint selectEndpoint(Service service) {
+                    return new PortListener.Endpoint(
                         loop,
-                        channel -> channel.writeAndFlush(Unpooled.buffer().writeByte(GREETING))))) {
+                        channel -> channel.writeAndFlush(Unpooled.buffer().writeByte(GREETING)));
+                  }
+
+                  @Override
+                  public void onHttpRefusal() {
+                    refusalCount.incrementAndGet();
+                  }
+                })) {
       try (Socket first = connect(listener, http);
           Socket second = connect(listener, http)) {
         assertThat(first.getInputStream().read()).isEqualTo(GREETING);
         assertThat(second.getInputStream().read()).isEqualTo(GREETING);
         try (Socket refused = connect(listener, http)) {
           assertThat(refused.getInputStream()).asString(UTF_8).contains("503", "open files");
+          assertThat(refusalCount).hasValue(1);
         }
         try (Socket node = connect(listener, peer)) {
           assertThat(node.getInputStream().read()).isEqualTo(GREETING);

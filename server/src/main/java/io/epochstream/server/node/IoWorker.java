@@ -6,7 +6,9 @@ import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.HttpSettings;
 import io.epochstream.gateway.http.PauseDetector;
+import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.SessionGroup;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.InProcessConnection;
@@ -37,6 +39,7 @@ final class IoWorker implements AutoCloseable {
   private final SessionGroup sessions;
   private final RoutingChannel channel;
   private final HttpGateway gateway;
+  private final RefusalCounts refusalCounts;
 
   IoWorker(
       NettyEventLoop loop,
@@ -77,7 +80,8 @@ final class IoWorker implements AutoCloseable {
     gateway.setIsolationCheck(node.getReplication()::isIsolated);
     gateway.setStarvationCheck(node.getReplication()::isStarvedUnlikePeers);
     gateway.setReplicaLocator(new NodeReplicaLocator(node, shardLoop, options.security.hasTls()));
-    gateway.setRefusalCounts(node.getHttpRefusalCounts());
+    refusalCounts = node.getHttpRefusalCounts();
+    gateway.setRefusalCounts(refusalCounts);
     gateway.setPauseCheck(pauseDetector::mayPredatePause);
     gateway.setAccessPolicy(security.createHttpPolicy());
     gateway.addRoute(
@@ -126,6 +130,7 @@ final class IoWorker implements AutoCloseable {
           if (security.getLimits().tryAdmitConnection(socket)) {
             gateway.installHandlers(socket.pipeline());
           } else {
+            refusalCounts.recordRefusal(ErrorCode.UNAVAILABLE);
             socket
                 .pipeline()
                 .addLast(new UnavailableResponder("the node has reached --max-connections"));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The node's port. It listens from the start of the process, so that {@code /healthz} is answered
  * while the node waits for its cluster or opens its data. Thread-safe.
  */
-final class NodePort implements AutoCloseable {
+final class NodePort implements EndpointSelector, AutoCloseable {
   private final NettyEventLoop loop;
   private final PortListener listener;
   private final ChannelGroup foundingSockets =
@@ -27,12 +27,13 @@ final class NodePort implements AutoCloseable {
   private volatile Supplier<String> progress = () -> "the node is starting";
   private volatile @Nullable Endpoint foundingEndpoint;
   private volatile @Nullable EndpointSelector nodeSelector;
+  private volatile Runnable httpRefusalListener = () -> {};
 
   NodePort(NettyEventLoop loop, HostAndPort address, TransportSecurity security)
       throws IOException {
     this.loop = loop;
     try {
-      listener = PortListener.bind(loop, address, security, this::selectEndpoint);
+      listener = PortListener.bind(loop, address, security, this);
     } catch (IOException e) {
       throw new IOException(
           e.getMessage() + "; --host must be a local address, and --port a free port", e);
@@ -64,7 +65,17 @@ final class NodePort implements AutoCloseable {
     nodeSelector = selector;
   }
 
-  private Endpoint selectEndpoint(@Nullable Service service) {
+  void setHttpRefusalListener(Runnable refusalListener) {
+    httpRefusalListener = refusalListener;
+  }
+
+  @Override
+  public void onHttpRefusal() {
+    httpRefusalListener.run();
+  }
+
+  @Override
+  public Endpoint selectEndpoint(@Nullable Service service) {
     EndpointSelector selector = nodeSelector;
     if (selector != null) {
       return selector.selectEndpoint(service);

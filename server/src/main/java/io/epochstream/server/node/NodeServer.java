@@ -10,6 +10,8 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.sun.management.OperatingSystemMXBean;
 import io.epochstream.gateway.http.PauseDetector;
+import io.epochstream.gateway.http.RefusalCounts;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -165,6 +167,11 @@ public final class NodeServer implements AutoCloseable {
         () ->
             controlPlane.monitorQuarantine(
                 dataDirectory.getQuarantine(), environment.bulkReadExecutor()));
+
+    shardLoop.execute(() -> controlPlane.setConfiguredMachine(options.machine));
+    RefusalCounts refusalCounts = node.getHttpRefusalCounts();
+    requireNonNull(port)
+        .setHttpRefusalListener(() -> refusalCounts.recordRefusal(ErrorCode.UNAVAILABLE));
 
     EventLoop watchdogLoop = startWatchdog(node, shardLoop, security);
     listen(node, shardLoop, security, new PauseDetector(watchdogLoop));

@@ -1,13 +1,19 @@
 package io.epochstream.server.security;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.channel.Channel;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Bounds a node's HTTP and client connections, and the memory of their requests. Thread-safe. */
 public final class ConnectionLimits {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionLimits.class);
+  private static final double WARNINGS_PER_SECOND = 0.1;
+
   /**
    * The budget is a small part of the heap, because a request is copied several times on its way to
    * the store.
@@ -16,6 +22,7 @@ public final class ConnectionLimits {
 
   private final int maxConnections;
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final RateLimiter warningLimiter = RateLimiter.create(WARNINGS_PER_SECOND);
   private final boolean requiresTokens;
   private final ReceiveBudget frameBudget = new ReceiveBudget(RECEIVE_BUDGET_BYTES);
 
@@ -41,6 +48,9 @@ public final class ConnectionLimits {
     if (connectionCount.incrementAndGet() > maxConnections
         && !ConnectionBudget.tryEvictPermitHolder(socket)) {
       connectionCount.decrementAndGet();
+      if (warningLimiter.tryAcquire()) {
+        LOG.warn("Refusing connections: the node has reached --max-connections={}", maxConnections);
+      }
       return false;
     }
     socket.closeFuture().addListener(closed -> connectionCount.decrementAndGet());

@@ -158,6 +158,22 @@ class ClusterDiscoveryTest {
 
     List<String> machines =
         fetchStatus(address).nodes().stream().map(node -> node.machine()).toList();
+    assertThat(machines).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void newMachineIsDistinctFromOneWhoseOriginalNameIsUnknown() throws Exception {
+    HostAndPort address = addresses.get(0);
+    List<HostAndPort> seeds = List.of(address);
+    new FoundingRequest(1, 1).writeTo(new FileDisk(getDataDirectory(address)));
+    startNode(address, seeds, "--machine=" + "\uFFFD".repeat(6) + "-1").join().close();
+    startNode(address, seeds, "--machine=\u6771\u4eac-1").join().close();
+    startNode(address, seeds).join();
+
+    startNode(addresses.get(1), seeds, "--machine=\u5927\u962a-1").join();
+
+    List<String> machines =
+        fetchStatus(address).nodes().stream().map(node -> node.machine()).toList();
     assertThat(machines).hasSize(2);
     KnownIssues.expectFailure(
         "A new machine can be taken for one whose stored name has U+FFFD",
