@@ -117,8 +117,6 @@ public record ClusterStatus(
             && underReplicatedCount == 0
             && health.countGroups(GroupHealth.AVAILABLE) == map.getShards().size()
             && shards.size() >= shardsPerNode * activeNodes.size()
-            && (shardsPerNode == 0
-                || activeNodes.stream().allMatch(node -> node.replicaCount() > 0))
             && nodes.stream()
                 .allMatch(
                     node ->

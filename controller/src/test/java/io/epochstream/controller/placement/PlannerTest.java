@@ -4,14 +4,19 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.controller.ClusterHealth;
+import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.NodeRecord.State;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
+import io.epochstream.controller.network.ControlMessage.Statistics;
+import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -127,6 +132,36 @@ final class PlannerTest {
     KnownIssues.expectFailure(
         "A very small zone is left out of some shards",
         () -> assertThat(listZoneCounts(fixture)).containsOnly(3L));
+  }
+
+  @Test
+  void clusterSettlesAfterGrowthInOneZone() {
+    PlannerFixture fixture = new PlannerFixture(3, 1, 3);
+    for (int round = 0; round < 2; round++) {
+      for (int i = 0; i < 4; i++) {
+        NodeInfo node = fixture.createNode();
+        assertThat(
+                fixture.planner.addNode(
+                    new NodeInfo(node.id(), node.address(), node.machine(), "zone0")))
+            .isNull();
+      }
+      fixture.runForSeconds(1);
+      assertThat(isSettled(fixture)).isFalse();
+      fixture.runForSeconds(59);
+      assertThat(isSettled(fixture)).isTrue();
+    }
+  }
+
+  private static boolean isSettled(PlannerFixture fixture) {
+    Statistics controller =
+        new Statistics(
+            new ControllerStatistics(1, 1, 0, 0, 0, 0),
+            Map.of(),
+            fixture.planner.hasPendingChanges(),
+            fixture.map.computeChecksum());
+    ClusterHealth health = new ClusterHealth(fixture.map, Map.of(), controller);
+    return ClusterStatus.fromHealth("cluster", health, PlannerSettings.DEFAULTS.shardsPerNode())
+        .settled();
   }
 
   private static PlannerFixture createZones(int... machineCounts) {
