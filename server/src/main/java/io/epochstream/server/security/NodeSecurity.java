@@ -218,6 +218,12 @@ public final class NodeSecurity implements AutoCloseable {
 
   private static SslContext createServerTls(SecurityOptions options) {
     try {
+      checkArgument(
+          !TlsKeyPairs.isMismatched(
+              requireNonNull(options.tlsCertificateFile), requireNonNull(options.tlsKeyFile)),
+          "%s does not match the first certificate of %s",
+          options.tlsKeyFile,
+          options.tlsCertificateFile);
       return SslContextBuilder.forServer(
               requireNonNull(options.tlsCertificateFile).toFile(),
               requireNonNull(options.tlsKeyFile).toFile())

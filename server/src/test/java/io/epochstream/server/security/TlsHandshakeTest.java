@@ -1,6 +1,7 @@
 package io.epochstream.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.net.HostAndPort;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -40,6 +41,27 @@ class TlsHandshakeTest {
       client.finishAndReleaseAll();
       server.finishAndReleaseAll();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RSA, 2048, RSA, 2048", "EC, 256, EC, 256", "EC, 256, EC, 384", "EC, 256, RSA, 2048"})
+  void keyOfAnotherCertificateIsRefused(
+      String certificateAlgorithm,
+      int certificateBits,
+      String keyAlgorithm,
+      int keyBits,
+      @TempDir Path keyDirectory)
+      throws Exception {
+    SecurityOptions options =
+        CommandLine.populateCommand(
+            new SecurityOptions(),
+            TestKeys.generateKeys(directory, certificateAlgorithm, certificateBits)
+                .getOptions("tls-certificate")[0],
+            TestKeys.generateKeys(keyDirectory, keyAlgorithm, keyBits).getOptions("tls-key")[0]);
+
+    assertThatThrownBy(() -> new NodeSecurity(options, "127.0.0.1").close())
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("--tls-key", "does not match the first certificate");
   }
 
   private static void transferOutput(EmbeddedChannel source, EmbeddedChannel target) {
