@@ -1,9 +1,12 @@
 package io.epochstream.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.protocol.Epoch;
@@ -11,7 +14,10 @@ import io.epochstream.server.security.Credentials;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.URI;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -150,9 +156,17 @@ final class ClusterApi {
     for (int sendCount = 1; sendCount <= maxSendCount; sendCount++) {
       Thread.sleep(sendCount > urls.size() ? RESEND_DELAY_MS : 0);
       String url = urls.get(urlIndex);
+      URI baseUri;
+      try {
+        baseUri = resolveUri(NodeUrl.parse(url));
+      } catch (UnknownHostException e) {
+        failures.add(url + ": " + e + " (correct --url or EPOCHSTREAM_URL)");
+        urlIndex = (urlIndex + 1) % urls.size();
+        continue;
+      }
       HttpRequest.Builder request =
           credentials
-              .createHttpRequest(NodeUrl.parse(url).toUri().resolve(path))
+              .createHttpRequest(baseUri.resolve(path))
               .timeout(isIdempotent ? RESEND_TIMEOUT : CLUSTER_CHANGE_TIMEOUT);
       customizer.accept(request);
       boolean isCommand = !request.build().method().equals("GET");
@@ -183,6 +197,26 @@ final class ClusterApi {
       urlIndex = (urlIndex + 1) % urls.size();
     }
     throw new IOException("no node answered: " + String.join("; ", failures));
+  }
+
+  /**
+   * Replaces a host name that the JDK's HTTP client rejects, such as {@code db_1}, with its
+   * address.
+   */
+  private static URI resolveUri(NodeUrl url) throws UnknownHostException {
+    URI uri = url.toUri();
+    if (uri.getHost() != null) {
+      return uri;
+    }
+    String host = url.address().getHost();
+    checkArgument(
+        !url.usesTls(),
+        "--url has the host '%s', but TLS requires a valid DNS name, without an underscore; use another name or an IP address of the certificate",
+        host);
+    String address = InetAddresses.toAddrString(InetAddress.getByName(host));
+    return new NodeUrl(
+            /* usesTls= */ false, HostAndPort.fromParts(address, url.address().getPort()))
+        .toUri();
   }
 
   /** Other refusals apply to every copy, or report a state that includes their effects. */

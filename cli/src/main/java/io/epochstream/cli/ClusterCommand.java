@@ -3,12 +3,14 @@ package io.epochstream.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Stopwatch;
 import io.epochstream.controller.ClusterHealth.NodeHealth;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ClusterStatus.NodeStatus;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.placement.DiskState;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Parameters;
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 500;
   private static final int MAX_CHANGE_SEND_COUNT = 10;
+  private static final Duration CHANGE_RESEND_TIMEOUT = Duration.ofSeconds(10);
 
   record Progress(List<Integer> nodeIds, int remainingReplicaCount, boolean complete) {}
 
@@ -228,7 +231,10 @@ final class ClusterCommand {
       throws IOException, InterruptedException {
     String parameter = nodeIds.stream().map(String::valueOf).collect(Collectors.joining(","));
     JsonNode result =
-        sendChange(new ClusterApi(options), "/v1/cluster/" + action + "?node=" + parameter);
+        sendChange(
+            new ClusterApi(options),
+            "/v1/cluster/" + action + "?node=" + parameter,
+            CHANGE_RESEND_TIMEOUT);
     Iterable<JsonNode> changes = result.isArray() ? result : List.of(result);
     for (JsonNode change : changes) {
       options.printResult(
@@ -236,17 +242,26 @@ final class ClusterCommand {
     }
   }
 
-  /** Resends after a 503, with which a node answers at once during the controller's election. */
-  private static JsonNode sendChange(ClusterApi api, String path)
+  /**
+   * Resends after a 503, with which a node answers at once during the controller's election, and
+   * after a proxy's 502 or 504. A refusal after {@code resendTimeout} is final once each URL has
+   * been tried.
+   */
+  static JsonNode sendChange(ClusterApi api, String path, Duration resendTimeout)
       throws IOException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     for (int sendCount = 1; ; sendCount++) {
       try {
         return api.sendRequest("POST", path);
       } catch (ClusterApi.RefusedException e) {
-        if (e.status != 503 && sendCount > 1) {
+        boolean isRetryable = e.status >= 502 && e.status <= 504;
+        if (!isRetryable && sendCount > 1) {
           throw new IOException("the result is unknown; the resent request got " + e.getMessage());
         }
-        if (e.status != 503 || sendCount == MAX_CHANGE_SEND_COUNT) {
+        if (!isRetryable
+            || sendCount == MAX_CHANGE_SEND_COUNT
+            || (sendCount >= api.listUrls().size()
+                && stopwatch.elapsed().compareTo(resendTimeout) >= 0)) {
           throw e;
         }
       }
