@@ -11,5 +11,9 @@ Each end of a connection between nodes checks every 2 s that the secret which th
 
 **Cost.** A map entry per client connection. The last step of rotating a cluster secret reconnects the nodes once.
 
+**Left open.** In an independent model-run test of the operator's tools, that reconnection gave 503 to 2 of 10,293 requests; 0.2.0 gave none.
+A connection proves one secret, at its start. Keeping it needs a second proof within the framed protocol, which has not been tried.
+`ClusterSecretRotationTest` is an expected failure.
+
 **Tests.** `ConnectionLifetimeTest.removingAKeyEndsOnlyTheConnectionsThatItAdmitted`,
 `NodeHandshakeTest.removingItsSecretAtEitherEndClosesAConnection`.
