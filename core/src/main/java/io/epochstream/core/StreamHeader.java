@@ -23,7 +23,11 @@ final class StreamHeader {
    *
    * @param plainProducer the position of the plain append that closed it, whose resend must succeed
    */
-  record Closure(String reason, long closedAtMs, @Nullable PlainProducer plainProducer) {}
+  record Closure(String reason, long closedAtMs, @Nullable PlainProducer plainProducer) {
+    int countCharacters() {
+      return reason.length() + (plainProducer == null ? 0 : plainProducer.id().length());
+    }
+  }
 
   /** 0 if the stream does not exist. */
   final long incarnation;

@@ -26,6 +26,9 @@ public final class StreamState {
   /** The heap size of a cached stream without its strings and producers. */
   private static final int STREAM_BYTES = 550;
 
+  /** The heap size of an {@link AttemptDecision} without the characters of its producer. */
+  private static final int OUTCOME_BYTES = 130;
+
   private final String name;
   final ProducerTable producers;
   StreamHeader header;
@@ -196,8 +199,16 @@ public final class StreamState {
             + header.contentType.length()
             + header.reference.length()
             + (header.streamSequence == null ? 0 : header.streamSequence.length())
-            + (header.closure == null ? 0 : header.closure.reason().length());
-    return STREAM_BYTES + 2L * characterCount + getActiveProducerBytes() + producers.getIdleBytes();
+            + (header.closure == null ? 0 : header.closure.countCharacters());
+    long outcomeBytes = 0;
+    for (AttemptDecision outcome : header.finalOutcomes) {
+      outcomeBytes += OUTCOME_BYTES + 2L * outcome.producer().length();
+    }
+    return STREAM_BYTES
+        + 2L * characterCount
+        + outcomeBytes
+        + getActiveProducerBytes()
+        + producers.getIdleBytes();
   }
 
   /** Returns the heap size of the active producers, without which the stream cannot be loaded. */

@@ -80,6 +80,21 @@ class BoundedStateTest {
   }
 
   @Test
+  void sizeEstimateIncludesTheProducerNamesOfRecentOutcomes() {
+    for (int task = 1; task <= AttemptDecision.HISTORY_LENGTH; task++) {
+      replica.writeCommitted(withProducer(createId(1, task, 1), "p".repeat(1000) + task));
+    }
+    StreamState loaded = RowCodec.decodeStream(STREAM, RowCodec.encodeStream(replica.stream));
+    long nameBytes =
+        loaded.header.finalOutcomes.stream()
+            .mapToLong(outcome -> outcome.producer().length())
+            .sum();
+    assertThat(nameBytes).isGreaterThan(8000);
+
+    assertThat(loaded.estimateBytes()).isGreaterThan(nameBytes);
+  }
+
+  @Test
   void openReplyListsOnlyTheOldestPreparedAttempts() {
     List<AttemptId> children = new ArrayList<>();
     for (int child = 0; child < Response.Opened.MAX_LISTED_ATTEMPTS + 5; child++) {
