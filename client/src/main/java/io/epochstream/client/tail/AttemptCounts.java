@@ -20,6 +20,7 @@ final class AttemptCounts {
   private @Nullable String latestProducer;
   private @Nullable Epoch latestEpoch;
   private long latestCount;
+  private long nameCharacterCount;
   private @Nullable Map<AttemptKey, Long> otherCounts;
 
   /** Returns 0 for an absent attempt. */
@@ -33,6 +34,7 @@ final class AttemptCounts {
   void setCount(String producer, Epoch epoch, long count) {
     if (!isLatest(producer, epoch)) {
       vacateLatest(new AttemptKey(producer, epoch));
+      nameCharacterCount += producer.length();
     }
     // A local replica passes the same instances again, so their comparison reads neither.
     latestProducer = producer;
@@ -44,9 +46,11 @@ final class AttemptCounts {
   boolean removeAttempt(AttemptKey key) {
     if (isLatest(key.producer(), key.epoch())) {
       latestProducer = null;
-      return true;
+    } else if (otherCounts == null || otherCounts.remove(key) == null) {
+      return false;
     }
-    return otherCounts != null && otherCounts.remove(key) != null;
+    nameCharacterCount -= key.producer().length();
+    return true;
   }
 
   /** Returns a copy of the attempts, least recently updated first. */
@@ -59,8 +63,11 @@ final class AttemptCounts {
     return keys;
   }
 
-  int getAttemptCount() {
-    return (latestProducer == null ? 0 : 1) + (otherCounts == null ? 0 : otherCounts.size());
+  /** Returns the heap size of the producer names, plus {@code bytesPerAttempt} for each attempt. */
+  long estimateBytes(int bytesPerAttempt) {
+    long attemptCount =
+        (latestProducer == null ? 0L : 1L) + (otherCounts == null ? 0 : otherCounts.size());
+    return attemptCount * bytesPerAttempt + Character.BYTES * nameCharacterCount;
   }
 
   boolean isEmpty() {
@@ -70,6 +77,7 @@ final class AttemptCounts {
   void clear() {
     latestProducer = null;
     otherCounts = null;
+    nameCharacterCount = 0;
   }
 
   private boolean isLatest(String producer, Epoch epoch) {

@@ -51,8 +51,8 @@ final class DeliveredState {
     return provisionalCounts.getCount(producer, epoch);
   }
 
-  int getProvisionalAttemptCount() {
-    return provisionalCounts.getAttemptCount();
+  long estimateAttemptBytes(int bytesPerAttempt) {
+    return provisionalCounts.estimateBytes(bytesPerAttempt);
   }
 
   boolean hasProvisionalRecords() {

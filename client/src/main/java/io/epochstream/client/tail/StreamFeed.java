@@ -2,6 +2,7 @@ package io.epochstream.client.tail;
 
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -10,6 +11,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +29,12 @@ import org.jspecify.annotations.Nullable;
 final class StreamFeed implements ClusterChannel.Subscriber {
   /** The events that a read returned, or its refusal. */
   record Page(List<TailEvent> events, long sizeBytes, Response.@Nullable Refused refusal) {}
+
+  /** The estimated size of an entry of {@link #stagedCounts}, without its producer's characters. */
+  private static final int ATTEMPT_BYTES = 160;
+
+  private static final Response.Refused MEMORY_EXHAUSTED =
+      new Response.Refused(ErrorCode.OVERLOADED, MemoryAccount.EXHAUSTED_DETAIL);
 
   private final EventLoop loop;
   private final ClusterChannel channel;
@@ -47,6 +55,8 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private long replacedIncarnation;
   private long snapshotCount;
   private long nextOffset;
+  private long estimatedBytes;
+  private long chargedBytes;
   private TailEvent.@Nullable End end;
   private boolean closed;
 
@@ -78,7 +88,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     return incarnation;
   }
 
-  /** Returns the stream's metadata in the last snapshot, or null if that had none. */
+  /**
+   * Returns the stream's metadata in the last snapshot, without its reference, or null if that had
+   * none.
+   */
   @Nullable StreamInfo getSnapshotInfo() {
     return snapshotInfo;
   }
@@ -115,6 +128,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     cursors.remove(cursor);
     cursorList = null;
     if (cursors.isEmpty()) {
+      if (chargedBytes > 0) {
+        boolean unused = cursor.getListener().tryAddFeedBytes(-chargedBytes);
+        chargedBytes = 0;
+      }
       close();
     }
   }
@@ -179,6 +196,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
               stream, staged.producer(), staged.epoch(), staged.sequence(), staged.records());
       stagedCounts.setCount(
           event.producer(), event.epoch(), staged.sequence() + staged.records().getRecordCount());
+      updateCharge();
       if (staged.records().getSizeBytes() <= ResponseSize.MAX_SMALL_BYTES) {
         List<TailCursor> readers = getCursors();
         for (int i = 0; i < readers.size(); i++) {
@@ -192,10 +210,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     } else if (change instanceof StreamChange.Withdrawn withdrawn) {
       var event = new TailEvent.Withdraw(stream, withdrawn.producer(), withdrawn.epoch());
       stagedCounts.removeAttempt(event.attemptKey());
+      updateCharge();
       getCursors().forEach(cursor -> cursor.onWithdrawn(event));
     } else if (change instanceof StreamChange.Ended ended) {
       stagedCounts.clear();
       end = new TailEvent.End(stream, ended.offset(), ended.reason());
+      updateCharge();
       getCursors().forEach(TailCursor::advance);
     } else {
       applySnapshot((StreamChange.Snapshot) change);
@@ -222,6 +242,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             stream, change.producer(), change.epoch(), change.offset(), change.recordCount());
     stagedCounts.removeAttempt(commit.attemptKey());
     nextOffset = change.offset() + change.recordCount();
+    updateCharge();
     RecordBatch batch = change.records();
     TailEvent.Records records =
         batch == null
@@ -238,7 +259,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   }
 
   private void applySnapshot(StreamChange.Snapshot change) {
-    StreamInfo info = change.stream();
+    StreamInfo info = removeReference(change.stream());
     snapshotInfo = info;
     incarnation = info == null ? 0 : info.incarnation();
     replacedIncarnation = change.replacedIncarnation();
@@ -250,11 +271,52 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     for (StreamChange.StagedAttempt attempt : change.attempts()) {
       stagedCounts.setCount(attempt.producer(), attempt.epoch(), attempt.recordCount());
     }
+    updateCharge();
     ttlRenewer.cancel();
     if (info != null && !closed) {
       ttlRenewer = TtlRenewer.start(loop, channel, info);
     }
     getCursors().forEach(TailCursor::onSnapshot);
+  }
+
+  private @Nullable StreamInfo removeReference(@Nullable StreamInfo info) {
+    return info == null
+        ? null
+        : new StreamInfo(
+            stream,
+            info.incarnation(),
+            info.contentType(),
+            info.firstOffset(),
+            info.nextOffset(),
+            info.closed(),
+            info.endReason(),
+            info.expiry(),
+            /* reference= */ "",
+            info.undecidedAttemptCount(),
+            info.idleMs());
+  }
+
+  /**
+   * Charges the attempts and strings through the first cursor that can, and fails those before it.
+   */
+  private void updateCharge() {
+    long sizeBytes =
+        stagedCounts.estimateBytes(ATTEMPT_BYTES)
+            + (snapshotInfo == null ? 0 : 2L * snapshotInfo.contentType().length())
+            + (end == null ? 0 : 2L * end.reason().length());
+    if (sizeBytes == estimatedBytes) {
+      return;
+    }
+    estimatedBytes = sizeBytes;
+    for (TailCursor cursor : getCursors()) {
+      TailListener listener = cursor.getListener();
+      long addedBytes = Math.max(0, sizeBytes - listener.getUnchargedFeedBytes()) - chargedBytes;
+      if (addedBytes == 0 || listener.tryAddFeedBytes(addedBytes)) {
+        chargedBytes += addedBytes;
+        return;
+      }
+      cursor.fail(MEMORY_EXHAUSTED);
+    }
   }
 
   @Override

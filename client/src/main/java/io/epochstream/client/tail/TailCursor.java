@@ -38,8 +38,8 @@ public final class TailCursor implements Cancellable {
   private final DeliveredState delivered;
   private final PageSizer pageSizer = new PageSizer();
 
-  /** The content type that the listener knows. */
-  private String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
+  /** Whether the content type that the listener knows is the default one. */
+  private boolean hasDefaultContentType = true;
 
   private long maxDeletedIncarnation;
   private long initialTailOffset;
@@ -93,9 +93,16 @@ public final class TailCursor implements Cancellable {
     return delivered.getPosition();
   }
 
-  /** Returns the number of undecided attempts with delivered records. Each takes memory. */
-  public int getProvisionalAttemptCount() {
-    return delivered.getProvisionalAttemptCount();
+  /**
+   * Returns the heap size of the undecided attempts with delivered records, if each takes {@code
+   * bytesPerAttempt} besides its producer name.
+   */
+  public long estimateAttemptBytes(int bytesPerAttempt) {
+    return delivered.estimateAttemptBytes(bytesPerAttempt);
+  }
+
+  TailListener getListener() {
+    return listener;
   }
 
   /**
@@ -197,7 +204,7 @@ public final class TailCursor implements Cancellable {
   private void bindIncarnation(StreamInfo info, long offset) {
     boolean created = started && delivered.getIncarnation() == 0;
     if (created || !started) {
-      contentType = info.contentType();
+      hasDefaultContentType = info.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE);
     }
     delivered.setPosition(new TailPosition(info.incarnation(), offset));
     if (created && !closed) {
@@ -215,9 +222,9 @@ public final class TailCursor implements Cancellable {
         && !closed
         && info != null
         && info.incarnation() == delivered.getIncarnation()
-        && contentType.equals(ContentKind.DEFAULT_CONTENT_TYPE)
-        && !info.contentType().equals(contentType)) {
-      contentType = info.contentType();
+        && hasDefaultContentType
+        && !info.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE)) {
+      hasDefaultContentType = false;
       listener.onCreated(info);
     }
   }
@@ -335,8 +342,9 @@ public final class TailCursor implements Cancellable {
     }
     // Either the stream was created or deleted, or the feed lags and another snapshot will follow.
     boolean incarnationsDiffer = delivered.getIncarnation() != feed.getIncarnation();
-    // An incarnation may have existed between two snapshots of an absent stream.
-    boolean mayHaveMissedStream = feed.getIncarnation() == 0 && feed.getSnapshotCount() > 1;
+    // An incarnation may have existed between the last description and a snapshot of an absent
+    // stream.
+    boolean mayHaveMissedStream = feed.getIncarnation() == 0;
     if ((incarnationsDiffer || mayHaveMissedStream)
         && describedSnapshotCount != feed.getSnapshotCount()) {
       describeStream();

@@ -20,11 +20,27 @@ public interface TailListener {
 
   /**
    * Reports the creation of the stream that the cursor waited for, or the content type of a stream
-   * that an abort had created without one. Both precede the stream's first record.
+   * that an abort had created without one. Both precede the stream's first record. Here and in
+   * {@link #onStart}, {@code stream} may lack its reference.
    */
   default void onCreated(StreamInfo stream) {}
 
   void onEvent(TailEvent event);
+
+  /**
+   * Returns the size up to which a feed's attempts and strings need no {@link #tryAddFeedBytes}.
+   */
+  default long getUnchargedFeedBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * Charges memory that all cursors of the stream and view share, or returns false to fail this
+   * cursor. A negative {@code byteCount} releases the charge of any listener of the hub.
+   */
+  default boolean tryAddFeedBytes(long byteCount) {
+    return true;
+  }
 
   /**
    * Ends the cursor: with {@code OFFSET_TRIMMED}, {@code STREAM_REPLACED}, {@code STREAM_NOT_FOUND}

@@ -73,6 +73,18 @@ class AbsentStreamTest {
   }
 
   @Test
+  void reportsAnIncarnationThatItMissedBeforeItsFirstSnapshot() {
+    stream.omitsFirstSnapshot = true;
+    CheckingReader reader = openReader(stream, hub);
+    createWithRecords(stream, 1);
+    stream.deleteStream();
+    stream.failOver();
+    stream.runUntilIdle();
+
+    assertRefused(reader, ErrorCode.STREAM_NOT_FOUND);
+  }
+
+  @Test
   void ignoresAnEarlierIncarnationInALaggingFeed() {
     for (int seed = 0; seed < 200; seed++) {
       FakeStream lagging = new FakeStream(seed);

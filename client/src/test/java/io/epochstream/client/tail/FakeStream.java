@@ -54,6 +54,7 @@ final class FakeStream implements ClusterChannel, EventLoop {
   private boolean exists;
   private @Nullable String endReason;
   int firstOffset;
+  boolean omitsFirstSnapshot;
 
   FakeStream(long seed) {
     random = new SplittableRandom(seed);
@@ -207,7 +208,9 @@ final class FakeStream implements ClusterChannel, EventLoop {
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
     Subscription subscription = new Subscription(provisional, subscriber, new ArrayDeque<>());
     subscriptions.add(subscription);
-    addSnapshot(subscription);
+    if (!omitsFirstSnapshot) {
+      addSnapshot(subscription);
+    }
     return () -> subscriptions.remove(subscription);
   }
 

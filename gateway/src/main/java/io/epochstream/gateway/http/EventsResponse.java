@@ -33,9 +33,6 @@ final class EventsResponse {
   /** A name is held as a string and as JSON. */
   private static final int BYTES_PER_NAME_CHARACTER = 6;
 
-  /** A reader's state for undecided attempts is charged in blocks of this many. */
-  private static final int ATTEMPTS_PER_BLOCK = 32;
-
   /** The estimated size of an attempt's entries in the cursor and the text aligner. */
   private static final int ATTEMPT_BYTES = 192;
 
@@ -43,6 +40,7 @@ final class EventsResponse {
   private final SseWriter writer;
   private final EventEncoder encoder;
   private final List<String> streams;
+  private final int unchargedBytesPerStream;
   private final EventId eventId;
   private final TailView view;
   private final boolean reportsCaughtUp;
@@ -58,6 +56,7 @@ final class EventsResponse {
     this.writer = new SseWriter(exchange, sseContext);
     this.encoder = encoder;
     this.streams = parseStreams(exchange);
+    this.unchargedBytesPerStream = TailRegistry.computeUnchargedBytes(streams.size());
     this.eventId = new EventId(streams);
     this.view =
         request.getChoiceParameter("view", "committed", "provisional").equals("provisional")
@@ -126,6 +125,7 @@ final class EventsResponse {
           tails.openCursor(
               exchange,
               stream,
+              streams.size(),
               new StreamListener(
                   index,
                   cursors.size(),
@@ -196,7 +196,7 @@ final class EventsResponse {
     private final TextEventAligner textAligner = new TextEventAligner();
     private ContentKind kind = ContentKind.JSON;
     private @Nullable String unreportedContentType;
-    private int chargedBlockCount;
+    private long chargedBytes;
 
     StreamListener(int streamIndex, int cursorIndex, TailPosition startPosition) {
       this.startPosition = startPosition;
@@ -232,6 +232,9 @@ final class EventsResponse {
       kind = ContentKind.of(stream.contentType());
       unreportedContentType = reportsContentType ? stream.contentType() : null;
       updateEventId(/* ended= */ false);
+      if (!tryUpdateCharge()) {
+        sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
+      }
     }
 
     private void updateEventId(boolean ended) {
@@ -251,7 +254,7 @@ final class EventsResponse {
       if (event instanceof TailEvent.CaughtUp && !reportsCaughtUp) {
         return;
       }
-      if (!tryChargeAttempts()) {
+      if (!tryUpdateCharge()) {
         sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
         return;
       }
@@ -293,12 +296,16 @@ final class EventsResponse {
       writeId();
     }
 
-    private boolean tryChargeAttempts() {
-      int blockCount = cursors.get(cursorIndex).getProvisionalAttemptCount() / ATTEMPTS_PER_BLOCK;
-      long addedBytes =
-          (long) (blockCount - chargedBlockCount) * ATTEMPTS_PER_BLOCK * ATTEMPT_BYTES;
-      chargedBlockCount = blockCount;
-      return addedBytes == 0 || exchange.tryAddStateBytes(addedBytes);
+    private boolean tryUpdateCharge() {
+      long sizeBytes =
+          cursors.get(cursorIndex).estimateAttemptBytes(ATTEMPT_BYTES)
+              + (unreportedContentType == null ? 0 : 2L * unreportedContentType.length());
+      long addedBytes = Math.max(0, sizeBytes - unchargedBytesPerStream) - chargedBytes;
+      if (addedBytes != 0 && !exchange.tryAddStateBytes(addedBytes)) {
+        return false;
+      }
+      chargedBytes += addedBytes;
+      return true;
     }
 
     @Override

@@ -39,6 +39,11 @@ final class TailRegistry {
   /** A name is held as a string of up to two bytes per character, here and at the replica. */
   private static final int BYTES_PER_NAME_CHARACTER = 4;
 
+  /** Fits one attempt with a short producer name, and a short content type. */
+  private static final int UNCHARGED_BYTES_PER_STREAM = 256;
+
+  private static final int UNCHARGED_BYTES_PER_CONNECTION = 3 << 10;
+
   private record FeedKey(String stream, TailView view) {}
 
   private final TailHub hub;
@@ -86,6 +91,14 @@ final class TailRegistry {
         });
   }
 
+  /**
+   * Returns the size of the attempts and strings that count as part of the fixed size of a feed or
+   * a cursor, so that a full pool ends no ordinary tail.
+   */
+  static int computeUnchargedBytes(int streamCount) {
+    return UNCHARGED_BYTES_PER_STREAM + UNCHARGED_BYTES_PER_CONNECTION / streamCount;
+  }
+
   private static long estimateFeedBytes(String stream) {
     return FEED_BYTES + (long) BYTES_PER_NAME_CHARACTER * stream.length();
   }
@@ -96,12 +109,24 @@ final class TailRegistry {
       String stream,
       TailListener listener,
       BiFunction<TailHub, TailListener, TailCursor> factory) {
-    DetachableListener detachable = new DetachableListener(listener);
+    return openCursor(exchange, stream, /* streamCount= */ 1, listener, factory);
+  }
+
+  /** Opens the cursor of one of the {@code streamCount} streams of {@code exchange}. */
+  TailCursor openCursor(
+      HttpExchange exchange,
+      String stream,
+      int streamCount,
+      TailListener listener,
+      BiFunction<TailHub, TailListener, TailCursor> factory) {
+    DetachableListener detachable =
+        new DetachableListener(listener, exchange.getAccount(), computeUnchargedBytes(streamCount));
     TailCursor cursor = factory.apply(hub, detachable);
     exchange.cancelOnFinish(
         () -> {
           cursor.cancel();
           detachable.delegate = null;
+          detachable.account = null;
           chargeCancelledCursor(stream);
         });
     return cursor;
@@ -120,9 +145,23 @@ final class TailRegistry {
   /** Keeps a cancelled cursor from retaining its response, and thereby its closed channel. */
   private static final class DetachableListener implements TailListener {
     @Nullable TailListener delegate;
+    @Nullable MemoryAccount account;
+    private final int unchargedFeedBytes;
 
-    DetachableListener(TailListener delegate) {
+    DetachableListener(TailListener delegate, MemoryAccount account, int unchargedFeedBytes) {
       this.delegate = delegate;
+      this.account = account;
+      this.unchargedFeedBytes = unchargedFeedBytes;
+    }
+
+    @Override
+    public long getUnchargedFeedBytes() {
+      return unchargedFeedBytes;
+    }
+
+    @Override
+    public boolean tryAddFeedBytes(long byteCount) {
+      return account != null && account.tryAddSharedBytes(byteCount);
     }
 
     @Override

@@ -30,6 +30,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -168,6 +169,31 @@ class RequestMemoryTest {
     for (int i = 0; i < 12; i++) {
       assertThat(startReader(openSocket(), "")).startsWith("HTTP/1.1 200");
     }
+  }
+
+  @Test
+  void referencesOfTailedStreamsAreChargedOrNotRetained() {
+    EmbeddedChannel socket = openSocket();
+    assertThat(startReader(socket, "")).startsWith("HTTP/1.1 200");
+    List<WeakReference<String>> references = new ArrayList<>();
+    int referenceBytes = 8000;
+    for (int i = 0; i < 100; i++) {
+      String name = ((Query.StreamQuery) cluster.requests.get(i)).stream();
+      String reference = "\u20ac" + "r".repeat(referenceBytes / Character.BYTES);
+      references.add(new WeakReference<>(reference));
+      var stream =
+          new StreamInfo(name, 1, "text/plain", 0, 0, false, null, Expiry.NEVER, reference, 0, 0);
+      cluster.subscribers.get(i).onChange(new StreamChange.Snapshot(stream, List.of()));
+    }
+    readText(socket);
+    System.gc();
+    long retainedCount = references.stream().filter(weak -> weak.get() != null).count();
+
+    boolean exceedsPool =
+        ConnectionBudget.getAccount(openSocket())
+            .tryAddBytes(POOL_BYTES - retainedCount * referenceBytes);
+
+    assertThat(exceedsPool && socket.isOpen()).isFalse();
   }
 
   @Test
@@ -381,6 +407,90 @@ class RequestMemoryTest {
     }
 
     assertThat(lastText).contains("event: failure", "OVERLOADED");
+  }
+
+  @Test
+  void attemptsOfManyStreamsAreChargedToTheirReader() {
+    EmbeddedChannel socket = openSocket();
+    sendText(socket, createEventsRequest("").replace("?", "?view=provisional&"));
+    for (int i = 0; i < 100; i++) {
+      StreamInfo stream =
+          createTextStream(((Query.StreamQuery) cluster.requests.get(i)).stream(), 0);
+      cluster.subscribers.get(i).onChange(new StreamChange.Snapshot(stream, List.of()));
+      cluster.sendResponse(new Response.Described(stream));
+    }
+    assertThat(readText(socket)).startsWith("HTTP/1.1 200");
+
+    // The producer names alone take three times POOL_BYTES.
+    RecordBatch records = RecordBatch.ofStrings("a");
+    String lastText = "";
+    for (int i = 0; i < 3000 && !lastText.contains("failure"); i++) {
+      var staged = new StreamChange.Staged("p".repeat(1000) + i, EPOCH, 0, records);
+      cluster.subscribers.get(i % 100).onChange(staged);
+      cluster.advanceTime(Duration.ofMillis(50));
+      lastText = readText(socket);
+    }
+    String lastEvent = lastText;
+    assertThat(lastEvent).contains("event: ");
+
+    assertThat(lastEvent).contains("event: failure", "OVERLOADED");
+  }
+
+  /** The cursors are paused, because the descriptions are unanswered. */
+  @ParameterizedTest
+  @ValueSource(strings = {"attempts", "contentType", "endReason"})
+  void feedsOfPausedCursorsAreChargedAndReleased(String largeField) {
+    EmbeddedChannel socket = openSocket();
+    sendText(socket, createEventsRequest("").replace("?", "?view=provisional&"));
+    String text = "x".repeat(POOL_BYTES / 100);
+    var stream =
+        new StreamInfo(
+            "s",
+            1,
+            largeField.equals("contentType") ? text : "text/plain",
+            0,
+            0,
+            false,
+            largeField.equals("endReason") ? text : null,
+            Expiry.NEVER,
+            "",
+            0,
+            0);
+    var attempt =
+        new StreamChange.StagedAttempt(largeField.equals("attempts") ? text : "p", EPOCH, 1);
+
+    List.copyOf(cluster.subscribers)
+        .forEach(
+            subscriber -> subscriber.onChange(new StreamChange.Snapshot(stream, List.of(attempt))));
+
+    assertThat(readText(socket)).startsWith("HTTP/1.1 429");
+    socket.close();
+    assertThat(ConnectionBudget.getAccount(openSocket()).tryAddSharedBytes(POOL_BYTES)).isTrue();
+  }
+
+  @Test
+  void fullPoolEndsNoTailWithOneAttemptPerStream() {
+    EmbeddedChannel socket = openSocket();
+    sendText(socket, createEventsRequest("").replace("?", "?view=provisional&"));
+    for (int i = 0; i < 100; i++) {
+      StreamInfo stream =
+          createTextStream(((Query.StreamQuery) cluster.requests.get(i)).stream(), 0);
+      cluster.subscribers.get(i).onChange(new StreamChange.Snapshot(stream, List.of()));
+      cluster.sendResponse(new Response.Described(stream));
+    }
+    assertThat(readText(socket)).startsWith("HTTP/1.1 200");
+    for (int byteCount = POOL_BYTES; byteCount > 0; byteCount /= 2) {
+      boolean unused = ConnectionBudget.getAccount(socket).tryAddSharedBytes(byteCount);
+    }
+
+    for (int i = 0; i < 100; i++) {
+      cluster
+          .subscribers
+          .get(i)
+          .onChange(new StreamChange.Staged("workflow", EPOCH, 0, RecordBatch.ofStrings("a")));
+      cluster.advanceTime(Duration.ofMillis(50));
+      assertThat(readText(socket)).contains("event: provisional").doesNotContain("failure");
+    }
   }
 
   @Test
