@@ -519,6 +519,12 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onResponse(long requestId, Response response) {
     liveness.onReply();
     PendingRequest request = requests.get(requestId);
+    if (WireProtocol.requiresRefusalAck(response)
+        && (request == null || request.isAttemptCommand())
+        && isReady()) {
+      encoder.writeRefusalAck(requestId);
+      flushTimer.scheduleImmediateFlush();
+    }
     if (request != null) {
       request.pipeline.onResponse(request, response);
     }

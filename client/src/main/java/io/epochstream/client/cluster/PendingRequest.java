@@ -158,6 +158,10 @@ final class PendingRequest {
     return request instanceof Command.RenewTtl;
   }
 
+  boolean isAttemptCommand() {
+    return request instanceof Command.AttemptCommand;
+  }
+
   boolean isOpen() {
     return request instanceof Command.Open;
   }

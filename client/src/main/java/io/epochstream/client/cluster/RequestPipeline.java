@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * <p>If a request must be resent, the pipeline stops sending, collects the outstanding responses,
  * and resends in order everything that did not succeed. That is safe because a refused request
  * stores nothing, and a command that could {@linkplain PendingRequest#mayFollow overtake} it has
- * not been sent.
+ * not been sent. Except under overload, the node also refuses the attempt commands that are in
+ * flight behind it.
  *
  * <p>Attempt commands go through the {@link RelaySelector relay} if that saves a connection. Any
  * other command, and any failure, moves the pipeline to the leader, where the unanswered requests
@@ -55,6 +56,9 @@ final class RequestPipeline {
   private boolean viaFollower;
 
   private boolean resendNeeded;
+
+  /** Whether {@link #detachUnsentRequests} has run since the last resend. */
+  private boolean unsentRequestsDetached;
 
   /** Whether the attached requests are on the connection of an earlier {@link #target}. */
   private boolean hasRetainedRequests;
@@ -272,6 +276,18 @@ final class RequestPipeline {
     }
   }
 
+  /** Takes the unsent requests out of the send queue, from which they would overtake a resend. */
+  void detachUnsentRequests() {
+    if (!unsentRequestsDetached) {
+      unsentRequestsDetached = true;
+      for (PendingRequest request : requests) {
+        if (request.connection != null && !request.sent) {
+          detachRequest(request);
+        }
+      }
+    }
+  }
+
   private void startPacing(OpenPacer pacer) {
     resendNeeded = true;
     resendScheduler.startPacing(pacer);
@@ -311,6 +327,7 @@ final class RequestPipeline {
   /** Sends the unfinished requests in order, up to the first that must wait for a response. */
   private void resendRequests(NodeConnection leader) {
     resendNeeded = false;
+    unsentRequestsDetached = false;
     hasWaitingRequest = false;
     hasRetainedRequests = false;
     resentOnlyOpen = hasRefusedOpen;
@@ -418,6 +435,9 @@ final class RequestPipeline {
    */
   void abandonRequest(PendingRequest request, Response.Refused refusal) {
     failRequest(request, refusal);
+    if (request.guard instanceof RelayedCaller && request.isAttemptCommand()) {
+      failRelayedSuccessors(request);
+    }
     PendingRequest last = requireNonNull(requests.peekLast());
     if (!request.maybeApplied
         || tracker.ownedByNode
@@ -441,6 +461,19 @@ final class RequestPipeline {
         tracker.completeRequest(next, PREDECESSOR_ABANDONED);
       }
       previous = next;
+    }
+  }
+
+  private void failRelayedSuccessors(PendingRequest failed) {
+    if (failed.finalResponse instanceof Response.Refused refusal
+        && refusal.code() == ErrorCode.UNAVAILABLE) {
+      for (PendingRequest next = failed.nextInQueue; next != null; next = next.nextInQueue) {
+        if (next.finalResponse == null
+            && next.isAttemptCommand()
+            && next.guard.equals(failed.guard)) {
+          failRequest(next, refusal);
+        }
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package io.epochstream.client.cluster;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
 
 /**
  * Decides whether a node's response completes its request, fails it or requires a resend. One
@@ -33,6 +34,8 @@ final class ResponseHandler {
     } else if (response instanceof Response.NotLeader notLeader) {
       tracker.topology.onNotLeader(pipeline.getRoutingHash(), source);
       retryRequest(request, notLeader.maybeApplied());
+    } else if (WireProtocol.PREDECESSOR_REFUSED.equals(response)) {
+      retryRequest(request, /* maybeApplied= */ false);
     } else if (requiredIncarnation != IncarnationCommand.ANY) {
       rebindRequest(request, requiredIncarnation);
     } else if (response instanceof Response.Refused refusal) {
@@ -87,7 +90,8 @@ final class ResponseHandler {
             < tracker.options.overloadTimeout().toNanos()) {
       request.lastOverload = refusal;
       request.pipeline.onOverloaded(request);
-      retryRequest(request, /* maybeApplied= */ false);
+      // The queued commands are still sent, because their outcomes free the leader's memory.
+      request.pipeline.requireResendAfterBackoff(request);
     } else if (refusal.code().isRetryable()) {
       request.pipeline.abandonRequest(request, refusal);
     } else {
@@ -103,6 +107,7 @@ final class ResponseHandler {
       tracker.timeouts.failUnanswered(request);
     } else {
       request.pipeline.requireResendAfterBackoff(request);
+      request.pipeline.detachUnsentRequests();
     }
   }
 }

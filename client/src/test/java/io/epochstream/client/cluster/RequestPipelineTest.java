@@ -18,6 +18,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
@@ -102,6 +103,25 @@ class RequestPipelineTest {
     KnownIssues.expectFailure(
         "Under overload, a pipelined open can overtake an earlier one",
         () -> assertThat(overtakingRequests).isEmpty());
+  }
+
+  /** After a split, the leader refuses the requests that it held, and accepts all later ones. */
+  @Test
+  void queuedCommitDoesNotOvertakeCommitsThatASplitRefused() {
+    Command laterCommit =
+        new Command.Commit(new AttemptId(STREAM, "other", new Epoch(1, 1, 1), "writer"));
+    for (int i = 0; i < WireProtocol.WINDOW_REQUESTS; i++) {
+      shard.sendRequests(COMMIT);
+    }
+    shard.sendRequests(laterCommit);
+    ScriptedNode leader = shard.getLeader();
+    assertThat(leader.getUnansweredRequests()).hasSize(WireProtocol.WINDOW_REQUESTS);
+
+    leader.sendResponses(new Response.NotLeader(/* maybeApplied= */ false));
+    List<Request> overtakingRequests =
+        leader.getUnansweredRequests().stream().filter(laterCommit::equals).toList();
+
+    assertThat(overtakingRequests).isEmpty();
   }
 
   /** The leader refuses every append until the open succeeds, so each resend is wasted. */

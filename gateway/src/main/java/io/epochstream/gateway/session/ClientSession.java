@@ -103,7 +103,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.output =
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
-    this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
+    this.requests =
+        new SessionRequests(
+            group, output, UNAUTHENTICATED, account, /* acknowledgesRefusals= */ false);
   }
 
   /**
@@ -182,7 +184,13 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       connection.close();
       return;
     }
-    requests = new SessionRequests(group, output, granted);
+    requests =
+        new SessionRequests(
+            group,
+            output,
+            granted,
+            account,
+            decoder.getClientVersion() > WireProtocol.OLDEST_VERSION);
     connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
     closeTimer.cancel();
     if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
@@ -349,6 +357,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
     account.releaseBytes(entry.sizeBytes());
     return entry.subscription();
+  }
+
+  @Override
+  public void onRefusalAck(long requestId) {
+    requests.acknowledgeRefusal(requestId);
   }
 
   @Override

@@ -38,6 +38,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
   private long routingHash;
   private @Nullable AttemptHandle shardHandle;
   private boolean isValidatedJson;
+  private boolean addedToBarrier;
   private @Nullable Response response;
 
   SessionCall(
@@ -82,6 +83,15 @@ final class SessionCall implements Consumer<Response>, Runnable {
     group.toShardLoop.execute(this);
   }
 
+  /** Returns whether a refusal of this request belongs in a {@link ResendBarrier}. */
+  boolean usesBarrier() {
+    return request instanceof Command.AttemptCommand && owner.acknowledgesRefusals;
+  }
+
+  long computeStreamKey() {
+    return ResendBarrier.computeStreamKey((Command) request);
+  }
+
   boolean isTtlRenewal() {
     return request instanceof Command.RenewTtl;
   }
@@ -109,6 +119,9 @@ final class SessionCall implements Consumer<Response>, Runnable {
       submitToReplica();
     } else {
       group.responseBudget.finishHandOff(response);
+      if (addedToBarrier) {
+        owner.trackRefusal(this, /* relayed= */ false);
+      }
       finish(response);
     }
   }
@@ -117,6 +130,8 @@ final class SessionCall implements Consumer<Response>, Runnable {
     ShardService replica = group.directory.findReplica(routingHash);
     if (replica == null) {
       accept(ClientSession.NOT_LEADER);
+    } else if (owner.shardBarrier.blocksRequest(request)) {
+      accept(WireProtocol.PREDECESSOR_REFUSED);
     } else {
       replica.submit(request, routingHash, shardHandle, isValidatedJson, this);
     }
@@ -125,12 +140,17 @@ final class SessionCall implements Consumer<Response>, Runnable {
   @Override
   public void accept(Response result) {
     checkState(response == null, "request %s was answered twice", requestId);
+    if ((result instanceof Response.NotLeader || WireProtocol.PREDECESSOR_REFUSED.equals(result))
+        && usesBarrier()) {
+      addedToBarrier = true;
+      owner.shardBarrier.addRefusal(computeStreamKey());
+    }
     response =
         result instanceof Response.Appended ? result : group.responseBudget.startHandOff(result);
     group.toIoLoop.execute(this);
   }
 
-  void finish(Response result) {
+  private void finish(Response result) {
     owner.finishCall(this, result);
   }
 }

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.client.cluster.RelayedCaller;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -11,7 +12,10 @@ import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.shard.overload.AttemptRateLimiter;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +30,22 @@ final class SessionRequests {
   /** Responses for this many bytes are not delayed, because they free the client's buffer. */
   private static final int MAX_DELAYED_BYTES = 256 << 10;
 
+  /** The estimated size of an entry of {@link #unacknowledgedRefusals} and of its barrier. */
+  private static final int REFUSAL_BYTES = 192;
+
+  private record BarrierEntry(long streamKey, boolean relayed) {}
+
+  /** Owned by the shard loop. */
+  final ResendBarrier shardBarrier = new ResendBarrier();
+
+  final boolean acknowledgesRefusals;
+  private final ResendBarrier relayBarrier = new ResendBarrier();
+  private final RelayedCaller relayedCaller = new RelayedCaller();
+
+  /** By request id. Unlike a hash table, it shrinks after a burst. */
+  private final Map<Long, BarrierEntry> unacknowledgedRefusals = new TreeMap<>();
+
+  private final MemoryAccount account;
   private final SessionGroup group;
   private final SessionOutput output;
   private final Permissions permissions;
@@ -46,7 +66,14 @@ final class SessionRequests {
 
   private boolean closed;
 
-  SessionRequests(SessionGroup group, SessionOutput output, Permissions permissions) {
+  SessionRequests(
+      SessionGroup group,
+      SessionOutput output,
+      Permissions permissions,
+      MemoryAccount account,
+      boolean acknowledgesRefusals) {
+    this.account = account;
+    this.acknowledgesRefusals = acknowledgesRefusals;
     this.group = group;
     this.output = output;
     this.permissions = permissions;
@@ -94,11 +121,58 @@ final class SessionRequests {
     inFlightCount++;
     inFlightBytes += call.costBytes;
     if (relayed && group.relayChannel != null) {
-      group.relayChannel.send(request, call::finish);
+      if (relayBarrier.blocksRequest(request)) {
+        finishRelayedCall(call, WireProtocol.PREDECESSOR_REFUSED);
+      } else {
+        group.relayChannel.send(
+            request, relayedCaller, response -> finishRelayedCall(call, response));
+      }
     } else if (handle == WireProtocol.NO_HANDLE) {
       call.sendToShard(request.getRoutingHash(), null);
     } else {
       call.sendToShard(attempts.getRoutingHash(handle), attempts.getShardHandle(handle));
+    }
+  }
+
+  private void finishRelayedCall(SessionCall call, Response response) {
+    if (WireProtocol.requiresRefusalAck(response) && call.usesBarrier()) {
+      relayBarrier.addRefusal(call.computeStreamKey());
+      trackRefusal(call, /* relayed= */ true);
+    }
+    finishCall(call, response);
+  }
+
+  /**
+   * Keeps the refusal of {@code call} in its barrier until {@link #acknowledgeRefusal}. A node
+   * whose connection memory is full removes it at once, as it keeps no order under any other
+   * overload.
+   */
+  void trackRefusal(SessionCall call, boolean relayed) {
+    if (closed) {
+      return;
+    }
+    BarrierEntry entry = new BarrierEntry(call.computeStreamKey(), relayed);
+    if (!unacknowledgedRefusals.containsKey(call.requestId) && account.tryAddBytes(REFUSAL_BYTES)) {
+      unacknowledgedRefusals.put(call.requestId, entry);
+    } else {
+      removeBarrierEntry(entry);
+    }
+  }
+
+  void acknowledgeRefusal(long requestId) {
+    BarrierEntry entry = unacknowledgedRefusals.remove(requestId);
+    if (entry != null) {
+      account.releaseBytes(REFUSAL_BYTES);
+      removeBarrierEntry(entry);
+    }
+  }
+
+  private void removeBarrierEntry(BarrierEntry entry) {
+    if (entry.relayed()) {
+      relayBarrier.removeRefusal(entry.streamKey());
+    } else {
+      // Runs after the requests that preceded the acknowledgement.
+      group.toShardLoop.execute(() -> shardBarrier.removeRefusal(entry.streamKey()));
     }
   }
 

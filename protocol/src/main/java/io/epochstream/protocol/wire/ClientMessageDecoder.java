@@ -27,6 +27,9 @@ public final class ClientMessageDecoder {
     /** Unbinds all handles, so that 0 is the next unused one. */
     void onResetHandles();
 
+    /** The client's later commands cannot overtake its resend of request {@code requestId}. */
+    default void onRefusalAck(long requestId) {}
+
     /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
     void onRequest(long requestId, Request request, int handle, boolean relayed);
 
@@ -93,6 +96,7 @@ public final class ClientMessageDecoder {
         case WireProtocol.SUBSCRIBE -> decodeSubscribe(frame);
         case WireProtocol.UNSUBSCRIBE -> handler.onUnsubscribe(readVarLong(frame));
         case WireProtocol.HEARTBEAT -> {} // Only the arrival of its frame matters.
+        case WireProtocol.REFUSAL_ACK -> handler.onRefusalAck(readVarLong(frame));
         case WireProtocol.PING -> handler.onPing();
         case WireProtocol.ROUTE_REQUEST -> decodeRouteRequest(frame);
         case WireProtocol.HELLO -> decodeHello(frame);

@@ -2,9 +2,11 @@ package io.epochstream.protocol.wire;
 
 import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
 
 /** The constants of the client protocol, which docs/wire-protocol.md specifies. */
 public final class WireProtocol {
@@ -15,6 +17,13 @@ public final class WireProtocol {
    * snapshot's replaced incarnation.
    */
   public static final int OLDEST_VERSION = 1;
+
+  /**
+   * Answers an attempt command that would overtake the resend of an earlier one. It has no effect.
+   */
+  public static final Response.Refused PREDECESSOR_REFUSED =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE, "an earlier command for the stream must be resent first");
 
   /** A sender starts a new frame once the current one has this size. */
   public static final int TARGET_FRAME_BYTES = 256 << 10;
@@ -44,6 +53,7 @@ public final class WireProtocol {
   static final int ROUTE_REQUEST = 8;
   static final int HEARTBEAT = 9;
   static final int RESET_HANDLES = 10;
+  static final int REFUSAL_ACK = 11;
 
   // SubscriptionKind has the other flags of SUBSCRIBE.
   static final int PROVISIONAL_FLAG = 1;
@@ -98,5 +108,14 @@ public final class WireProtocol {
       return append.records().getSizeBytes();
     }
     return request instanceof Command.Create create ? create.records().getSizeBytes() : 0;
+  }
+
+  /**
+   * Returns whether a client sends {@code REFUSAL_ACK} if an attempt command gets {@code response}.
+   */
+  public static boolean requiresRefusalAck(Response response) {
+    return response instanceof Response.NotLeader
+        || (response instanceof Response.Refused refusal
+            && refusal.code() == ErrorCode.UNAVAILABLE);
   }
 }
