@@ -68,9 +68,10 @@ public final class ConnectionBudget {
       int handshakeBytes,
       LongSupplier nanoClock) {
     // An eighth of the pool remains for long request heads, and accepts that are in progress.
+    long maxHandshakeCount = maxUnauthenticatedBytes / 8 * 7 / (GRANULARITY_BYTES + handshakeBytes);
+    // Without a handshake, a write would wait in the backlog, and apply after its caller's timeout.
     acceptThrottle =
-        new AcceptThrottle(
-            maxUnauthenticatedBytes / 8 * 7 / (GRANULARITY_BYTES + handshakeBytes), nanoClock);
+        new AcceptThrottle(handshakeBytes == 0 ? Long.MAX_VALUE : maxHandshakeCount, nanoClock);
     authenticatedPool = new Pool(maxAuthenticatedBytes);
     unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
     maxStandbyBytes = maxAuthenticatedBytes / 8;
@@ -295,6 +296,11 @@ public final class ConnectionBudget {
 
     @Override
     public boolean trySetAuthenticated(boolean authenticated) {
+      if (!authenticated) {
+        synchronized (ConnectionBudget.this) {
+          finishHandshake(/* authenticated= */ false);
+        }
+      }
       return authenticated == isAuthenticated()
           || tryMoveTo(authenticated ? authenticatedPool : unauthenticatedPool);
     }

@@ -78,6 +78,32 @@ class AcceptThrottleTest {
     assertThat(backlogCount).isZero();
   }
 
+  @Test
+  void rejectedConnectionsCauseNoPause() {
+    acceptConnections(80);
+    for (EmbeddedChannel channel : handshakes) {
+      getAccount(channel).releaseBytes(TLS_HANDSHAKE_BYTES);
+      assertThat(getAccount(channel).trySetAuthenticated(false)).isTrue();
+    }
+
+    acceptConnections(10);
+
+    assertThat(backlogCount).isZero();
+  }
+
+  /** A plaintext write would wait in the backlog, and apply after its caller's timeout. */
+  @Test
+  void plaintextPortDoesNotPause() {
+    var plaintextBudget = new ConnectionBudget(POOL_BYTES, POOL_BYTES, () -> nowNanos);
+
+    for (int index = 0; index < POOL_BYTES / ConnectionBudget.GRANULARITY_BYTES; index++) {
+      plaintextBudget.addChannel(
+          new EmbeddedChannel(port, DefaultChannelId.newInstance(), true, false));
+    }
+
+    assertThat(port.config().isAutoRead()).isTrue();
+  }
+
   /** Adds {@code connectionCount} to the backlog, and accepts from it until the port pauses. */
   private void acceptConnections(int connectionCount) {
     backlogCount += connectionCount;
