@@ -60,6 +60,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean dispatching;
   private boolean closing;
 
+  /** Whether a {@link LingeringClose} discards the input, so that reads must stay enabled. */
+  private boolean lingering;
+
   HttpConnection(HttpGateway gateway) {
     this.gateway = gateway;
     assembler = new RequestAssembler(gateway, this::enqueueRequest);
@@ -175,8 +178,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .pipeline()
         .context(HttpResponseEncoder.class)
         .writeAndFlush(UnavailableResponder.createReconnectResponse(MEMORY_EXHAUSTED.detail()))
-        .addListener(written -> LingeringClose.closeChannel(getContext().channel()));
+        .addListener(written -> startLingeringClose());
     boolean unused = tryUpdateCharge();
+  }
+
+  private void startLingeringClose() {
+    lingering = true;
+    LingeringClose.closeChannel(getContext().channel());
   }
 
   /** Charges what the connection now retains to its account, or returns false. */
@@ -205,6 +213,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Pauses reads behind a queued request, and while a large one lacks a reservation. */
   private void updateReading() {
+    if (lingering) {
+      getContext().channel().config().setAutoRead(true);
+      return;
+    }
     if (queuedRequests.isEmpty() && !closing) {
       decoder.resumeDecoding();
     }
@@ -242,8 +254,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       // The client may still be sending this request, or pipelined ones.
       queuedRequests.clear();
       decoder.removeFromPipeline();
-      writeLastPart(lastPart, responseBytes)
-          .addListener(written -> LingeringClose.closeChannel(getContext().channel()));
+      writeLastPart(lastPart, responseBytes).addListener(written -> startLingeringClose());
     } else if (closing) {
       writeLastPart(lastPart, responseBytes).addListener(ChannelFutureListener.CLOSE);
     } else {

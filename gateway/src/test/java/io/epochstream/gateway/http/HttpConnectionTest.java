@@ -54,6 +54,25 @@ class HttpConnectionTest extends HttpConnectionFixture {
     assertThat(cluster.requests).hasSize(1);
   }
 
+  /** A close with unread input resets the connection, and the client can lose the 503. */
+  @Test
+  void largeRequestBehindAnAbandonedAppendIsDrained() {
+    String head =
+        "POST /v1/stream/s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: ";
+    sendText(
+        head
+            + "1\r\n\r\n1"
+            + head
+            + "1000000\r\n\r\n"
+            + "2".repeat(ReceiveBudget.UNRESERVED_BYTES + 1));
+    assertThat(socket.config().isAutoRead()).isFalse();
+
+    cluster.sendResponse(NO_LEADER);
+
+    assertThat(readText()).startsWith("HTTP/1.1 503");
+    assertThat(socket.config().isAutoRead()).isTrue();
+  }
+
   @Test
   void pipelinedDeleteBehindABatchWithAnAbandonedCommitIsNotSent() {
     String body =
