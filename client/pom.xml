@@ -32,5 +32,10 @@
       <artifactId>epochstream-test-support</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-core</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

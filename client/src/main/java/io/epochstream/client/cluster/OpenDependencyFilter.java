@@ -7,36 +7,50 @@ import io.epochstream.protocol.Request;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Selects the requests of one resend while the leader refuses the stream's opens. It omits those
- * that need an unfinished open to succeed first. Aborts and the commands of opened attempts pass,
- * because their outcomes free the leader's memory.
+ * that need an unfinished open to succeed first, and those that would change an omitted command's
+ * outcome. Other commands pass, because their outcomes free the leader's memory.
  */
 final class OpenDependencyFilter {
   private final Set<AttemptId> unopenedAttempts = new HashSet<>();
-  private final Map<String, Command.Open> lastOpenByProducer = new HashMap<>();
+  private final Set<AttemptId> attemptsWithOmittedCommit = new HashSet<>();
+  private final Map<String, NavigableSet<Epoch>> unopenedEpochsByProducer = new HashMap<>();
 
   /** Returns whether to send {@code request}. Call it for each unfinished request, in order. */
   boolean admitRequest(Request request) {
-    if (request instanceof Command.Open open) {
-      unopenedAttempts.add(open.attempt());
-      Command.Open previous = lastOpenByProducer.get(open.attempt().producer());
-      if (previous != null && fencesAttempt(open, previous.attempt().epoch())) {
-        return false;
-      }
-      lastOpenByProducer.put(open.attempt().producer(), open);
+    if (!(request instanceof Command.AttemptCommand command)) {
       return true;
     }
-    return !(request instanceof Command.AttemptCommand command)
-        || command instanceof Command.Abort
-        || !unopenedAttempts.contains(command.attempt());
+    AttemptId attempt = command.attempt();
+    NavigableSet<Epoch> unopenedEpochs =
+        unopenedEpochsByProducer.computeIfAbsent(attempt.producer(), producer -> new TreeSet<>());
+    if (command instanceof Command.Open open) {
+      unopenedAttempts.add(attempt);
+      unopenedEpochs.add(attempt.epoch());
+      return !fencesAnyEpoch(open, unopenedEpochs);
+    }
+    if (command instanceof Command.Abort) {
+      // An abort also fences the lower attempts of its task.
+      Epoch lowerEpoch = unopenedEpochs.lower(attempt.epoch());
+      return !attemptsWithOmittedCommit.contains(attempt)
+          && (lowerEpoch == null || !lowerEpoch.isSameTask(attempt.epoch()));
+    }
+    boolean isOmitted = unopenedAttempts.contains(attempt);
+    if (isOmitted && command instanceof Command.Commit) {
+      attemptsWithOmittedCommit.add(attempt);
+    }
+    return !isOmitted;
   }
 
-  private static boolean fencesAttempt(Command.Open open, Epoch otherEpoch) {
+  private static boolean fencesAnyEpoch(Command.Open open, NavigableSet<Epoch> otherEpochs) {
     Epoch epoch = open.attempt().epoch();
-    return epoch.compareTo(otherEpoch) > 0
-        && (epoch.run() != otherEpoch.run() || !open.concurrentTasks().contains(otherEpoch.task()));
+    Set<Long> concurrentTasks = new HashSet<>(open.concurrentTasks());
+    return otherEpochs.headSet(epoch).stream()
+        .anyMatch(other -> other.run() != epoch.run() || !concurrentTasks.contains(other.task()));
   }
 }

@@ -3,10 +3,13 @@ package io.epochstream.client.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -157,15 +160,18 @@ final class RequestPipeline {
         previous == null && target != null && !relayed && pending.isOpen()
             ? tracker.topology.findActivePacer(hash)
             : null;
+    boolean followsOwnCommit =
+        request instanceof Command.Abort abort && requests.hasCommit(abort.attempt());
     if (resendScheduler.isPaced() && !pending.dependsOn(requests.getFirst())) {
       resendScheduler.stopPacing();
       updateRoute();
     } else if (pacer != null) {
       startPacing(pacer);
       updateRoute();
-    } else if (relayed && !mayRelay(request)) {
+    } else if (relayed && (!mayRelay(request) || followsOwnCommit)) {
       leaveRelay();
-    } else if (previous != null && !pending.mayFollow(previous, tracker.ownedByNode)) {
+    } else if (previous != null
+        && (!pending.mayFollow(previous, tracker.ownedByNode) || followsOwnCommit)) {
       resendNeeded = true;
       hasWaitingRequest = true;
     } else if (target != null && !resendNeeded) {
@@ -334,12 +340,20 @@ final class RequestPipeline {
     hasRefusedOpen = false;
     OpenDependencyFilter filter = resentOnlyOpen ? new OpenDependencyFilter() : null;
     PendingRequest previous = null;
+    Set<AttemptId> committingAttempts = new HashSet<>();
     for (PendingRequest request : requests) {
       request.heldRefusal = null;
       if (request.finalResponse == null) {
         hasWaitingRequest |= previous != null && !request.mayFollow(previous, tracker.ownedByNode);
+        // An abort would succeed even if the leader refused its attempt's open, and so the commit.
+        hasWaitingRequest |=
+            request.getRequest() instanceof Command.Abort abort
+                && committingAttempts.contains(abort.attempt());
         resendNeeded |= hasWaitingRequest;
         if (!resendNeeded && (filter == null || filter.admitRequest(request.getRequest()))) {
+          if (request.getRequest() instanceof Command.Commit commit) {
+            committingAttempts.add(commit.attempt());
+          }
           attachedCount++;
           request.deferTimeouts(progressNanos);
           request.dispatched = true;

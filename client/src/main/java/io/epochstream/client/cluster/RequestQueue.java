@@ -3,6 +3,10 @@ package io.epochstream.client.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractSequentialIterator;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import java.util.Iterator;
@@ -33,6 +37,9 @@ final class RequestQueue implements Iterable<PendingRequest> {
   /** The number of requests, from the first, that may inherit {@link #predecessorFailure}. */
   private int successorCount;
 
+  /** The attempts of the queued commits. Null until {@link #hasCommit} first needs it. */
+  private @Nullable Multiset<AttemptId> committingAttempts;
+
   boolean isEmpty() {
     return first == null;
   }
@@ -53,6 +60,21 @@ final class RequestQueue implements Iterable<PendingRequest> {
     }
     last = request;
     requestCount++;
+    indexCommit(request);
+  }
+
+  boolean hasCommit(AttemptId attempt) {
+    if (committingAttempts == null) {
+      committingAttempts = HashMultiset.create();
+      forEach(this::indexCommit);
+    }
+    return committingAttempts.contains(attempt);
+  }
+
+  private void indexCommit(PendingRequest request) {
+    if (committingAttempts != null && request.getRequest() instanceof Command.Commit commit) {
+      committingAttempts.add(commit.attempt());
+    }
   }
 
   /**
@@ -77,6 +99,9 @@ final class RequestQueue implements Iterable<PendingRequest> {
           break;
         }
         listener.completeRequest(request, chooseRefusal(request, request.heldRefusal));
+      }
+      if (committingAttempts != null && request.getRequest() instanceof Command.Commit commit) {
+        committingAttempts.remove(commit.attempt());
       }
       first = request.nextInQueue;
       request.nextInQueue = null;
