@@ -188,15 +188,18 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [argument-locale](argument-locale.md) | Non-ASCII arguments in the POSIX locale |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
+| [awaited-stream-first-snapshot](awaited-stream-first-snapshot.md) | A waiting reader missed an incarnation before its first snapshot |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
 | [backdated-operations](backdated-operations.md) | Operations got a time before their arrival |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
+| [canceled-activity-cannot-write](canceled-activity-cannot-write.md) | With Temporal's TypeScript SDK 1.29.0, a canceled activity could not write |
 | [catch-up-margins](catch-up-margins.md) | A node near 64 MiB refused small backlogs |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [changed-tests](changed-tests.md) | Audit of the tests that changed since 0.2.0 |
 | [chat-events-proxy](chat-events-proxy.md) | A chat stalled behind a proxy that forwards only `/v1/events` |
 | [chat-workflow-cancellation](chat-workflow-cancellation.md) | The manual's chat workflow did not complete after a cancellation |
+| [child-fan-out-fails-activity](child-fan-out-fails-activity.md) | A healthy activity failed beside hundreds of prepared children |
 | [child-of-reset-run](child-of-reset-run.md) | A reset run got a child's result without its records |
 | [child-stamp-of-other-stream](child-stamp-of-other-stream.md) | A child's later write hid the deletion of its root's records |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
@@ -211,11 +214,13 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [compaction-space](compaction-space.md) | Compaction used the last free byte |
 | [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |
 | [conformance-under-load](conformance-under-load.md) | The conformance suite failed beside the other tests |
+| [connection-limit-metric](connection-limit-metric.md) | No metric counted the refusals at `--max-connections` |
 | [connection-memory](connection-memory.md) | What a connection retained was outside every budget |
 | [content-kind-cache-size](content-kind-cache-size.md) | A gateway's cache of content types ignored its names' length |
 | [continuation-between-attempts](continuation-between-attempts.md) | An attempt could follow an incomplete character with any continuation bytes |
 | [continued-child-lookup](continued-child-lookup.md) | A child that continued as new got its ended root's stream |
 | [continued-child-records](continued-child-records.md) | A closed run of a continued child got a stream without its records |
+| [controller-loss-metric](controller-loss-metric.md) | The loss of the controller hid unavailable shards |
 | [copied-child-stamp](copied-child-stamp.md) | A child's reset run followed a copied stamp |
 | [copy-during-rebuild](copy-during-rebuild.md) | A backup from during a rebuild reported recovered groups as erased |
 | [copy-with-reused-inode](copy-with-reused-inode.md) | A restore with `cp -a` counted as original |
@@ -270,8 +275,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [free-space-measure](free-space-measure.md) | Free space ignored the store's volume and large batches |
 | [fsync-gaps](fsync-gaps.md) | Two gaps in durability |
 | [future-start-after-delete](future-start-after-delete.md) | A zombie with a wrong clock entered a deleted name |
+| [growth-in-one-zone](growth-in-one-zone.md) | A cluster never became `settled` after growth in one zone |
 | [handshake-bursts](handshake-bursts.md) | A burst of new connections evicted its own handshakes |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
+| [host-with-underscore](host-with-underscore.md) | The CLI could not address a host name with an underscore |
 | [index-compaction-space](index-compaction-space.md) | A compaction of the index stopped an almost full node |
 | [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run followed a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
@@ -286,7 +293,9 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [late-stop](late-stop.md) | A Stop just before an activity's end was lost |
 | [late-write-rejection](late-write-rejection.md) | A late `write` ended the TypeScript worker's process |
 | [later-data-lacks-child](later-data-lacks-child.md) | Keeping the later data leaves a split's child without a copy |
+| [lingering-close-stopped-reading](lingering-close-stopped-reading.md) | A lingering close stopped reading |
 | [log-end](log-end.md) | Damage to the last log blocks looked like a torn tail |
+| [long-history-outcome-timeout](long-history-outcome-timeout.md) | A long history kept an attempt undecided, and starved the resolver |
 | [long-run-chains](long-run-chains.md) | A write read every run since the previous write |
 | [lost-child-acknowledges-writes](lost-child-acknowledges-writes.md) | A returning child of a lost split serves requests before it is replaced |
 | [lost-failure-abort](lost-failure-abort.md) | An attempt that failed during an outage stayed provisional |
@@ -301,8 +310,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
-| [new-message-restores-stopped-approval](new-message-restores-stopped-approval.md) | A new message restores an approval from before a Stop |
+| [mismatched-tls-key](mismatched-tls-key.md) | A node started with a `--tls-key` of another certificate |
+| [new-message-restores-stopped-approval](new-message-restores-stopped-approval.md) | A new message restored an approval from before a Stop |
 | [new-segment-stall](new-segment-stall.md) | A new log segment counted as a disk stall |
+| [nginx-dot-segments](nginx-dot-segments.md) | nginx refuses a path whose stream name has too many `..` segments |
 | [nginx-long-urls](nginx-long-urls.md) | nginx refused a tail of 100 streams |
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
@@ -314,6 +325,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [outage-fails-child-of-continued-root](outage-fails-child-of-continued-root.md) | An outage of Temporal failed the write of a continued root's child |
 | [outage-task-slots](outage-task-slots.md) | A cluster outage stopped workflows that write nothing |
 | [outbound-partition](outbound-partition.md) | Readers of a node that cannot send |
+| [outcome-list-memory](outcome-list-memory.md) | Long producer names in recent outcomes exhausted the heap |
 | [output-in-other-histories](output-in-other-histories.md) | Output in the histories of children and reset runs |
 | [oversized-snapshot](oversized-snapshot.md) | A subscription snapshot above the frame limit |
 | [overtaken-open](overtaken-open.md) | A pipelined open overtakes a refused one |
@@ -323,6 +335,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [partial-removal](partial-removal.md) | A refused removal removed its first node |
 | [partial-resend-text](partial-resend-text.md) | A partial resend stored invalid UTF-8 |
 | [paused-catch-up](paused-catch-up.md) | One shard's catch-up blocked every shard |
+| [paused-run-counted-as-closed](paused-run-counted-as-closed.md) | A paused run counted as closed |
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
 | [pre-upgrade-backup](pre-upgrade-backup.md) | A backup of an earlier release counted as original |
@@ -354,6 +367,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [replayed-latin-1-text](replayed-latin-1-text.md) | A replayed ISO-8859-1 stream refused every append |
 | [replayed-outcomes](replayed-outcomes.md) | After an upgrade, a repeated commit depended on the leader |
 | [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
+| [resend-reorders-outcomes](resend-reorders-outcomes.md) | Under overload, an open or an abort overtook a commit |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
 | [reset-before-close-child](reset-before-close-child.md) | An inherited child wrote to its ended root's stream |
@@ -362,6 +376,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [resolver-child-attempts](resolver-child-attempts.md) | A resolver ignored a child's attempts under a namer with two prefixes |
 | [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
 | [resolver-unavailable-shard](resolver-unavailable-shard.md) | One unavailable shard stopped the TypeScript resolver |
+| [restart-during-founding](restart-during-founding.md) | A shard never started if all its nodes were down at the founding |
 | [restore-across-forced-recovery-deletes-replicas](restore-across-forced-recovery-deletes-replicas.md) | Later nodes replace a restore from before a forced recovery |
 | [restore-across-forced-recovery](restore-across-forced-recovery.md) | A restore from before a forced recovery replaced moved shards and stopped the others |
 | [restore-merges-two-logs](restore-merges-two-logs.md) | A restored replica appended a later log to its own |
@@ -396,6 +411,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
+| [shard-outage-disables-nginx-upstreams](shard-outage-disables-nginx-upstreams.md) | Batches for an unavailable shard made nginx refuse other requests |
+| [shard-outage-fails-other-appends](shard-outage-fails-other-appends.md) | An unavailable shard delayed or failed a TypeScript client's other appends |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [shared-local-activity-header](shared-local-activity-header.md) | A shared header lost a local activity's records |
@@ -403,6 +420,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
 | [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s could pass while a subscription's end was in transit |
 | [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
+| [silent-controller-voters](silent-controller-voters.md) | `cluster status` timed out if three of the controller's voters were silent |
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
 | [slow-clock-after-majority-error](slow-clock-after-majority-error.md) | A slow clock beside an unknown voter admitted zombies after a brief error of the majority |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
@@ -411,6 +429,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [slow-temporal-misroutes-child-write](slow-temporal-misroutes-child-write.md) | An inherited child wrote to the old stream if Temporal was slow |
 | [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refused a small backlog that fit |
 | [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
+| [split-reorders-batch](split-reorders-batch.md) | A split reordered the attempts of a batch |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
 | [stale-rejection](stale-rejection.md) | An old rejection counted towards a majority |
@@ -426,7 +445,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
-| [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ends an approved call of an earlier answer |
+| [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ended an approved call of an earlier answer |
 | [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-node-isolates-restored-nodes](stopped-node-isolates-restored-nodes.md) | A stopped node made a restored cluster refuse peer sessions until a restart |
@@ -437,6 +456,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
 | [tail-drops-records-of-deleted-stream](tail-drops-records-of-deleted-stream.md) | `tail` dropped the received records of a deleted stream |
+| [tail-state-memory](tail-state-memory.md) | Tails with parallel attempts or long references exhausted the heap |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
 | [text-charset](text-charset.md) | Event streams altered text that was not UTF-8 |
