@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
@@ -22,6 +23,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LostLogTest {
   private static final int SHARD_ID = 1;
   private static final int CHILD_ID = 2;
+
+  /**
+   * What the new voter's map file has of a move. Only for CURRENT does the node write it itself.
+   */
+  enum SavedMap {
+    CURRENT,
+    PLAN_AND_VOTERS,
+    PLAN_ONLY,
+    PLAN_LOST
+  }
 
   private final SimulatedCluster cluster =
       ClusterFixture.startFixedCluster(
@@ -151,33 +162,43 @@ class LostLogTest {
   /** 60 later records release the part of the log that would contradict the commits of node D. */
   @ParameterizedTest
   @CsvSource({
-    "0, true, true",
-    "5, true, true",
-    "60, true, true",
-    "0, true, false",
-    "5, true, false",
-    "60, true, false",
-    "0, false, false",
-    "5, false, false",
-    "60, false, false"
+    "0, true, CURRENT",
+    "5, true, CURRENT",
+    "60, true, CURRENT",
+    "0, true, PLAN_AND_VOTERS",
+    "5, true, PLAN_AND_VOTERS",
+    "60, true, PLAN_AND_VOTERS",
+    "0, false, PLAN_AND_VOTERS",
+    "5, false, PLAN_AND_VOTERS",
+    "60, false, PLAN_AND_VOTERS",
+    "0, true, PLAN_ONLY",
+    "5, true, PLAN_ONLY",
+    "60, true, PLAN_ONLY",
+    "0, false, PLAN_ONLY",
+    "5, false, PLAN_ONLY",
+    "60, false, PLAN_ONLY",
+    "0, true, PLAN_LOST",
+    "5, true, PLAN_LOST",
+    "60, true, PLAN_LOST",
+    "0, false, PLAN_LOST",
+    "5, false, PLAN_LOST",
+    "60, false, PLAN_LOST"
   })
   void replicaKeepsCommitsThatItsGroupHasLost(
-      int laterRecordCount, boolean shutsDown, boolean savesMap) throws Exception {
-    SimulatedNode nodeD = loseCommitOfNewVoter(laterRecordCount, shutsDown, savesMap);
+      int laterRecordCount, boolean shutsDown, SavedMap savedMap) throws Exception {
+    SimulatedNode nodeD = loseCommitOfNewVoter(laterRecordCount, shutsDown, savedMap);
 
     // Node D is a voter of the latest membership, so the superseded voters report the loss.
     assertThat(getStatus(nodeD).membership().voters()).contains(nodeD.getId());
     assertLossIsReported(nodeA);
     assertLossIsReported(nodeC);
     var plan = requireNonNull(cluster.placement.map.findPlan(SHARD_ID));
-    boolean isPlanLost =
-        !savesMap
-            && cluster.nodes.stream()
-                .noneMatch(node -> plan.equals(requireNonNull(node.findMap()).findPlan(SHARD_ID)));
-    if (isPlanLost) {
+    assertThat(nodeB.isReady()).as(cluster.describeReplicas()).isFalse();
+    boolean isPlanLost = savedMap == SavedMap.PLAN_LOST;
+    if (isPlanLost || savedMap == SavedMap.PLAN_ONLY) {
       KnownIssues.expectFailure(
           "A removed voter does not report that its restored shard has stopped",
-          () -> assertLossIsReported(nodeB));
+          () -> assertThat(getStatus(nodeB).lostNodeIds()).isNotEmpty());
     } else {
       assertLossIsReported(nodeB);
     }
@@ -198,7 +219,7 @@ class LostLogTest {
 
   @Test
   void forcedRecoveryWithoutTheNewVoterKeepsTheLaterRecords() {
-    SimulatedNode nodeD = loseCommitOfNewVoter(5, /* shutsDown= */ true, /* savesMap= */ true);
+    SimulatedNode nodeD = loseCommitOfNewVoter(5, /* shutsDown= */ true, SavedMap.CURRENT);
     nodeD.kill();
     List.of(nodeA, nodeB, nodeC).forEach(LostLogTest::forceWaitingReplica);
     assertThat(client.readTailOffset()).isEqualTo(6);
@@ -234,16 +255,18 @@ class LostLogTest {
 
   /** The other nodes cannot detect this loss while the new voter, which is returned, is down. */
   private SimulatedNode loseCommitOfNewVoter(
-      int laterRecordCount, boolean shutsDown, boolean savesMap) {
+      int laterRecordCount, boolean shutsDown, SavedMap savedMap) {
     cluster.addNode("machine4");
     client.commitRecord(1);
     cluster.runFor(Duration.ofSeconds(3));
     SimulatedNode nodeD = cluster.getNode(4);
     NodeStorage backup = nodeA.getStorage().copy();
+    ClusterMap oldMap = new ClusterMap();
+    requireNonNull(nodeD.findMap()).listRecords().forEach(oldMap::mergeRecord);
     nodeC.cutPower();
     ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(nodeA.getId(), nodeC.getId(), 4));
     client.commitRecord(2);
-    if (savesMap) {
+    if (savedMap == SavedMap.CURRENT) {
       cluster.runFor(Duration.ofSeconds(1));
     }
     if (shutsDown) {
@@ -251,6 +274,15 @@ class LostLogTest {
       cluster.awaitCondition("the shutdown", () -> !nodeD.getProcess().isAlive());
     } else {
       nodeD.cutPower();
+    }
+    if (savedMap != SavedMap.PLAN_LOST) {
+      oldMap.mergeRecord(requireNonNull(cluster.placement.map.findPlan(SHARD_ID)));
+    }
+    if (savedMap == SavedMap.PLAN_AND_VOTERS) {
+      oldMap.mergeRecord(requireNonNull(cluster.placement.map.findShard(SHARD_ID)));
+    }
+    if (savedMap != SavedMap.CURRENT) {
+      replaceMapFile(nodeD, oldMap);
     }
     nodeA.replaceStorage(backup);
     nodeB.replaceStorage(NodeStorage.createEmpty());
@@ -261,6 +293,13 @@ class LostLogTest {
     nodeD.start();
     cluster.runFor(Duration.ofSeconds(5));
     return nodeD;
+  }
+
+  private static void replaceMapFile(SimulatedNode node, ClusterMap map) {
+    var disk = node.getStorage().disk();
+    var contents = requireNonNull(ClusterMapFile.Contents.readFrom(disk));
+    new ClusterMapFile.Contents(contents.clusterId(), contents.nodeId(), map.listRecords())
+        .writeTo(disk);
   }
 
   private void eraseBothCopiesOfARecord() {
