@@ -29,7 +29,7 @@ the TTL of an indexed stream when it ends. The fingerprints of a client that has
 because the largest client would still lose streams.
 
 **Cost.** Up to 1/16 of the heap, which fits two compact standbys for each reader that a node of that heap admits. Beyond that, about one million per GiB, a node still refuses.
-Unlike a full standby, a compact one has no effect on a follower.
+`RequestMemoryTest.standbysOfOneConnectionLeaveCapacityForAnother` expects that failure. Unlike a full standby, a compact one has no effect on a follower.
 
 **Tests.** `TtlOverloadTest.compactStandbyKeepsItsStreamOnlyWhileTheClientIsLive` and `ConnectionBudgetTest.compactStandbysHaveASeparatePool`.
 On real processes with 40,000 idle readers, 10 of 24 streams expired without the fix, and none with it.
