@@ -20,7 +20,7 @@ Each earlier fix exempted renewals from one queue.
 for as long as an overload lasts.
 
 **Cost.** One node's overload, pause or partition makes the TTLs of unread streams late too, by up to 30 s. The stream's other deadlines wait with it.
-Each I/O loop wakes itself and the shard loop ten times per second.
+Each I/O loop with requests wakes itself and the shard loop ten times per second. [Later fixes](ttl-grace-period-regressions.md) reduced these costs.
 
 **Limits.** A restart that is over 30 s late still loses the stream. A request in the kernel's accept queue is not measured.
 

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import io.epochstream.replication.PeerMessage.GracePeriodReport;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -23,6 +24,7 @@ final class GracePeriodExchange {
   private final Consumer<PeerMessage> broadcaster;
   private LongSupplier source = () -> 0;
   private LongConsumer listener = durationMs -> {};
+  private BooleanSupplier requiresFastHeartbeats = () -> false;
   private long sentEndNanos;
   private long nextReportNanos;
 
@@ -41,12 +43,19 @@ final class GracePeriodExchange {
     this.source = source;
   }
 
+  void setFastHeartbeatCondition(BooleanSupplier condition) {
+    requiresFastHeartbeats = condition;
+  }
+
   /** Repeats the local duration while it is positive, so that new sessions get it too. */
   void runTick() {
     int durationMs = Math.toIntExact(source.getAsLong());
-    if (durationMs > 0 && nanoClock.getAsLong() - nextReportNanos >= 0) {
+    if ((durationMs > 0 || requiresFastHeartbeats.getAsBoolean())
+        && nanoClock.getAsLong() - nextReportNanos >= 0) {
       nextReportNanos = nanoClock.getAsLong() + REPORT_INTERVAL_NANOS;
-      sendReport(new GracePeriodReport(durationMs, /* hopCount= */ 1));
+      // Any message requires a fast heartbeat. A report of 0 does nothing else, so none forwards
+      // it.
+      sendReport(new GracePeriodReport(durationMs, durationMs > 0 ? 1 : MAX_HOP_COUNT));
     }
   }
 

@@ -69,6 +69,7 @@ final class PeerTransport {
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
   private long lastTickNanos;
+  private long endedSessionStallNanos;
   private long nextRefusalLogNanos;
   private boolean closed;
 
@@ -264,6 +265,13 @@ final class PeerTransport {
     return longestNanos;
   }
 
+  /** Returns the longest stall with which a session has ended since the previous call. */
+  long pollEndedSessionStallNanos() {
+    long stallNanos = endedSessionStallNanos;
+    endedSessionStallNanos = 0;
+    return stallNanos;
+  }
+
   /** Runs the timers, and returns the time until the next tick is due. */
   long runTick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();
@@ -408,6 +416,9 @@ final class PeerTransport {
         link.close();
       }
       if (link != newLink) {
+        if (link != null && link.hasReceivedFrame()) {
+          endedSessionStallNanos = Math.max(endedSessionStallNanos, detector.getLoopSilenceNanos());
+        }
         link = newLink;
         closedLastSession = false;
         refusedDial = false;

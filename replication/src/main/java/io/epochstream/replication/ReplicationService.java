@@ -188,6 +188,16 @@ public final class ReplicationService {
     gracePeriods.setListener(listener);
   }
 
+  /** While {@code condition} holds, each peer must answer a message every 100 ms. */
+  public void setFastHeartbeatCondition(BooleanSupplier condition) {
+    gracePeriods.setFastHeartbeatCondition(condition);
+  }
+
+  /** Returns the longest peer stall with which a session has ended since the previous call. */
+  public long pollEndedSessionStallNanos() {
+    return node.transport().pollEndedSessionStallNanos();
+  }
+
   /** Returns the longest time for which the loop of a connected peer has been overdue. */
   public long getLongestPeerStallNanos() {
     return node.transport().getLongestStallNanos();

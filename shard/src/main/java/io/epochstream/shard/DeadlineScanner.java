@@ -19,8 +19,11 @@ final class DeadlineScanner {
   private final BlockingExecutor readExecutor;
   private final BiConsumer<String, Runnable> maintainer;
 
+  /** A row is due this long after its deadline. If positive, only rescans start a scan. */
+  private final long delayMs;
+
   /** All rows before this one are handled, except those that the writer has yet to report. */
-  private Deadline cursor = new Deadline(0, "");
+  private Deadline cursor;
 
   /** The number of scans and maintenance runs in progress. */
   private int pendingCount;
@@ -29,34 +32,48 @@ final class DeadlineScanner {
   private long postponedDeadlineMs = Long.MAX_VALUE;
   private long rescanTimeMs = Long.MAX_VALUE;
 
+  private long latestPostponedDeadlineMs = Long.MIN_VALUE;
+
   /** {@code maintainer} runs a stream's maintenance, and calls back once it is applied. */
   DeadlineScanner(
-      AppliedState state, BlockingExecutor readExecutor, BiConsumer<String, Runnable> maintainer) {
+      AppliedState state,
+      BlockingExecutor readExecutor,
+      long delayMs,
+      BiConsumer<String, Runnable> maintainer) {
     this.state = state;
     this.readExecutor = readExecutor;
     this.maintainer = maintainer;
+    this.delayMs = delayMs;
+    cursor = new Deadline(delayMs == 0 ? 0 : Long.MAX_VALUE, "");
   }
 
   void runTick() {
-    state.writer.writeDeadlinesBefore(state.clock.getTimeMs() + ShardContext.TICK_MS);
+    if (delayMs == 0) {
+      state.writer.writeDeadlinesBefore(state.clock.getTimeMs() + ShardContext.TICK_MS);
+    }
     scanIfDue();
   }
 
-  /** Handles the rows from {@code deadlineMs} on again, by the shard time {@code timeMs}. */
+  /**
+   * Handles the rows from {@code deadlineMs} on again, by the shard time {@code timeMs} plus {@link
+   * #delayMs}.
+   */
   void scheduleRescan(long deadlineMs, long timeMs) {
     postponedDeadlineMs = Math.min(postponedDeadlineMs, deadlineMs);
     rescanTimeMs = Math.min(rescanTimeMs, timeMs);
+    latestPostponedDeadlineMs = Math.max(latestPostponedDeadlineMs, deadlineMs);
   }
 
   private void scanIfDue() {
     if (pendingCount > 0) {
       return;
     }
-    long writtenDeadlineMs = state.writer.pollEarliestWrittenDeadlineMs();
+    long writtenDeadlineMs =
+        delayMs == 0 ? state.writer.pollEarliestWrittenDeadlineMs() : Long.MAX_VALUE;
     if (writtenDeadlineMs <= cursor.timeMs()) {
       cursor = new Deadline(writtenDeadlineMs, "");
     }
-    long nowMs = state.clock.getTimeMs();
+    long nowMs = state.clock.getTimeMs() - delayMs;
     if (rescanTimeMs <= nowMs) {
       if (postponedDeadlineMs <= cursor.timeMs()) {
         cursor = new Deadline(postponedDeadlineMs, "");
@@ -65,7 +82,7 @@ final class DeadlineScanner {
       rescanTimeMs = Long.MAX_VALUE;
     }
     Deadline from = cursor;
-    if (from.timeMs() <= nowMs) {
+    if (from.timeMs() <= nowMs && (delayMs == 0 || from.timeMs() <= latestPostponedDeadlineMs)) {
       pendingCount++;
       readExecutor.submit(
           () ->

@@ -13,6 +13,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.replication.ReplicaGroup;
@@ -46,6 +47,10 @@ final class Leader {
   private final ScopedExecutor bulkReadExecutor;
   private final QueryHandler queryHandler;
   private final DeadlineScanner deadlineScanner;
+
+  /** Visits each postponed deadline once more, when the longest grace period has passed. */
+  private final DeadlineScanner overdueScanner;
+
   private final LeaderDelayMonitor delayMonitor;
 
   /** Requests that arrived while {@link #machine} was null. */
@@ -76,7 +81,11 @@ final class Leader {
     readExecutor = new ScopedExecutor(context.readExecutor);
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
     queryHandler = new QueryHandler(state, bulkReadExecutor);
-    deadlineScanner = new DeadlineScanner(state, readExecutor, this::maintainStream);
+    deadlineScanner =
+        new DeadlineScanner(state, readExecutor, /* delayMs= */ 0, this::maintainStream);
+    overdueScanner =
+        new DeadlineScanner(
+            state, readExecutor, TtlGracePeriod.MAX_DURATION_MS, this::maintainStream);
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
@@ -115,6 +124,7 @@ final class Leader {
     if (machine != null) {
       requireNonNull(wallClockRecorder).recordIfDue();
       deadlineScanner.runTick();
+      overdueScanner.runTick();
     }
   }
 
@@ -352,12 +362,18 @@ final class Leader {
       }
       return speculative.getNextDeadlineMs() > nowMs;
     }
+    // The early end of a resolver's lease only repeats work, but a late end delays outcomes.
+    if (stream.name.startsWith(ReservedNames.PREFIX)) {
+      return false;
+    }
     long graceMs = ttlProtection.gracePeriod().measureDurationMs();
     if (speculative.getRemainingTtlMs(nowMs) + graceMs <= 0) {
       return false;
     }
     // Without a further delay, the grace period decreases as fast as the overdue time increases.
-    deadlineScanner.scheduleRescan(speculative.getNextDeadlineMs(), nowMs + graceMs / 2);
+    long deadlineMs = speculative.getNextDeadlineMs();
+    deadlineScanner.scheduleRescan(deadlineMs, nowMs + graceMs / 2);
+    overdueScanner.scheduleRescan(deadlineMs, deadlineMs);
     return true;
   }
 
@@ -393,6 +409,11 @@ final class Leader {
       countRefusal(refusal.code());
     }
     if (speculative.getChangeCount() != changeCount) {
+      if (speculative.hasTtl()) {
+        ttlProtection
+            .gracePeriod()
+            .recordTtlRestart(speculative.getRemainingTtlMs(state.clock.getTimeMs()));
+      }
       Operation operation =
           attempt == null
               ? null

@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  */
 public final class TtlGracePeriod {
   private static final long IGNORED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-  private static final long MAX_DURATION_MS = 30_000;
+  static final long MAX_DURATION_MS = 30_000;
 
   /** A response, a timer, a socket and a send queue can each add the delay between two restarts. */
   private static final int DELAY_FACTOR = 4;
@@ -21,9 +21,24 @@ public final class TtlGracePeriod {
   /** Peers stop waiting for a paused node after this long, and its readers move to other nodes. */
   private static final long MAX_COUNTED_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * An isolated pause delays a restart once, so {@link #DELAY_FACTOR} applies only to this part.
+   */
+  private static final long MULTIPLIED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
+
+  /** Half of a longer TTL covers the 1.1 s for which slow heartbeats can hide a peer's pause. */
+  private static final long MAX_SHORT_TTL_MS = 3_000;
+
   private final EventLoop loop;
   private final List<LongSupplier> delaySources = new ArrayList<>();
   private LongSupplier peerStallSource = () -> 0;
+  private LongSupplier endedSessionStallSource = () -> 0;
+  private long shortTtlEndNanos;
+
+  // The end of this node's last isolated pause, and its duration above MULTIPLIED_PAUSE_NANOS.
+  private long pauseEndNanos;
+  private long excessPauseNanos;
+
   private long localEndNanos;
   private long peerEndNanos;
   private long lastSampleNanos;
@@ -34,6 +49,8 @@ public final class TtlGracePeriod {
     localEndNanos = loop.nanoTime();
     peerEndNanos = localEndNanos;
     lastSampleNanos = localEndNanos;
+    shortTtlEndNanos = localEndNanos;
+    pauseEndNanos = localEndNanos;
     earliestDelayStartNanos = localEndNanos;
   }
 
@@ -47,6 +64,23 @@ public final class TtlGracePeriod {
   /** Sets the source of the time, in nanoseconds, for which a peer has been unable to report. */
   public void setPeerStallSource(LongSupplier source) {
     peerStallSource = source;
+  }
+
+  /** Sets the source of the longest stall, in nanoseconds, among the sessions that just ended. */
+  public void setEndedSessionStallSource(LongSupplier source) {
+    endedSessionStallSource = source;
+  }
+
+  /** Records that a leader on this node may have restarted a TTL of {@code ttlMs}. */
+  void recordTtlRestart(long ttlMs) {
+    if (ttlMs <= MAX_SHORT_TTL_MS) {
+      shortTtlEndNanos = extendEnd(shortTtlEndNanos, ttlMs);
+    }
+  }
+
+  /** Returns whether a TTL could end before slow heartbeats reveal the pause of a peer. */
+  public boolean requiresFastHeartbeats() {
+    return shortTtlEndNanos - loop.nanoTime() > 0;
   }
 
   /** Records the {@code durationMs} that another node has published. */
@@ -67,19 +101,33 @@ public final class TtlGracePeriod {
 
   private void sampleDelays() {
     long nowNanos = loop.nanoTime();
-    if (nowNanos - lastSampleNanos > MAX_COUNTED_PAUSE_NANOS) {
+    long pauseNanos = nowNanos - lastSampleNanos;
+    if (pauseNanos > MAX_COUNTED_PAUSE_NANOS) {
       earliestDelayStartNanos = nowNanos - MAX_COUNTED_PAUSE_NANOS;
+    } else if (pauseNanos > MULTIPLIED_PAUSE_NANOS && localEndNanos - lastSampleNanos <= 0) {
+      pauseEndNanos = nowNanos;
+      excessPauseNanos = pauseNanos - MULTIPLIED_PAUSE_NANOS;
     }
     lastSampleNanos = nowNanos;
     for (LongSupplier source : delaySources) {
       long delayNanos = Math.min(source.getAsLong(), nowNanos - earliestDelayStartNanos);
-      localEndNanos = extendEnd(localEndNanos, computeDurationMs(delayNanos));
+      long delayAtPauseEndNanos = delayNanos - (nowNanos - pauseEndNanos);
+      long excessNanos = Math.min(excessPauseNanos, delayAtPauseEndNanos - MULTIPLIED_PAUSE_NANOS);
+      localEndNanos = extendEnd(localEndNanos, computeDurationMs(delayNanos, excessNanos));
     }
-    peerEndNanos = extendEnd(peerEndNanos, computeDurationMs(peerStallSource.getAsLong()));
+    // A peer that resumes reports its own delay. Without a session, its readers must move first.
+    long stallNanos = peerStallSource.getAsLong();
+    peerEndNanos =
+        extendEnd(peerEndNanos, computeDurationMs(stallNanos, stallNanos - MULTIPLIED_PAUSE_NANOS));
+    peerEndNanos =
+        extendEnd(peerEndNanos, computeDurationMs(endedSessionStallSource.getAsLong(), 0));
   }
 
-  private static long computeDurationMs(long delayNanos) {
-    return DELAY_FACTOR * TimeUnit.NANOSECONDS.toMillis(delayNanos - IGNORED_DELAY_NANOS);
+  /** A positive {@code excessNanos} is the part of {@code delayNanos} that counts only once. */
+  private static long computeDurationMs(long delayNanos, long excessNanos) {
+    long excessMs = TimeUnit.NANOSECONDS.toMillis(Math.max(0, excessNanos));
+    long delayMs = TimeUnit.NANOSECONDS.toMillis(delayNanos - IGNORED_DELAY_NANOS);
+    return DELAY_FACTOR * (delayMs - excessMs) + excessMs;
   }
 
   private long extendEnd(long endNanos, long durationMs) {

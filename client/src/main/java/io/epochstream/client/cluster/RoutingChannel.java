@@ -44,6 +44,7 @@ public final class RoutingChannel implements ClusterChannel {
   private final QueuedReadRenewer queuedReadRenewer;
   private @Nullable Cancellable tickTimer;
   private Cancellable idleTimer = () -> {};
+  private volatile Runnable activityListener = () -> {};
   private boolean rerouteScheduled;
 
   /** May be called on any thread. Nothing connects before the first request or subscription. */
@@ -141,6 +142,15 @@ public final class RoutingChannel implements ClusterChannel {
     return topology.measureLongestWaitNanos();
   }
 
+  /**
+   * Runs {@code listener} when the channel gets a request or subscription, and on each tick with
+   * one.
+   */
+  @InternalApi
+  public void setActivityListener(Runnable listener) {
+    activityListener = listener;
+  }
+
   @Override
   public void close() {
     topology.close();
@@ -160,6 +170,7 @@ public final class RoutingChannel implements ClusterChannel {
     if (tickTimer == null && !topology.isClosed()) {
       idleTimer.cancel();
       tickTimer = loop.schedule(TICK_NANOS, this::onTick);
+      activityListener.run();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.epochstream.gateway.session;
 
 import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,12 +16,21 @@ import java.util.concurrent.TimeUnit;
 final class RequestDelayProbe {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A loop without a request in this many samples, or 30 s, has no tail of a TTL below 60 s. */
+  private static final int IDLE_SAMPLE_COUNT = 300;
+
+  private static final long IDLE_SAMPLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** A refused request counts as waiting for this long, within which its client resends it. */
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
   private final EventLoop ioLoop;
   private final Executor toShardLoop;
   private final List<RoutingChannel> channels = new CopyOnWriteArrayList<>();
+
+  // Owned by the I/O loop.
+  private Cancellable timer = () -> {};
+  private int inactiveSampleCount;
 
   // The current series of refusals. Owned by the I/O loop.
   private boolean refusing;
@@ -40,6 +50,17 @@ final class RequestDelayProbe {
   /** May be called on any thread. */
   void addChannel(RoutingChannel channel) {
     channels.add(channel);
+    channel.setActivityListener(this::recordActivity);
+  }
+
+  /** Ends the idle period. Called on the I/O loop. */
+  void recordActivity() {
+    boolean wasIdle = inactiveSampleCount == IDLE_SAMPLE_COUNT;
+    inactiveSampleCount = 0;
+    if (wasIdle) {
+      timer.cancel();
+      sendSample();
+    }
   }
 
   /** Records that a read or a renewal got {@code OVERLOADED}. Called on the I/O loop. */
@@ -53,14 +74,19 @@ final class RequestDelayProbe {
 
   /** Sends a sample, and schedules the next one. Called on the I/O loop. */
   void sendSample() {
-    ioLoop.schedule(SAMPLE_INTERVAL_NANOS, this::sendSample);
+    inactiveSampleCount = Math.min(inactiveSampleCount + 1, IDLE_SAMPLE_COUNT);
+    long intervalNanos =
+        inactiveSampleCount == IDLE_SAMPLE_COUNT
+            ? IDLE_SAMPLE_INTERVAL_NANOS
+            : SAMPLE_INTERVAL_NANOS;
+    timer = ioLoop.schedule(intervalNanos, this::sendSample);
     long nowNanos = ioLoop.nanoTime();
     refusing &= nowNanos - lastRefusalNanos < RETRY_INTERVAL_NANOS;
     long waitNanos = refusing ? nowNanos - firstRefusalNanos : 0;
     for (RoutingChannel channel : channels) {
       waitNanos = Math.max(waitNanos, channel.measureLongestWaitNanos());
     }
-    long startNanos = waitNanos > 0 ? nowNanos - waitNanos : nowNanos + SAMPLE_INTERVAL_NANOS;
+    long startNanos = waitNanos > 0 ? nowNanos - waitNanos : nowNanos + intervalNanos;
     toShardLoop.execute(
         () -> {
           sampled = true;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.primitives.Ints;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * session's loop once it has the response.
  */
 final class SessionCall implements Consumer<Response>, Runnable {
+  /** Twice the longest grace period. A longer TTL that has just restarted needs none. */
+  private static final long MAX_PROTECTED_TTL_MS = 60_000;
 
   /** Bounds the time for which the JSON check of one append delays the session's loop. */
   private static final int MAX_VALIDATED_BYTES = 16 << 10;
@@ -35,6 +38,10 @@ final class SessionCall implements Consumer<Response>, Runnable {
   final boolean isOutcome;
   final long endSequence;
   boolean usesRenewalReserve;
+
+  /** Whether the leader's page shows that no TTL can end before the client has resent this read. */
+  private boolean isSafeToRefuse;
+
   private long routingHash;
   private @Nullable AttemptHandle shardHandle;
   private boolean isValidatedJson;
@@ -98,7 +105,16 @@ final class SessionCall implements Consumer<Response>, Runnable {
 
   /** Returns whether a reader relies on this request to restart a TTL. */
   boolean restartsTtlForReader() {
-    return isTtlRenewal() || (request instanceof Query.Read read && !read.live());
+    return isTtlRenewal()
+        || (request instanceof Query.Read read && !read.live() && !isSafeToRefuse);
+  }
+
+  /** Must be called before a refusal replaces {@code result}. */
+  void recordResult(Response result) {
+    if (result instanceof Response.Records page) {
+      long ttlMs = page.stream().expiry().ttlMs();
+      isSafeToRefuse = ttlMs == Expiry.UNSET || ttlMs > MAX_PROTECTED_TTL_MS;
+    }
   }
 
   void addToPrefetcher(CachePrefetcher prefetcher) {
@@ -145,6 +161,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
       addedToBarrier = true;
       owner.shardBarrier.addRefusal(computeStreamKey());
     }
+    recordResult(result);
     response =
         result instanceof Response.Appended ? result : group.responseBudget.startHandOff(result);
     group.toIoLoop.execute(this);

@@ -106,6 +106,7 @@ final class SessionRequests {
       long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
     SessionCall call =
         new SessionCall(group, this, requestId, request, receivedNanos, minPayloadBytes);
+    group.requestDelayProbe.recordActivity();
     Response.Refused refusal = findRefusal(request, handle);
     if (refusal == null && !tryAcquireBudget(call)) {
       refusal =
@@ -135,6 +136,7 @@ final class SessionRequests {
   }
 
   private void finishRelayedCall(SessionCall call, Response response) {
+    call.recordResult(response);
     if (WireProtocol.requiresRefusalAck(response) && call.usesBarrier()) {
       relayBarrier.addRefusal(call.computeStreamKey());
       trackRefusal(call, /* relayed= */ true);

@@ -90,6 +90,8 @@ public final class Node {
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     TtlGracePeriod gracePeriod = ttlProtection.gracePeriod();
     gracePeriod.setPeerStallSource(replication::getLongestPeerStallNanos);
+    gracePeriod.setEndedSessionStallSource(replication::pollEndedSessionStallNanos);
+    replication.setFastHeartbeatCondition(gracePeriod::requiresFastHeartbeats);
     replication.setGracePeriodSource(gracePeriod::measureLocalDurationMs);
     replication.setGracePeriodListener(gracePeriod::recordPeerReport);
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);

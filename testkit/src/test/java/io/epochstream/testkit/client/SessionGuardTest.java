@@ -10,6 +10,7 @@ import io.epochstream.gateway.session.Permissions;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -23,6 +24,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -175,8 +177,34 @@ class SessionGuardTest implements Connection {
     }
   }
 
-  @Test
-  void refusedReadsCauseAGracePeriodThatEnds() {
+  @ParameterizedTest
+  @CsvSource({Expiry.UNSET + ", false", "3600000, false", "4000, true"})
+  void discardedPagesCauseAGracePeriodOnlyForAShortTtl(long ttlMs, boolean expectsGracePeriod) {
+    TtlGracePeriod gracePeriod = enableTtlProtection();
+    var info =
+        new StreamInfo(
+            "s", 1, "text/plain", 0, 1, false, null, new Expiry(ttlMs, Expiry.UNSET), "", 0, 0);
+    var records =
+        new CommittedRecords(
+            0, "p", new Epoch(0, 1, 1), RecordBatch.of(List.of(new byte[1 << 20])));
+    cluster.script = request -> new Response.Records(info, List.of(records));
+    receiveFrame(HELLO);
+    pendingBytes = 8 << 20;
+
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
+    for (int id = 0; id < 3; id++) {
+      encoder.writeRequest(id, new Query.Read("s", 0, 0, 1 << 20), 0, false);
+      encoder.flush();
+      cluster.runForMillis(900);
+    }
+
+    assertThat(sentFrames)
+        .filteredOn(frame -> frame.contains(ResponseSize.BUFFERS_FULL.detail()))
+        .hasSize(3);
+    assertThat(gracePeriod.measureDurationMs() > 0).isEqualTo(expectsGracePeriod);
+  }
+
+  private TtlGracePeriod enableTtlProtection() {
     EventLoop loop = node.process.createLoop();
     TtlGracePeriod gracePeriod = new TtlGracePeriod(loop);
     RoutingChannel idleChannel =
@@ -186,6 +214,12 @@ class SessionGuardTest implements Connection {
             HostAndPort.fromParts("node", 1),
             ChannelOptions.DEFAULT);
     group.enableTtlProtection(new TtlProtection(gracePeriod, new StandbyIndex()), idleChannel);
+    return gracePeriod;
+  }
+
+  @Test
+  void refusedReadsCauseAGracePeriodThatEnds() {
+    TtlGracePeriod gracePeriod = enableTtlProtection();
     group.setSharedPayloadBudget(new Semaphore(0));
     receiveFrame(HELLO);
 

@@ -20,6 +20,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.SimulatedLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,6 +64,103 @@ class TtlOverloadTest {
     for (int i = 0; i < streamCount; i++) {
       assertThat(describeStream(EXPIRING + i)).isInstanceOf(Response.Described.class);
     }
+  }
+
+  /** {@code phaseMs} moves the pause within the slow heartbeat interval of 1 s. */
+  @ParameterizedTest
+  @CsvSource({"5, 1, 0", "5, 1, 250", "5, 1, 500", "5, 1, 750", "12, 40, 0", "24, 40, 0"})
+  void tailedStreamsOutliveAPauseOfTheirNode(int nodeCount, int streamCount, int phaseMs) {
+    cluster.close();
+    cluster = ClusterFixture.startDefaultCluster(nodeCount);
+    client = new ScriptedClient(cluster);
+    cluster.runFor(Duration.ofMillis(10_000 + phaseMs));
+    int nodeId = nodeCount == 5 ? 1 : nodeCount;
+    GatewayChannel.Gateway gateway = getGateway(nodeId);
+    List<String> streams =
+        IntStream.range(0, streamCount).mapToObj(i -> EXPIRING + "x".repeat(i)).toList();
+    for (String stream : streams) {
+      client.createStream(stream, 1_000);
+      startTail(gateway.loop(), gateway.channel(), stream);
+    }
+    cluster.runFor(Duration.ofMillis(12_400));
+
+    pauseNode(nodeId, 1_500);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(streams).map(this::describeStream).hasOnlyElementsOfType(Response.Described.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_300, 2_000, 2_900, 4_000})
+  void tailedStreamOutlivesAPauseOfEachNode(int pauseMs) {
+    GatewayChannel.Gateway gateway = getGateway(findNode(GroupStatus.Role.LEADER).getId());
+    client.createStream(EXPIRING, 1_000);
+    startTail(gateway.loop(), gateway.channel(), EXPIRING);
+    cluster.runFor(Duration.ofMillis(1_450));
+
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      pauseNode(nodeId, pauseMs);
+      cluster.runFor(Duration.ofSeconds(15));
+      assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
+    }
+  }
+
+  @Test
+  void resolverLeaseExpiresOnTimeDuringAPauseOfANode() {
+    String lease = ".epochstream/resolvers/group/lease-0";
+    client.createStream(lease, 4_000);
+    assertThat(describeStream(lease)).isInstanceOf(Response.Described.class);
+
+    cluster.getNode(3).getProcess().setPaused(true);
+    cluster.runFor(Duration.ofMillis(4_500));
+
+    assertThat(describeStream(lease)).isInstanceOf(Response.Refused.class);
+  }
+
+  /** The conformance suite waits 5 s for a deletion. */
+  @Test
+  void unreadStreamExpiresWithinFiveSecondsAfterAShortPause() {
+    assertThat(describeUnreadStreamAfterPause(2_800)).isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
+  void unreadStreamExpiresWithinFiveSecondsAfterALongPause() throws Exception {
+    Response response = describeUnreadStreamAfterPause(3_500);
+
+    KnownIssues.expectFailure(
+        "A pause of any node delays the expiry of unread streams",
+        () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  }
+
+  /** The grace period is constant, and {@code phaseMs} moves the rescans relative to the TTL. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3_000, 6_000})
+  void streamWithoutRequestsExpiresAtMostThirtySecondsLate(int phaseMs) {
+    int nodeId = findNode(GroupStatus.Role.FOLLOWER).getId();
+    client.createStream(findNameInSameShard(), 9_000);
+    client.createStream(EXPIRING, 10_000 + phaseMs);
+    List<StreamChange> changes = observeStream();
+    ((SimulatedLoop) getGateway(nodeId).loop()).setStalled(true);
+
+    cluster.runFor(Duration.ofMillis(39_000 + phaseMs));
+    assertThat(changes).isNotEmpty().noneMatch(StreamChange.Ended.class::isInstance);
+    cluster.runFor(Duration.ofMillis(1_500));
+    assertThat(changes).anyMatch(StreamChange.Ended.class::isInstance);
+  }
+
+  @Test
+  void firstTailOfAnIdleLoopOutlivesAStall() {
+    cluster.runFor(Duration.ofSeconds(40));
+    int nodeId = findNode(GroupStatus.Role.FOLLOWER).getId();
+    GatewayChannel.Gateway gateway = getGateway(nodeId);
+    client.createStream(EXPIRING, 500);
+    startTail(gateway.loop(), gateway.channel(), EXPIRING);
+    cluster.runFor(Duration.ofMillis(50));
+
+    stallIoLoop(nodeId, 2_000);
+    cluster.runFor(Duration.ofSeconds(8));
+
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
   }
 
   /** No request touches the stream, so only a rescan of the deadlines can expire it. */
@@ -189,6 +287,21 @@ class TtlOverloadTest {
     }
     cluster.runFor(Duration.ofSeconds(closesClient ? 9 : 14));
     assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
+  }
+
+  /** Describes the stream 5 s after the end of its TTL. */
+  private Response describeUnreadStreamAfterPause(int pauseMs) {
+    client.createStream(EXPIRING, 1_000);
+    cluster.runFor(Duration.ofMillis(250));
+    pauseNode(3, pauseMs);
+    cluster.runFor(Duration.ofMillis(5_750 - pauseMs));
+    return describeStream(EXPIRING);
+  }
+
+  private void pauseNode(int nodeId, int durationMs) {
+    cluster.getNode(nodeId).getProcess().setPaused(true);
+    cluster.runFor(Duration.ofMillis(durationMs));
+    cluster.getNode(nodeId).getProcess().setPaused(false);
   }
 
   private Response describeStream(String stream) {
