@@ -10,6 +10,7 @@ report the loss. The voter that the move had removed stays a follower without a 
 
 **Tried.** A stopped replica answered the removed voter's vote request with the later voters, and that voter then reported the loss. In 1 of 700 seeds, the forced
 recovery then kept the restored history instead of the later data, against 0 of 700 without the change. The cause is unknown, so the change was dropped.
+A second version of it passed two cases with each of seeds 1 to 700. That does not explain the failure, so it was dropped too.
 
 **Test.** That test writes the new voter's map file, so that no interleaving selects the case. The shard's new voters in that file decide, not the plan.
 With them, all three nodes must report the loss. Without them, the test expects only the removed voter's report to be missing, and that node must still not be ready.

@@ -509,7 +509,11 @@ final class PeerTransport {
         envelopes.add(envelope);
       }
       if (!envelopes.isEmpty()) {
-        usePeer(peerId);
+        // Reports go to every session, so they would keep an unused one open.
+        if (envelopes.size() > 1
+            || !(envelopes.get(0).message() instanceof PeerMessage.GracePeriodReport)) {
+          usePeer(peerId);
+        }
         loop.execute(() -> envelopes.forEach(envelope -> deliverMessage(peerId, envelope)));
       }
     }

@@ -23,6 +23,25 @@ class GracePeriodExchangeTest {
   }
 
   @Test
+  void reportsKeepNoUnusedSessionOpen() {
+    TestCluster cluster = new TestCluster(1, 2, 1);
+    ScriptedPeer first = new ScriptedPeer(cluster, 1);
+    cluster.network.acceptPeers(first.loop, first.transport::accept);
+    ScriptedPeer second = new ScriptedPeer(cluster, 2);
+    cluster.waitUntil("the session", () -> first.transport.isAlive(2));
+    second.retainsSession = false;
+
+    for (int i = 0; i < 350; i++) {
+      first.transport.broadcast(new GracePeriodReport(0, 6));
+      second.transport.broadcast(new GracePeriodReport(0, 6));
+      cluster.runMillis(100);
+    }
+
+    assertThat(first.received).isNotEmpty();
+    assertThat(first.transport.isAlive(2)).isFalse();
+  }
+
+  @Test
   void echoOverASlowLinkEnds() {
     exchange.setSource(() -> 1_000);
     exchange.runTick();

@@ -13,10 +13,11 @@ final class ScriptedPeer implements PeerTransport.Listener {
   Configuration reportedConfiguration = Configuration.NONE;
   LogPosition reportedLast = LogPosition.ORIGIN;
   boolean answersProbes = true;
+  boolean retainsSession = true;
 
   private final TestCluster cluster;
-  private final TestLoop loop;
-  private final PeerTransport transport;
+  final TestLoop loop;
+  final PeerTransport transport;
 
   ScriptedPeer(TestCluster cluster, int nodeId) {
     this.cluster = cluster;
@@ -80,7 +81,9 @@ final class ScriptedPeer implements PeerTransport.Listener {
   public void onRollback() {}
 
   private void runTick() {
-    transport.retainPeer(1);
+    if (retainsSession) {
+      transport.retainPeer(1);
+    }
     transport.runTick();
     loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
