@@ -49,4 +49,5 @@ each regression. `RandomOwnershipTest` accepts only these deviations:
 The test resets only the current run, looks up no child, has no waiting reader and purges no tombstone.
 
 Its seed 77095 fails, and no fix was attempted. An execution without output is reset, ends, and its stream is deleted. `getStreamName` of its first run returns
-a new stream, and later throws `FENCED` although that stream exists.
+a new stream, and later throws `FENCED` although that stream exists. By the code, `checkStreamNotReplacedByReset` refuses only once a stream exists.
+`lookupKeepsTheStreamThatReplacedADeletedEmptyOne` expects that failure.

@@ -1,6 +1,7 @@
 package io.epochstream.temporal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
@@ -8,6 +9,7 @@ import io.epochstream.client.FencedException;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.api.common.v1.WorkflowExecution;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +101,32 @@ class RandomOwnershipTest extends OwnershipTestBase {
     } catch (AssertionError | RuntimeException | InterruptedException e) {
       throw new AssertionError("seed " + seed + " failed after " + operations + ": " + e, e);
     }
+  }
+
+  /** The reduced sequence of seed 77095. */
+  @Test
+  @Timeout(300)
+  void lookupKeepsTheStreamThatReplacedADeletedEmptyOne() throws Exception {
+    random = new Random(1);
+    startWorker(TestWorker.FAST_RESOLVER);
+    startNextExecution();
+    WorkflowExecution firstRun = currentRun;
+    endExecution();
+    resetExecution();
+    worker.getStreamName(firstRun);
+    endExecution();
+    checkStreams();
+    deleteStream(baseName);
+    Thread.sleep(FENCE_DURATION_MS);
+    startNextExecution();
+    writeRecord(WriterKind.ACTIVITY, createRecord("record"));
+    String name = worker.getStreamName(firstRun);
+    checkStreams();
+    assertThat(findStream(name)).isPresent();
+
+    KnownIssues.expectFailure(
+        "A deleted stream without records cannot be told from one that never existed",
+        () -> assertThatCode(() -> worker.getStreamName(firstRun)).doesNotThrowAnyException());
   }
 
   private void applyOperation() throws InterruptedException {
