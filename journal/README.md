@@ -472,6 +472,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [ttl-behind-small-appends](ttl-behind-small-appends.md) | A stream expired while its reader's client queued many small appends |
 | [ttl-during-node-pause](ttl-during-node-pause.md) | A stream expired under a reader with a backlog while its node was paused |
 | [ttl-during-upload](ttl-during-upload.md) | A stream expired while its reader's client uploaded a large record |
+| [ttl-grace-period-regressions](ttl-grace-period-regressions.md) | The TTL grace period began too late, and delayed too much |
 | [ttl-grace-period](ttl-grace-period.md) | Leaders postpone the end of a TTL while a node is behind |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
