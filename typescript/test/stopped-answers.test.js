@@ -758,6 +758,16 @@ test("a stopped call stays ended after an answer to another message", async () =
   expect(states).toEqual(["output-error", "approval-responded"]);
 });
 
+test("a stopped call stays ended after another message and a reload", async () => {
+  const { chat, startAnswer } = await stopAfterStreamEnd();
+  startAnswer.mockImplementation(() => startClosedAnswer(FINAL_ANSWER));
+  await chat.sendMessage({ text: "?" });
+  const { messages } = startAnswer.mock.lastCall[0];
+  const reloadedChat = createPlainChat({ client, startAnswer }, { messages });
+  const states = await continueFirstAnswer(reloadedChat, startAnswer);
+  expect(states).toEqual(["output-error", "approval-responded"]);
+});
+
 test("a stop of an answer that continues an earlier message ends only that message's calls", async () => {
   const createMessage = (id) => ({
     id,
@@ -798,4 +808,38 @@ test("a stop keeps the approval of an earlier answer", async () => {
   chat.transport.markAnswerStopped(chat.id);
   const states = await continueFirstAnswer(chat, startAnswer);
   expect(states).toEqual(["approval-responded", "approval-responded"]);
+});
+
+test("a stop ends an approved call if the page has added a message after the answer", async () => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockImplementationOnce(() =>
+      startClosedAnswer([START_STEP, CALL, APPROVAL_REQUEST, ...NEXT_REQUEST, FINISH]),
+    );
+  const chat = createPlainChat({ client, startAnswer });
+  await chat.sendMessage({ text: "?" });
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  chat.messages = [
+    ...chat.messages,
+    { id: "notice", role: "assistant", parts: [{ type: "text", text: "!" }] },
+  ];
+  chat.transport.markAnswerStopped(chat.id);
+  const states = await continueFirstAnswer(chat, startAnswer);
+  expect(states).toEqual(["output-error", "approval-responded"]);
+});
+
+test("a stop in a reloaded page skips a message that the page has added", async () => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockImplementationOnce(() =>
+      startClosedAnswer([START_STEP, CALL, APPROVAL_REQUEST, ...NEXT_REQUEST, FINISH]),
+    );
+  const chat = createPlainChat({ client, startAnswer });
+  await chat.sendMessage({ text: "?" });
+  const notice = { id: "notice", role: "assistant", parts: [{ type: "text", text: "!" }] };
+  const reloadedChat = createPlainChat({ client, startAnswer }, { messages: [...chat.messages, notice] });
+  await reloadedChat.addToolApprovalResponse({ id: "approval", approved: true });
+  reloadedChat.transport.markAnswerStopped(reloadedChat.id);
+  const states = await continueFirstAnswer(reloadedChat, startAnswer);
+  expect(states).toEqual(["output-error", "approval-responded"]);
 });

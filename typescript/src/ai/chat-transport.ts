@@ -63,7 +63,7 @@ interface AnswerState {
   isStopRequested: boolean;
   /** The approvals that had a response at the stop. Absent unless the answer is stopped. */
   stoppedApprovalIds?: Set<string>;
-  /** The id of the message that the answer continues. If absent, the answer writes the chat's last message. */
+  /** The id of the answer's message. For a new message, it is absent until the read has started. */
   messageId?: string;
   /** The results that `startAnswer` received in `continuedMessage`, and that the page's message lacks. */
   initialResults?: Chunk[];
@@ -104,9 +104,7 @@ export class EpochStreamChatTransport<
     this.#answerStates.set(chatId, state);
     state.isStopRequested = true;
     state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
-    const message = this.#options
-      .getMessages?.(chatId)
-      .findLast(({ id }) => state.messageId === undefined || id === state.messageId);
+    const message = findAnswerMessage(this.#options.getMessages?.(chatId) ?? [], state.messageId);
     const approvalIds = message?.parts.flatMap((part) =>
       "toolCallId" in part && part.state === "approval-responded" ? part.approval.id : [],
     );
@@ -131,20 +129,23 @@ export class EpochStreamChatTransport<
   }
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
-    let { messages } = request;
     let continuedMessage = findContinuedMessage(request);
-    const messageId = continuedMessage === messages.at(-1) ? undefined : continuedMessage?.id;
-    const state: AnswerState = { isStopRequested: false, messageId };
+    const state: AnswerState = { isStopRequested: false, messageId: continuedMessage?.id };
     this.#answerStates.set(request.chatId, state);
-    const approvalIdsToEnd =
-      continuedMessage && this.#approvalIdsToEnd.get(getMessageKey(request.chatId, continuedMessage.id));
-    // No chunk could end these calls if the stop followed the end of the read.
-    if (continuedMessage && approvalIdsToEnd) {
-      const { message, results } = endRespondedCalls(continuedMessage, approvalIdsToEnd);
-      messages = messages.map((original) => (original === continuedMessage ? message : original));
-      continuedMessage = message;
-      state.initialResults = results;
-    }
+    // No chunk could end these calls if the stop followed the end of the read. The backend may save any of
+    // the messages for a reload, which loses `#approvalIdsToEnd`.
+    const messages = request.messages.map((original) => {
+      const approvalIds = this.#approvalIdsToEnd.get(getMessageKey(request.chatId, original.id));
+      if (approvalIds === undefined) {
+        return original;
+      }
+      const { message, results } = endRespondedCalls(original, approvalIds);
+      if (original === continuedMessage) {
+        continuedMessage = message;
+        state.initialResults = results;
+      }
+      return message;
+    });
     const answerId = crypto.getRandomValues(new Uint32Array(4)).join("-");
     const answer = await this.#callBackend("startAnswer", request.abortSignal, () =>
       this.#options.startAnswer({ ...request, messages, answerId, continuedMessage }),
@@ -241,6 +242,7 @@ export class EpochStreamChatTransport<
     const adaptChunk = (chunk: Chunk) => adapter?.convertChunk(chunk) ?? chunk;
     const sequencer = new ChunkSequencer(continuedMessage ?? undefined);
     const pageMessageId = continuedMessage?.id ?? messageId ?? stream;
+    state.messageId = pageMessageId;
     const getPageMessage = () =>
       this.#options.getMessages?.(chatId).findLast(({ id }) => id === pageMessageId);
     state.getPageResults = () => collectPageResults(getPageMessage(), sequencer.getPageCalls());
@@ -346,6 +348,16 @@ function endRespondedCalls<Message extends UIMessage>(
       : { ...part, state: "output-denied" };
   });
   return { message: { ...message, parts }, results };
+}
+
+/** Without `messageId`, returns the last message with a tool call that follows the user's last message. */
+function findAnswerMessage(messages: UIMessage[], messageId: string | undefined): UIMessage | undefined {
+  if (messageId !== undefined) {
+    return messages.findLast(({ id }) => id === messageId);
+  }
+  return messages
+    .slice(messages.findLastIndex(({ role }) => role === "user") + 1)
+    .findLast(({ parts }) => parts.some((part) => "toolCallId" in part));
 }
 
 function getMessageKey(chatId: string, messageId: string): string {
