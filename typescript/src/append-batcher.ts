@@ -10,8 +10,6 @@ interface PendingAppend {
 
 const BATCH_INTERVAL_MS = 5;
 const MAX_OPERATION_COUNT = 1000;
-/** A batch that fails this late may have waited for one unavailable shard, as its resend would. */
-const MAX_BATCH_FAILURE_DURATION_MS = 1_000;
 /** A request stays below 1 MiB, which is the default limit of nginx, unless a single record exceeds that. */
 export const MAX_BATCH_BYTES = 1 << 19;
 
@@ -68,7 +66,7 @@ export class AppendBatcher {
       appends[0]!.settle(this.#sendAlone(appends[0]!.fields));
       return;
     }
-    const state = { ...this.#pool.createResendState(), maxFailureDurationMs: MAX_BATCH_FAILURE_DURATION_MS };
+    const state = { ...this.#pool.createResendState(), isBatch: true };
     const statuses = this.#sendBatch(appends, state);
     appends.forEach(({ fields, settle }, index) =>
       settle(
@@ -77,7 +75,7 @@ export class AppendBatcher {
     );
   }
 
-  /** Returns each append's status, or none if one of them may have caused the request's failure. */
+  /** Returns each append's status, or none if one of them may have caused the request's refusal. */
   async #sendBatch(appends: PendingAppend[], state: ResendState): Promise<number[]> {
     const operations = appends.map(({ fields }) => `{"op":"append",${fields}}`).join(",");
     try {
@@ -89,7 +87,7 @@ export class AppendBatcher {
       );
       return results.map(({ status }) => status);
     } catch (error) {
-      if (error instanceof EpochStreamError && (!error.isRetryable || canResend(state))) {
+      if (error instanceof EpochStreamError && !error.isRetryable) {
         return [];
       }
       throw error;

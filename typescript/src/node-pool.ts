@@ -29,8 +29,8 @@ export interface ResendState {
   sendCount: number;
   /** Whether an earlier copy may have taken effect. */
   maybeApplied: boolean;
-  /** A copy that fails after this duration or later is not resent. */
-  maxFailureDurationMs?: number;
+  /** Whether the request has several operations, of which a late response may acknowledge some. */
+  isBatch?: boolean;
 }
 
 /**
@@ -40,6 +40,12 @@ export interface ResendState {
 const MIN_REQUEST_TIMEOUT_MS = 1_500;
 const MAX_REQUEST_TIMEOUT_MS = 10_000;
 const TIMEOUT_GROWTH = 1.25;
+/**
+ * One unavailable shard delays a batch's response by those 5 s. After `MAX_SHORT_TIMEOUT_COUNT` timeouts,
+ * a batch waits long enough to get the results of the other shards.
+ */
+const STALLED_BATCH_TIMEOUT_MS = 6_000;
+const MAX_SHORT_TIMEOUT_COUNT = 2;
 /** A timeout starts at this multiple of the last latency, so a slow cluster gets no extra resends. */
 const LATENCIES_PER_TIMEOUT = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 100;
@@ -160,14 +166,17 @@ export class NodePool {
     ambiguousCodes: string[] = [],
     state = this.createResendState(),
   ): Promise<{ headers: Headers; text: string }> {
-    const { deadlineMs, maxFailureDurationMs = Infinity } = state;
+    const { deadlineMs, isBatch } = state;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
+    let timeoutCount = 0;
     for (;;) {
       const failureCount = state.sendCount++;
-      const sendStartMs = performance.now();
-      const timeoutMs = Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS);
+      const timeoutMs = Math.max(
+        Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS),
+        isBatch && timeoutCount >= MAX_SHORT_TIMEOUT_COUNT ? STALLED_BATCH_TIMEOUT_MS : 0,
+      );
       const timer = new RequestTimer();
       let target: Target | undefined;
       try {
@@ -188,6 +197,9 @@ export class NodePool {
         this.handleSuccess(target);
         return { headers: response.headers, text };
       } catch (cause) {
+        if (timer.signal.aborted) {
+          timeoutCount++;
+        }
         try {
           error = this.handleFailure(target, cause, error);
         } catch (refusal) {
@@ -198,7 +210,7 @@ export class NodePool {
       } finally {
         timer.stop();
       }
-      if (!canResend(state) || performance.now() - sendStartMs >= maxFailureDurationMs) {
+      if (!canResend(state)) {
         throw state.maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
       }
       await waitForBackoff(failureCount);

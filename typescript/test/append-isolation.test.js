@@ -1,5 +1,6 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { expectFailure } from "./support/known-issues.js";
 
 const WRITE_TIMEOUT_MS = 30_000;
 
@@ -44,10 +45,10 @@ async function appendInBatch(streams, respond) {
   return Promise.all(results.slice(1));
 }
 
-test("an unavailable shard delays the other appends of its batch by one request", async () => {
+test("an unavailable shard delays the other appends of its batch by two timeouts and one response", async () => {
   const [unavailable, available] = await appendInBatch(["unavailable", "available"], respondDuringOutage);
   expect(available.error).toBeUndefined();
-  expect(available.durationMs).toBeLessThan(1_600);
+  expect(available.durationMs).toBeLessThan(8_600);
   expect(unavailable.error.isRetryable).toBe(true);
   expect(unavailable.durationMs).toBeGreaterThanOrEqual(WRITE_TIMEOUT_MS);
   expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
@@ -72,4 +73,43 @@ test("a 403 after an unanswered batch leaves the result unknown", async () => {
   const respond = vi.fn(() => Response.json({}, { status: 403 })).mockImplementationOnce(respondDuringOutage);
   const results = await appendInBatch(["unavailable", "available"], respond);
   expect(results.map(({ error }) => error.code)).toEqual(["UNAVAILABLE", "UNAVAILABLE"]);
+});
+
+/** Queues the requests that exceed a browser's 6 HTTP/1.1 connections. `getReply` runs when a request leaves the queue. */
+function createBrowserResponder(getReply) {
+  const connections = Array.from({ length: 6 }, () => Promise.resolve());
+  return async ({ body, signal }) => {
+    const aborted = new Promise((resolve) => signal.addEventListener("abort", resolve));
+    const finished = connections.shift().then(() => {
+      const { delayMs, status } = getReply();
+      return Promise.race([aborted, new Promise((resolve) => setTimeout(resolve, delayMs, status))]);
+    });
+    connections.push(finished);
+    const status = await Promise.race([aborted, finished]);
+    signal.throwIfAborted();
+    const results = JSON.parse(body).operations?.map(() => ({ status }));
+    return Response.json({ results }, { status: results ? 200 : status });
+  };
+}
+
+async function countFailedAppends(length, respond) {
+  const streams = Array.from({ length }, (_, index) => `stream-${index}`);
+  return (await appendInBatch(streams, respond)).filter(({ error }) => error).length;
+}
+
+test("appends over 6 connections with a latency of 2 s are acknowledged", async () => {
+  const respond = createBrowserResponder(() => ({ delayMs: 2_000, status: 200 }));
+  expect(await countFailedAppends(150, respond)).toBe(0);
+});
+
+test("appends over 6 connections are acknowledged after a shard's outage of 12 s", async () => {
+  const recoveryMs = performance.now() + 12_000;
+  const respond = createBrowserResponder(() => {
+    const remainingMs = Math.max(0, recoveryMs - performance.now());
+    return { delayMs: 300 + Math.min(remainingMs, 5_000), status: remainingMs > 5_000 ? 503 : 200 };
+  });
+  const failureCount = await countFailedAppends(600, respond);
+  await expectFailure("Hundreds of a browser's appends can time out after a shard's outage", () =>
+    expect(failureCount).toBe(0),
+  );
 });
