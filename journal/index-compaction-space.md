@@ -1,6 +1,6 @@
-# A compaction of the index stopped an almost full node
+# A compaction of the index can stop an almost full node
 
-**Found by** an independent model-run test of the [smaller margins](catch-up-margins.md), which made it more likely.
+**Open.** **Found by** an independent model-run test of the [smaller margins](catch-up-margins.md), which made it more likely.
 Release 0.2.0 exits during the catch-up itself.
 
 **Trigger.** A node has an index of 40 MiB and 60 MiB free. It lacks 18 MB when a second node dies. A later flush, such as that of a
@@ -11,15 +11,15 @@ graceful restart, starts a compaction in RocksDB.
 **Cause.** `CatchUpQuota.hasSpaceForBacklogs` leaves 16 to 56 MiB, whatever the size of the index, which a compaction copies.
 
 **Rejected.** The earlier margin of 56 MiB avoided the error, but served only 4 of 24 streams, and does not cover a larger index.
-Subtracting the index from the free space would likewise turn a possible exit into a certain outage. A limit on RocksDB's `SstFileManager` was not run:
-it would leave the write stall of a growing level 0 in force.
+Subtracting the index from the free space would likewise turn a possible exit into a certain outage.
 
-**Fix.** `CompactionLimiter` disables a table's automatic compactions unless the largest possible one leaves 16 MiB, beside twice the unflushed rows.
-It decides when the store opens, before each flush, and every 2 s. RocksDB does not stall writes to such a table.
+**Reverted attempt.** The store disabled a table's automatic compactions unless the largest possible input left 16 MiB. An independent model-run test then deleted
+90,000 streams with names of 1,000 bytes, on a node with 320 MiB free. The index grew from 96 to 401 MiB, and the node exited with 70, also at each restart. Without the suspension it kept running.
+An input includes deleted and overwritten rows, so each flush raised the estimate and lowered the free space, and compactions never resumed. The counts of
+deletions in the files do not bound the output either, because they give neither the sizes of the deleted rows nor the overwritten ones.
 
-**Cost.** While compactions are suspended, deleted index rows keep their space and reads search more files. After 36 flushes in that state, writes wait for the first
-compaction once they resume. The chunk table needs as much free space as its whole size, although most of its compactions are smaller.
+**Fix left to try.** Defer a compaction whose output does not fit, for example with a limit on RocksDB's `SstFileManager` that follows the free space.
+Flushes must still succeed, and the growing level 0 must not stall deletes. Compactions by key range would bound the space of each step.
 
-**Limits.** A compaction that has started is not stopped if other writes take its space.
-
-**Test.** `KeyValueStoreTest.compactionWaitsForFreeSpaceWithoutStallingWrites`.
+**Test.** `LogSpaceTest.catchUpLeavesSpaceForAnIndexCompaction` is the expected failure. It shows that a catch-up leaves less than 56 MiB, but
+runs no RocksDB. A fix in the store needs a test on a small file system instead.

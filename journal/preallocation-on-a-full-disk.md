@@ -13,6 +13,6 @@ batches of at most 64 KiB for current replicas, because deletes need them. In on
 **Cost.** Below 512 MiB, an fsync of a growing log also writes file metadata. When a disk becomes full, larger batches wait for the first
 measurement, which starts within 250 ms.
 
-**Limits.** That 1 MiB, a checkpoint of earlier changes, or the rewrite of a stalled group's entries can still fill a disk, which stops the node.
+**Limits.** That 1 MiB or a checkpoint of earlier changes can still fill a disk, which stops the node.
 
 **Test.** `WriteAheadLogTest.preallocatesASegmentOnlyWithEnoughFreeSpace` and `LogSpaceTest.smallBacklogsDoNotUseTheLastFreeBytes`.

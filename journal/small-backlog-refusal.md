@@ -1,6 +1,6 @@
 # An almost full node refused a small backlog that fit
 
-**Found by** an independent model-run test of the [smaller quota](preallocation-on-a-full-disk.md), which caused it. Release 0.2.0 does not have it.
+**Partly open.** **Found by** an independent model-run test of the [smaller quota](preallocation-on-a-full-disk.md), which caused it. Release 0.2.0 does not have it.
 
 **Trigger.** A node has 7 MiB free, or 30 MiB and 24 MiB of unflushed index rows. It lacks 20 records of 50 kB, and a second node dies.
 
@@ -16,9 +16,12 @@ The change was not kept. The backlog would leave about 1 MiB by that measurement
 With one shared quota, two large batches could leave nothing for the deletes of current replicas.
 
 **Fix.** One margin replaces the limits of 8 and 16 MiB: 3 MiB, which covers the quota of small batches, plus the size of the backlogs, up to 56 MiB.
-Snapshots still leave 16 MiB. The measurement no longer counts the memtable's Bloom filter of 1 MiB. It also flushes the index if the unflushed rows fit but take over
-half of the free space. In one run of each case on three real processes, the node served and deleted 24 of 24 streams, with at least 4 MiB left.
+Snapshots still leave 16 MiB. The measurement no longer counts the memtable's Bloom filter of 1 MiB.
+
+**Still open.** Overwritten rows of the memtables count as used space, as in the case with 30 MiB free. For a time, the measurement flushed the index if those rows took over
+half of the free space. With that flush, the node served and deleted 24 of 24 streams in one run of each case. It was reverted with the
+[suspension of compactions](index-compaction-space.md), because a flush can start a compaction that stops the node.
 
 **Cost.** Less space remains for errors of estimates. A backlog of 13 to 56 MiB needs up to 3 MiB more.
 
-**Test.** `LogSpaceTest.groupCommitsIfItsBacklogFitsOnlyInsideTheMargin`, and `UnwrittenChangesTest.measurementFlushesRowsThatTakeMostOfTheFreeSpace`.
+**Test.** `LogSpaceTest.groupCommitsIfItsBacklogFitsOnlyInsideTheMargin`, and the expected failure `UnwrittenChangesTest.overwrittenRowsDoNotCountAsUsedDiskSpace`.

@@ -13,7 +13,7 @@ such as a busy one that waits for recovery after a crash, still filled the disk.
 
 **Cost.** One copy of the entries per retained log, and a log of about three times their size. The record type raises the segment format to version 4.
 
-**Limits.** A copy above 64 MiB starts only if it fits above the disk's reserve of 1 GiB.
+**Limits.** A copy above 64 MiB starts only if it fits above the disk's reserve of 1 GiB. A smaller one [must fit the free space](rewrite-space.md).
 
 **Test.** `LogSpaceTest.groupWithoutAMajorityKeepsItsEntriesButNoOldSegments` and `groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog`, and the tests of
 `rewriteSuffix` in `WriteAheadLogTest`, which crash at every sync and at random.

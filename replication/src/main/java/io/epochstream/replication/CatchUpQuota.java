@@ -170,6 +170,18 @@ final class CatchUpQuota {
         MIN_SNAPSHOT_MARGIN_BYTES);
   }
 
+  /**
+   * Returns the size of the largest copy of log entries that fits. On a full disk, it leaves the
+   * reservations, and a margin of {@link #MIN_AVAILABLE_BYTES} plus its own size.
+   */
+  long getMaxCopyBytes() {
+    if (!isDiskFull()) {
+      return Long.MAX_VALUE;
+    }
+    return getBytesAboveMinimum()
+        - reservationsByGroup.values().stream().mapToLong(Reservation::backlogBytes).sum();
+  }
+
   void releaseReservation(int groupId) {
     reservationsByGroup.remove(groupId);
   }

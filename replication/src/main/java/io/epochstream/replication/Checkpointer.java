@@ -245,7 +245,10 @@ final class Checkpointer {
     if (wal.getAppendedPosition() < nextRewritePosition) {
       return;
     }
-    long maxBytes = Math.max(MAX_REWRITTEN_BYTES, spareDiskBytes.getAsLong());
+    long maxBytes =
+        Math.min(
+            Math.max(MAX_REWRITTEN_BYTES, spareDiskBytes.getAsLong()),
+            pressure.getCatchUpQuota().getMaxCopyBytes());
     // While the oldest group keeps its segments, a rewrite of another would free nothing.
     wal.getPinningGroups(retainedBytes).stream()
         .filter(this::isStalled)

@@ -87,7 +87,15 @@ class LogSpaceTest {
 
   /** A backlog takes twice its size, and its size plus 3 MiB must remain. */
   @ParameterizedTest
-  @CsvSource({"0, 1, -2", "38, 1, 36", "50, 2, 24", "75, 3, 25", "200, 4, 126"})
+  @CsvSource({
+    "0, 1, -2",
+    "38, 1, 36",
+    "50, 2, 24",
+    "75, 3, 25",
+    "90, 4, 16",
+    "115, 4, 16",
+    "200, 4, 126"
+  })
   void groupsCommitAsFarAsTheirBacklogsFit(
       int freeMebibytes, int expectedGroupCount, long minFreeMebibytes) {
     TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
@@ -97,6 +105,21 @@ class LogSpaceTest {
 
     assertThat(listCommittingGroups(cluster)).hasSize(expectedGroupCount).contains(3);
     assertThat(freeBytes.getAsLong()).isGreaterThan(minFreeMebibytes << 20);
+  }
+
+  /** A compaction needs as much free space as the index, which is assumed to have 56 MiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {90, 115})
+  void catchUpLeavesSpaceForAnIndexCompaction(int freeMebibytes) throws Exception {
+    TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
+    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
+
+    cluster.getNode(2).crash();
+
+    assertThat(listCommittingGroups(cluster)).contains(3);
+    KnownIssues.expectFailure(
+        "A compaction of the index can stop an almost full node",
+        () -> assertThat(freeBytes.getAsLong()).isGreaterThan(56L << 20));
   }
 
   @ParameterizedTest
@@ -221,6 +244,36 @@ class LogSpaceTest {
 
     assertThat(survivor.getStatus(1).commitIndex() - startIndex).isGreaterThan(180);
     assertThat(peakBytes).isLessThan((3 * 66L + 10) << 20);
+  }
+
+  /** The copy, its margin and the unapplied entries in the store each need 6 MiB, above 3 MiB. */
+  @ParameterizedTest
+  @CsvSource({"3, false", "8, false", "20, false", "24, true"})
+  void stalledGroupIsRewrittenOnlyIfTheCopyFits(long freeMebibytes, boolean expectsRewrite) {
+    TestCluster cluster = startClusterWithTwoGroups();
+    TestNode survivor = cluster.getNode(1);
+    cluster.proposing = false;
+    cluster.runMillis(100);
+    cluster.getNode(2).crash();
+    cluster.getNode(3).crash();
+    long entryBytes = 6L << 20;
+    long startPosition = survivor.wal.getAppendedPosition();
+    long capacityBytes = survivor.wal.getSizeBytes() + entryBytes + (freeMebibytes << 20);
+    LongSupplier freeBytes = () -> capacityBytes - survivor.wal.getSizeBytes();
+    survivor.service.setSpareDiskSource(() -> freeBytes.getAsLong() - (1L << 30));
+    survivor.service.setFreeSpaceSource(
+        () -> true, callback -> callback.accept(freeBytes.getAsLong()));
+    for (int entryIndex = 0; entryIndex < 2; entryIndex++) {
+      survivor.loop.execute(() -> survivor.stateMachines.get(0).proposeIfLeading(3 << 20));
+    }
+
+    cluster.proposing = true;
+    cluster.runMillis(10_000);
+
+    assertThat(survivor.wal.isSuffixWithin(0, entryBytes)).isFalse();
+    long copyCount = (survivor.wal.getAppendedPosition() - startPosition) / entryBytes - 1;
+    assertThat(copyCount).isEqualTo(expectsRewrite ? 1 : 0);
+    assertThat(freeBytes.getAsLong()).isPositive();
   }
 
   /** Group 0 is on the nodes 1 to 3, and group 1 on {@link #SECOND_GROUP_VOTERS}. */

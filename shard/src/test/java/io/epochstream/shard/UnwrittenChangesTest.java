@@ -1,8 +1,8 @@
 package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -13,14 +13,14 @@ import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
+import io.epochstream.testsupport.KnownIssues;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The memory and disk space that applied changes need until the store has them. */
 class UnwrittenChangesTest {
@@ -73,11 +73,9 @@ class UnwrittenChangesTest {
         .isEqualTo(ErrorCode.STORAGE_FULL);
   }
 
-  /** The rows take 12 MiB until they are flushed, which is unsafe with 10 MiB free. */
-  @ParameterizedTest
-  @CsvSource({"10, false", "16, true", "100, false"})
-  void measurementFlushesRowsThatTakeMostOfTheFreeSpace(
-      long freeMebibytes, boolean expectsFlush, @TempDir Path directory) {
+  /** The rows take 12 MiB in the memtable, and 1 MiB after a flush. The disk has 16 MiB free. */
+  @Test
+  void overwrittenRowsDoNotCountAsUsedDiskSpace(@TempDir Path directory) throws Exception {
     ShuffledLoop loop = new ShuffledLoop(new Random(1), TestShard.START_MS);
     try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
       for (int i = 0; i < 12; i++) {
@@ -92,15 +90,38 @@ class UnwrittenChangesTest {
               loop.readExecutor,
               loop.readExecutor,
               ReplicaSettings.DEFAULT,
-              () -> freeMebibytes << 20)
+              () -> 16L << 20)
           .measureFreeSpace(measurements::add);
       while (measurements.isEmpty()) {
         assertThat(loop.runStep()).isTrue();
       }
 
-      assertThat(measurements.get(0))
-          .isCloseTo((freeMebibytes - (expectsFlush ? 0 : 12)) << 20, within(64L << 10));
+      assertThat(measurements.get(0)).isBetween((4L << 20) - (64 << 10), 16L << 20);
+      KnownIssues.expectFailure(
+          "An almost full node refuses a small backlog that fits",
+          () -> assertThat(measurements.get(0)).isGreaterThan(14L << 20));
     }
+  }
+
+  /** No checkpoint runs, so the log keeps every delete. */
+  @Test
+  void deletesDoNotUseTheLastFreeBytes() throws Exception {
+    TestShard shard = new TestShard(1, ReplicaSettings.DEFAULT, 1);
+    List<String> names = IntStream.range(0, 200).mapToObj(i -> "s".repeat(997) + i).toList();
+    names.forEach(name -> shard.execute(new TestAttempt(name, 1, 1).writeAll("record")));
+    long freeBytes = 100_000;
+    shard.getLeader().freeDiskBytes = freeBytes;
+    shard.runFor(1000);
+    assertThat(shard.getLeader().context.isDiskExhausted()).isTrue();
+    int startIndex = shard.log.size();
+
+    names.forEach(name -> shard.submit(new Command.Delete(name, 0)));
+    shard.runUntilIdle();
+
+    long loggedBytes = shard.log.stream().skip(startIndex).mapToLong(entry -> entry.length).sum();
+    KnownIssues.expectFailure(
+        "Mass deletes can stop an almost full node",
+        () -> assertThat(loggedBytes).isLessThan(freeBytes));
   }
 
   @Test

@@ -91,8 +91,6 @@ final class RocksDbOptions implements AutoCloseable {
     properties.setProperty("uncache_aggressiveness", "100000");
     return addNativeObject(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setCompressionType(CompressionType.NO_COMPRESSION)
-        // CompactionLimiter enables them once it has compared their size with the free space.
-        .setDisableAutoCompactions(true)
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLES_PER_TABLE)
         .setLevelCompactionDynamicLevelBytes(true);

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -44,7 +43,6 @@ public final class RocksDbStore implements KeyValueStore {
   private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
   private final WriteOptions writeOptions;
   private final ReadOptions latestReadOptions;
-  private final CompactionLimiter compactionLimiter;
   private final Set<PinnedSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   /** Shared by operations and exclusive for close: using a closed native handle crashes the JVM. */
@@ -67,8 +65,7 @@ public final class RocksDbStore implements KeyValueStore {
     }
   }
 
-  private RocksDbStore(Path directory, RocksDbOptions options, LongSupplier freeBytes)
-      throws RocksDBException {
+  private RocksDbStore(Path directory, RocksDbOptions options) throws RocksDBException {
     this.directory = directory;
     this.options = options;
     List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -78,8 +75,6 @@ public final class RocksDbStore implements KeyValueStore {
     families.put(Table.CHUNKS, handles.get(1));
     writeOptions = options.addNativeObject(new WriteOptions()).setDisableWAL(true);
     latestReadOptions = options.addNativeObject(new ReadOptions());
-    compactionLimiter = new CompactionLimiter(database, families, freeBytes);
-    compactionLimiter.updateOptions(0);
   }
 
   /**
@@ -88,11 +83,6 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
-    return open(directory, settings, new FileDisk(directory)::getFreeBytes);
-  }
-
-  /** {@code freeBytes} supplies the free space of the file system of {@code directory}. */
-  static RocksDbStore open(Path directory, Settings settings, LongSupplier freeBytes) {
     FileDisk disk = new FileDisk(directory);
     disk.syncParents();
     CorruptionMarker.checkAbsent(disk);
@@ -101,7 +91,7 @@ public final class RocksDbStore implements KeyValueStore {
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
-      return new RocksDbStore(directory, options, freeBytes);
+      return new RocksDbStore(directory, options);
     } catch (RocksDBException e) {
       options.close();
       RuntimeException failure = translateException(directory, e);
@@ -191,24 +181,8 @@ public final class RocksDbStore implements KeyValueStore {
         () -> database.getLongProperty(getFamily(table), "rocksdb.cur-size-all-mem-tables"));
   }
 
-  /** Suspends or resumes RocksDB's compactions according to the free space. */
-  @Override
-  public boolean reclaimSpace() {
-    updateCompactionLimits();
-    return false;
-  }
-
-  private void updateCompactionLimits() {
-    callDatabase(
-        () -> {
-          compactionLimiter.updateOptions(getUnflushedBytes());
-          return true;
-        });
-  }
-
   @Override
   public void flush() {
-    updateCompactionLimits();
     // RocksDB 11.8 can wait for one family's memtable id in another family, and return early. With
     // every family in one atomic flush, waiting for any of them suffices. See
     // journal/library-assumptions.md.

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
@@ -13,17 +12,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KeyValueStoreTest {
@@ -158,36 +154,6 @@ class KeyValueStoreTest {
 
         store.flush();
         assertThat(store.getUnflushedBytes()).isLessThan(1 << 20);
-      }
-    }
-
-    /** RocksDB compacts 6 files of level 0, and would stop writes at 36. */
-    @Test
-    @Timeout(120)
-    void compactionWaitsForFreeSpaceWithoutStallingWrites() {
-      AtomicLong freeBytes = new AtomicLong(1L << 30);
-      try (KeyValueStore store =
-          RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT, freeBytes::get)) {
-        for (Table table : Table.values()) {
-          store.write(List.of(new Mutation.Put(table, toBytes("a"), new byte[8 << 20])));
-        }
-        store.flush();
-        freeBytes.set(20 << 20);
-        for (int flushCount = 1; flushCount < 40; flushCount++) {
-          store.write(List.of(createPut(Table.STATE, "b", "overlaps the other files")));
-          store.flush();
-        }
-        assertThat(listTableFiles()).hasSize(80);
-      }
-      try (KeyValueStore store =
-          RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT, freeBytes::get)) {
-        store.flush();
-        assertThat(listTableFiles()).hasSize(82);
-
-        freeBytes.set(1L << 30);
-        store.reclaimSpace();
-
-        await().atMost(Duration.ofMinutes(1)).until(() -> listTableFiles().size() < 10);
       }
     }
 

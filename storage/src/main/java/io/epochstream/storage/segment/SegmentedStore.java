@@ -164,9 +164,8 @@ public final class SegmentedStore implements KeyValueStore {
   @Override
   public boolean reclaimSpace() {
     removeUnindexedBytes();
-    boolean hasIndexWork = index.reclaimSpace();
     synchronized (compactor) {
-      return compactor.runStep() || hasIndexWork;
+      return compactor.runStep();
     }
   }
 

@@ -1,0 +1,15 @@
+# Mass deletes can stop an almost full node
+
+**Open.** **Found by** an independent model-run test of the [suspension of index compactions](index-compaction-space.md). It also occurs without that change.
+
+**Trigger.** A single node with 70 to 160 MiB free deletes all its streams, which have long names and small records. With default options, 120,000 deletes
+also filled 400 MiB.
+
+**Symptom.** A write of the log or the index fails with `No space left on device`, and the node exits with 70.
+
+**Cause.** A leader admits deletes regardless of its free space. Each adds a log entry and index rows. Only later checkpoints and compactions free space, and they first need more.
+
+**Fix left to try.** No change was run. A refusal of deletes would remove the way to free space. Deletes would have to wait for an early checkpoint that shortens the
+retained log, and for compactions that fit.
+
+**Test.** `UnwrittenChangesTest.deletesDoNotUseTheLastFreeBytes` is the expected failure. It covers the log, and runs no RocksDB.
