@@ -279,7 +279,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [handshake-bursts](handshake-bursts.md) | A burst of new connections evicted its own handshakes |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
 | [host-with-underscore](host-with-underscore.md) | The CLI could not address a host name with an underscore |
-| [index-compaction-space](index-compaction-space.md) | A compaction of the index stopped an almost full node |
+| [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
 | [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run followed a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
@@ -308,6 +308,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [lost-timeout-abort](lost-timeout-abort.md) | A lost abort disabled an activity's timeout |
 | [lowered-name-limit](lowered-name-limit.md) | A lowered name limit makes streams with longer names inaccessible |
 | [manifest-end-checksum](manifest-end-checksum.md) | A flipped bit in `manifest.end` rejected an intact store |
+| [mass-delete-space](mass-delete-space.md) | Mass deletes can stop an almost full node |
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
 | [mismatched-tls-key](mismatched-tls-key.md) | A node started with a `--tls-key` of another certificate |
@@ -354,6 +355,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [relay-root-hides-other-history](relay-root-hides-other-history.md) | Two histories accepted writes while one relay root could not reach the other history |
 | [relay-timeout](relay-timeout.md) | A relay gave up on a working leader |
 | [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
+| [reload-restores-stopped-approval](reload-restores-stopped-approval.md) | A new message and a reload restored an approval from before a Stop |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
 | [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
@@ -386,6 +388,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [reused-forced-term](reused-forced-term.md) | A second forced recovery from one backup reuses the terms of the first |
 | [reused-id-invalid-part](reused-id-invalid-part.md) | A stopped answer that reused a call id replayed as an invalid message |
 | [reused-tool-call-id](reused-tool-call-id.md) | A stop suppressed `onToolCall` for an earlier call with the same id |
+| [rewrite-space](rewrite-space.md) | The rewrite of a stalled shard stopped an almost full node |
 | [routes-after-restore](routes-after-restore.md) | A Java client that outlived a restore lost half of the streams |
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
 | [salvage-between-relocations](salvage-between-relocations.md) | A relocation directly after a salvage blocked the start |
@@ -422,6 +425,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [silent-connections](silent-connections.md) | Callers without a token could occupy all sockets |
 | [silent-controller-voters](silent-controller-voters.md) | `cluster status` timed out if three of the controller's voters were silent |
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
+| [slow-batch-becomes-many-requests](slow-batch-becomes-many-requests.md) | The appends of a slow batch timed out as separate requests |
 | [slow-clock-after-majority-error](slow-clock-after-majority-error.md) | A slow clock beside an unknown voter admitted zombies after a brief error of the majority |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
@@ -429,6 +433,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [slow-temporal-misroutes-child-write](slow-temporal-misroutes-child-write.md) | An inherited child wrote to the old stream if Temporal was slow |
 | [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refused a small backlog that fit |
 | [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
+| [split-batch-fails-on-slow-uplink](split-batch-fails-on-slow-uplink.md) | The appends of a resent batch timed out on a slow uplink |
 | [split-reorders-batch](split-reorders-batch.md) | A split reordered the attempts of a batch |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
@@ -446,6 +451,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
 | [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ended an approved call of an earlier answer |
+| [stop-misses-answer-before-page-message](stop-misses-answer-before-page-message.md) | A Stop kept an approval if the page had added a message |
 | [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-node-isolates-restored-nodes](stopped-node-isolates-restored-nodes.md) | A stopped node made a restored cluster refuse peer sessions until a restart |
