@@ -67,11 +67,18 @@ export class AttemptWriter<T = unknown> {
   private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
     this.#pool = pool;
     this.#batcher = batcher;
-    this.#options = options;
+    // The caller may change `options` before `prepare` resends the `open`.
+    this.#options = { ...options, epoch: [...options.epoch] };
+    if (options.concurrentTasks) {
+      this.#options.concurrentTasks = [...options.concurrentTasks];
+    }
+    if (options.getOutcome) {
+      this.#options.getOutcome = options.getOutcome.bind(options);
+    }
     // Browsers have crypto.randomUUID only in secure contexts.
     const writer = crypto.getRandomValues(new Uint32Array(4)).join("-") + (options.writerSuffix ?? "");
-    const { stream, producer = DEFAULT_PRODUCER, epoch } = options;
-    this.id = { stream, producer, epoch, writer };
+    const { stream, producer = DEFAULT_PRODUCER } = options;
+    this.id = { stream, producer, epoch: this.#options.epoch, writer };
   }
 
   static async openAttempt<T>(

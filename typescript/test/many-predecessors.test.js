@@ -74,3 +74,16 @@ test("getOutcome can be a class method", async () => {
   expect(await prepareInVirtualTime(writer)).toBe("prepared");
   expect(queriedAttempts).toEqual(prepared);
 });
+
+test("a prepare ignores changes to the options of its open", async () => {
+  mockPreparedChildren(2);
+  const options = { ...ATTEMPT, getOutcome: mockGetOutcome(1100, "completed") };
+  const writer = await new EpochStreamClient({ urls }).openAttempt(options);
+  options.stream = "other";
+
+  expect(await prepareInVirtualTime(writer)).toBe("prepared");
+
+  const streams = new Set(fetch.mock.calls.map(([, { body }]) => JSON.parse(body).stream));
+  expect(streams).toContain(ATTEMPT.stream);
+  expect(streams).not.toContain("other");
+});
