@@ -67,16 +67,23 @@ final class OutputRegistry {
     return new Header(values);
   }
 
+  @Nullable LocalActivityRecords findLocalActivity(Header header) {
+    return localActivities.get(decodeLocalKey(header.getValues()));
+  }
+
+  private static String decodeLocalKey(Map<String, Payload> header) {
+    return Optional.ofNullable(header.get(LOCAL_HEADER_NAME))
+        .flatMap(HeaderValues::decodeValue)
+        .orElse("");
+  }
+
   /**
    * Discards {@code output} if the workflow instance was evicted, in which case the result is
    * discarded too.
    */
   void addLocalAttempt(
       String runId, Map<String, Payload> header, ActivityInfo attempt, RecordBuffer output) {
-    String key =
-        Optional.ofNullable(header.get(LOCAL_HEADER_NAME))
-            .flatMap(HeaderValues::decodeValue)
-            .orElse("");
+    String key = decodeLocalKey(header);
     checkState(
         key.startsWith(runId) || output.isEmpty(),
         "a local activity cannot write because its header %s was replaced;"

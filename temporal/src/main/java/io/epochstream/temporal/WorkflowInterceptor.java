@@ -10,7 +10,10 @@ import io.temporal.activity.ActivityOptions;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.LocalActivityInput;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.LocalActivityOutput;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.failure.ActivityFailure;
 import io.temporal.failure.CanceledFailure;
 import io.temporal.internal.sync.DestroyWorkflowThreadError;
 import io.temporal.internal.sync.ReadOnlyException;
@@ -18,6 +21,7 @@ import io.temporal.workflow.CancellationScope;
 import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.Workflow;
 import io.temporal.workflow.WorkflowInfo;
+import io.temporal.workflow.WorkflowLocal;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -35,6 +39,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
    * activity is closed, and a local activity's marker decides its records.
    */
   private static final String FAILURE_CALLBACK_SUFFIX = "activity failure callback";
+
+  private static final WorkflowLocal<WorkflowInterceptor> CURRENT_INSTANCE = new WorkflowLocal<>();
 
   private final EarlyResumption earlyResumption;
   private final OutputRegistry outputs;
@@ -71,9 +77,15 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     this.instanceNumber = outputs.allocateInstanceNumber();
   }
 
+  /** Returns the interceptor of the calling workflow, or null before its {@link #init}. */
+  static @Nullable WorkflowInterceptor getCurrentInstance() {
+    return CURRENT_INSTANCE.get();
+  }
+
   @Override
   public void init(WorkflowOutboundCallsInterceptor outboundCalls) {
     info = Workflow.getInfo();
+    CURRENT_INSTANCE.set(this);
     // Displaces the output of a failed execution, even if this instance writes nothing.
     registerOutput();
     EpochStream.setWorkflowWriter(this::writeRecord);
@@ -226,11 +238,12 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
                         && input.getOptions().getCancellationType()
                             != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
                         && (currentCallback.number() > callbackCountAtCancellation.get()
-                            || (!isCompleted(failure)
-                                && failure.getCause() instanceof CanceledFailure));
+                            || failure.getCause() instanceof CanceledFailure);
+                // An inner interceptor can delay a failure until after an unrelated callback.
+                boolean hasResult = isCompleted(failure) && !(failure instanceof ActivityFailure);
                 updateTaskOutput(
                     receivingTask -> {
-                      if (isCompleted(failure) && !mayBeCanceled) {
+                      if (hasResult && !mayBeCanceled) {
                         receivingTask.addPredecessor(activity);
                       }
                     });
@@ -244,14 +257,6 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
       return output;
     }
 
-    /**
-     * A promise also fails if its result cannot be decoded, which is still a completion. The
-     * application's converters and codecs choose the exception in both cases.
-     */
-    private boolean isCompleted(@Nullable RuntimeException failure) {
-      return failure == null || !currentCallback.isActivityFailure();
-    }
-
     /** An abandoned activity continues and is retried after its promise has failed. */
     private static boolean isAbandoned(ActivityOptions options, boolean mayBeCanceled) {
       return options.getCancellationType() == ActivityCancellationType.ABANDON && mayBeCanceled;
@@ -261,30 +266,71 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
     public <R> LocalActivityOutput<R> executeLocalActivity(LocalActivityInput<R> input) {
       LocalActivityRecords records = new LocalActivityRecords();
       LocalActivityOutput<R> output =
-          super.executeLocalActivity(
-              new LocalActivityInput<>(
-                  input.getActivityName(),
-                  input.getActivityId(),
-                  input.getResultClass(),
-                  input.getResultType(),
-                  input.getArgs(),
-                  input.getOptions(),
-                  outputs.registerLocalActivity(
-                      requireNonNull(info).getRunId(), input.getHeader(), records)));
-      // The promise completes in the workflow task that records the marker.
+          super.executeLocalActivity(registerLocalActivity(input, records));
       output
           .getResult()
           .handle(
               (result, failure) -> {
-                if (isCompleted(failure)) {
-                  updateTaskOutput(
-                      receivingTask ->
-                          receivingTask.addLocalActivity(
-                              records, /* isConfirmed= */ failure == null));
+                // observeLocalActivity cannot find records if an inner interceptor encodes the
+                // header.
+                if (!records.isObserved() && !(failure instanceof ActivityFailure)) {
+                  addLocalRecords(records, failure);
                 }
                 return result;
               });
       return output;
+    }
+  }
+
+  /**
+   * A promise also fails if its result cannot be decoded, which is still a completion. The
+   * application's converters and codecs choose the exception in both cases.
+   */
+  private boolean isCompleted(@Nullable RuntimeException failure) {
+    return failure == null || !currentCallback.isActivityFailure();
+  }
+
+  /** Runs at the position of {@link LocalActivityInterceptor}, which supplies {@code next}. */
+  <R> LocalActivityOutput<R> observeLocalActivity(
+      LocalActivityInput<R> input, WorkflowOutboundCallsInterceptor next) {
+    LocalActivityRecords registered = outputs.findLocalActivity(input.getHeader());
+    if (registered == null) {
+      return next.executeLocalActivity(input);
+    }
+    // An interceptor can pass one header to several invocations, and each needs its own records.
+    boolean isHeaderReused = registered.isObserved();
+    registered.markObserved();
+    LocalActivityRecords records = isHeaderReused ? new LocalActivityRecords() : registered;
+    LocalActivityOutput<R> output =
+        next.executeLocalActivity(isHeaderReused ? registerLocalActivity(input, records) : input);
+    // The promise completes in the workflow task that records the marker.
+    output
+        .getResult()
+        .handle(
+            (result, failure) -> {
+              addLocalRecords(records, failure);
+              return result;
+            });
+    return output;
+  }
+
+  private <R> LocalActivityInput<R> registerLocalActivity(
+      LocalActivityInput<R> input, LocalActivityRecords records) {
+    return new LocalActivityInput<>(
+        input.getActivityName(),
+        input.getActivityId(),
+        input.getResultClass(),
+        input.getResultType(),
+        input.getArgs(),
+        input.getOptions(),
+        outputs.registerLocalActivity(requireNonNull(info).getRunId(), input.getHeader(), records));
+  }
+
+  private void addLocalRecords(LocalActivityRecords records, @Nullable RuntimeException failure) {
+    if (isCompleted(failure)) {
+      updateTaskOutput(
+          receivingTask ->
+              receivingTask.addLocalActivity(records, /* isConfirmed= */ failure == null));
     }
   }
 }

@@ -1,0 +1,89 @@
+package io.epochstream.temporal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.client.WorkflowClientOptions;
+import io.temporal.common.SimplePlugin;
+import io.temporal.common.interceptors.WorkerInterceptorBase;
+import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.workflow.Async;
+import io.temporal.workflow.Promise;
+import io.temporal.workflow.Workflow;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A later plugin's interceptor delivers a local activity's result in a later workflow task. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class DelayedLocalResultTest extends TemporalTestBase {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completedLocalActivityKeepsItsRecords(boolean repeatsCall) throws Exception {
+    var plugin =
+        SimplePlugin.newBuilder("delay")
+            .addWorkerInterceptors(new DelayingInterceptor(repeatsCall))
+            .build();
+    var clientOptions = WorkflowClientOptions.newBuilder().setPlugins(plugin).build();
+    worker.close();
+    worker =
+        new TestWorker(
+            servers.getTemporalTarget(), createPluginBuilder().build(), workflowId, clientOptions);
+    AtomicInteger callCount = new AtomicInteger();
+    worker.addScript("local", () -> EpochStream.write("local " + callCount.incrementAndGet()));
+
+    startWorkflow(
+        () -> {
+          TestWorker.runLocalActivity("local", Duration.ofMinutes(1));
+          EpochStream.write("workflow");
+        });
+
+    List<String> items = readStream();
+    assertThat(items).endsWith("workflow", "end:completed");
+    assertThat(items.subList(0, items.size() - 2))
+        .isEqualTo(repeatsCall ? List.of("local 1", "local 2") : List.of("local 1"));
+  }
+
+  private static final class DelayingInterceptor extends WorkerInterceptorBase {
+    private final boolean repeatsCall;
+
+    DelayingInterceptor(boolean repeatsCall) {
+      this.repeatsCall = repeatsCall;
+    }
+
+    @Override
+    public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
+      return new WorkflowInboundCallsInterceptorBase(next) {
+        @Override
+        public void init(WorkflowOutboundCallsInterceptor outbound) {
+          super.init(
+              new WorkflowOutboundCallsInterceptorBase(outbound) {
+                @Override
+                public <R> LocalActivityOutput<R> executeLocalActivity(
+                    LocalActivityInput<R> input) {
+                  Promise<R> result = super.executeLocalActivity(input).getResult();
+                  return new LocalActivityOutput<>(
+                      Async.function(
+                          () -> {
+                            if (result.getFailure() == null) {
+                              Workflow.sleep(1);
+                            }
+                            return repeatsCall
+                                ? super.executeLocalActivity(input).getResult().get()
+                                : result.get();
+                          }));
+                }
+              });
+        }
+      };
+    }
+  }
+}
