@@ -282,6 +282,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
 | [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run followed a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
+| [inner-workflow-interceptor](inner-workflow-interceptor.md) | A later plugin's workflow interceptor hid the outcomes of activities |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
 | [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
