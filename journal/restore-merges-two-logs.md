@@ -27,6 +27,9 @@ leader after any start without a leader now logs a [restore id](restored-node-aw
 committed id is from another history, so the replica waits. That costs one entry per group and such start.
 
 **Limit.** A log keeps eight ids. If the later history has had eight more such starts than the restored one, the replica still takes its data.
+So does one that stopped before it received an id, and the voters that have the writes then follow it. Left to try: let a lost id hold a
+replica although one of its voters has the later log. `restoredReplicaKeepsItsLogAfterEightMoreLaterRestoreIds` and
+`restoredWritesSurviveAVoterThatReceivedNoRestoreId` are expected to fail.
 
 **Test.** `RestoredVotersTest.restoredMajorityWaitsForADeadVoter`, `restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter` and
 `restoredReplicaKeepsItsLogBesideTwoDeadVoters`.

@@ -75,6 +75,10 @@ record Configuration(
       ids.remove(0);
     }
     ids.add(value);
+    return withRestoreIds(ids);
+  }
+
+  Configuration withRestoreIds(List<Long> ids) {
     return new Configuration(
         membership, suspendedIds, suspensionTerm, promotableIds, generation, List.copyOf(ids));
   }

@@ -356,6 +356,17 @@ final class ReplicaLog {
     }
   }
 
+  /**
+   * Passes a known or possible restore of {@code parent} to this new child. If the split precedes
+   * the parent's id for that restore, the child's leader then logs its own.
+   */
+  void inheritRestore(ReplicaLog parent) {
+    startRestoreId = parent.startRestoreId;
+    if (parent.isRestored()) {
+      recordRestore();
+    }
+  }
+
   CommittedVoters getCommittedVoters() {
     Configuration committed = getCommittedConfiguration();
     return new CommittedVoters(

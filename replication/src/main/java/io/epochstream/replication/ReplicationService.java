@@ -272,12 +272,11 @@ public final class ReplicationService {
           .reset(
               new LogPosition(term, splitIndex),
               new Configuration(membership, inherited.suspendedIds(), term)
-                  .withGeneration(inherited.generation()),
+                  .withGeneration(inherited.generation())
+                  .withRestoreIds(inherited.restoreIds()),
               State.COMPLETE);
       child.getLog().saveTerm(term, node.nodeId());
-      if (parent.getLog().isRestored()) {
-        child.getLog().recordRestore();
-      }
+      child.getLog().inheritRestore(parent.getLog());
     }
     if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
       node.loop().execute(() -> child.start(membership.voters()));

@@ -3,8 +3,13 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationSettings;
@@ -12,6 +17,7 @@ import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All founding nodes return with a backup from before a move, and later nodes keep their disks. */
 class RestoredVotersTest {
   private static final int SHARD_ID = 1;
+  private static final int CHILD_SHARD_ID = 2;
+  private static final String RESTORE_ID_ISSUE =
+      "Later nodes can replace the writes since a restore of volume snapshots";
 
   /** Each restart of the restored nodes raises their term. */
   @ParameterizedTest
@@ -320,6 +329,119 @@ class RestoredVotersTest {
     }
   }
 
+  /** Both histories split the shard after the backup, so their children have the same id. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childOfARestoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isPlannedInBackup) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      List<ShardPlan> plans = createSplitPlans(cluster);
+      List<NodeStorage> backups = takeBackup(cluster);
+      if (isPlannedInBackup) {
+        backups.forEach(backup -> storePlans(backup, plans));
+      }
+      applyPlans(cluster, plans);
+      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
+      ClusterFixture.moveGroup(cluster, CHILD_SHARD_ID, List.of(1, 4, 5));
+      cluster.runFor(Duration.ofSeconds(3));
+      shutDownNodes(cluster, cluster.nodes);
+      restoreBackup(cluster, backups);
+      applyPlans(cluster, plans);
+      // The checkpoint of the shutdown lets the child start while its parent waits.
+      shutDownNodes(cluster, cluster.nodes.subList(0, 3));
+
+      cluster.getNode(1).start();
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      GroupStatus child = cluster.getNode(1).findStatus(CHILD_SHARD_ID).orElseThrow();
+      assertThat(child.membership().voters()).containsExactlyInAnyOrder(1, 2, 3);
+      assertThat(child.awaitedNodeIds()).containsExactly(2, 3);
+    }
+  }
+
+  /** The restart of {@link #takeBackup} logs a restore id, which the child inherits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childFollowsAMissedMoveWithoutARestore(boolean missesSplit) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      takeBackup(cluster);
+      addNodes(cluster, 2);
+      SimulatedNode absentNode = cluster.getNode(3);
+      ClusterFixture.setIsolated(cluster, absentNode, missesSplit);
+      applyPlans(cluster, createSplitPlans(cluster));
+      absentNode.cutPower();
+      ClusterFixture.setIsolated(cluster, absentNode, false);
+      for (int groupId = CHILD_SHARD_ID; groupId >= 0; groupId--) {
+        ClusterFixture.moveGroup(cluster, groupId, List.of(4, 5, 3));
+      }
+      cluster.nodes.subList(0, 2).forEach(SimulatedNode::kill);
+
+      absentNode.start();
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(absentNode.isReady()).as(cluster.describeReplicas()).isTrue();
+      assertThat(absentNode.findStatus(CHILD_SHARD_ID).orElseThrow().membership().voters())
+          .containsExactlyInAnyOrder(3, 4, 5);
+    }
+  }
+
+  @Test
+  void restoredReplicaKeepsItsLogAfterEightMoreLaterRestoreIds() throws Exception {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      List<NodeStorage> backups = takeBackup(cluster);
+      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 4, 5));
+      for (int i = 0; i < 8; i++) {
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(3));
+      }
+      shutDownNodes(cluster, cluster.nodes);
+      restoreBackup(cluster, backups);
+      client.commitRecord(1);
+      cluster.nodes.forEach(SimulatedNode::kill);
+
+      cluster.getNode(1).start();
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      KnownIssues.expectFailure(
+          RESTORE_ID_ISSUE, () -> assertThat(hasRestoredLog(cluster.getNode(1))).isTrue());
+    }
+  }
+
+  @Test
+  void restoredWritesSurviveAVoterThatReceivedNoRestoreId() throws Exception {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
+      List<SimulatedNode> writingNodes = restoredNodes.subList(1, 3);
+      List<NodeStorage> backups = takeBackup(cluster);
+      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 4, 5));
+      shutDownNodes(cluster, cluster.nodes);
+      restoredNodes.forEach(node -> node.replaceStorage(backups.get(node.getId() - 1)));
+      restoredNodes.forEach(SimulatedNode::start);
+      cluster.awaitCondition(
+          "the recovery", () -> writingNodes.stream().allMatch(RestoredVotersTest::hasRecovered));
+      cluster.getNode(1).kill();
+      client.commitRecord(1);
+      assertThat(writingNodes).allMatch(RestoredVotersTest::hasRestoredLog);
+      shutDownNodes(cluster, writingNodes);
+
+      cluster.getNode(1).start();
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+      writingNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      KnownIssues.expectFailure(
+          RESTORE_ID_ISSUE,
+          () -> assertThat(writingNodes).anyMatch(RestoredVotersTest::hasRestoredLog));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void restoredReplicaFollowsAMoveThatItMissed(int addedNodeCount) {
@@ -398,6 +520,37 @@ class RestoredVotersTest {
 
       assertThat(hasRunningConflict(cluster, cluster.getNode(2))).isFalse();
     }
+  }
+
+  private static boolean hasRecovered(SimulatedNode node) {
+    return node.findStatus(SHARD_ID)
+        .filter(status -> status.role() != GroupStatus.Role.RECOVERING)
+        .isPresent();
+  }
+
+  private static List<ShardPlan> createSplitPlans(SimulatedCluster cluster) {
+    ShardDescriptor parent = cluster.placement.map.findShard(SHARD_ID);
+    List<Integer> voterIds = parent.membership().voters();
+    long splitHash = parent.endHash() / 2;
+    Version version = new Version(1, 999);
+    return List.of(
+        new ShardPlan(version, SHARD_ID, 0, splitHash, splitHash, voterIds),
+        new ShardPlan(version, CHILD_SHARD_ID, splitHash, parent.endHash(), splitHash, voterIds));
+  }
+
+  private static void storePlans(NodeStorage backup, List<ShardPlan> plans) {
+    ClusterMap map = ClusterMapFile.readMap(backup.disk());
+    plans.forEach(map::mergeRecord);
+    NodeIdentity.readFrom(backup.disk()).initializeDisk(backup.disk(), map.listRecords());
+  }
+
+  private static void applyPlans(SimulatedCluster cluster, List<ShardPlan> plans) {
+    for (SimulatedNode node : cluster.nodes.subList(0, 3)) {
+      node.runOnControlPlane(control -> plans.forEach(control.getMap()::mergeRecord));
+    }
+    cluster.pollCondition(
+        "the split", () -> cluster.getNode(1).findStatus(CHILD_SHARD_ID).isPresent());
+    cluster.runFor(Duration.ofSeconds(3));
   }
 
   private static boolean hasRunningConflict(SimulatedCluster cluster, SimulatedNode node) {
