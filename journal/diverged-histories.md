@@ -26,6 +26,8 @@ messages and the peer handshake have new fields.
 
 - A lost history that has a majority accepts writes until its first contact. It holds the same bytes as after an ordinary restart.
 - If the forced nodes had the later map before the recovery, the maps do not diverge, and the [earlier rules](lost-plans.md) apply.
+- A group that stays leaderless after the command adds no record. If only such groups had moved, no history stops, and they take the later data.
+  `FaultsAfterRestoreTest.laterNodesStopIfOnlyLeaderlessShardsHadMoved` is expected to fail.
 - Moves under release 0.2.0 did not raise the generation, and its removals have no time.
 
 **Test.** `LostMembershipTest`, `LostSplitTest.nodeWithALostSplitStopsUntilItIsEmptied`,

@@ -13,6 +13,8 @@ the last change, so that the records of one recovery do not each interrupt all g
 **Cost.** Each node reconnects to its peers once after a forced recovery.
 
 **Limit.** A restored node that reaches only later nodes can still copy their logs before it has either map. Left to try: put the checksum
-of the ids in each peer frame, and merge a peer's map before copying a later generation from it.
+of the ids in each peer frame, and merge a peer's map before copying a later generation from it. A restored node that merges the later map
+first also stops with the later nodes. `lateRestoredNodeThatReachesOnlyLaterNodesKeepsItsLogs` and
+`lateRestoredNodeDoesNotStopWithTheLaterNodes` are expected to fail.
 
 **Test.** `FaultsAfterRestoreTest.lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory`.

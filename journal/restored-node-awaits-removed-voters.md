@@ -20,7 +20,8 @@ leader needs a new id, because it may be a further restore from volume snapshots
 **Cost.** A field in membership entries and marker metadata, and one entry per group after such a start.
 
 **Limit.** A replica still waits and copies a snapshot if it has received no id since its last start without a leader, or has missed eight.
-A split's child inherits no id, so a node that misses both the split and the child's move copies the child.
+The child of a restored replica needs an id of its own, so a node that misses both the split and the child's move copies the child.
+`restoredNodeWithoutARestoreIdRejoinsAfterItsFormerVotersWereRemoved` is expected to fail.
 
 **Test.** `restoredNodeRejoinsAfterItsFormerVotersWereRemoved`, `restoredNodeKeepsItsLogsIfLaterNodesHadRemovedItsVoters` and
 `restoredNodeReplaysASplitAfterAForcedRecovery` in `FaultsAfterRestoreTest`.

@@ -166,6 +166,107 @@ class FaultsAfterRestoreTest {
     }
   }
 
+  @Test
+  void lateRestoredNodeThatReachesOnlyLaterNodesKeepsItsLogs() throws Exception {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      cluster.runFor(Duration.ofSeconds(3));
+      List<NodeStorage> backups = copyStorage(cluster);
+      addNode(cluster);
+      restoreNodes(cluster, backups, List.of(2, 3, 4));
+      List<SimulatedNode> forcedNodes = cluster.nodes.subList(1, 3);
+      startAndForceNodes(cluster, forcedNodes);
+      forcedNodes.forEach(node -> ClusterFixture.setIsolated(cluster, node, true));
+
+      Stream.of(1, 4, 5).map(cluster::getNode).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      KnownIssues.expectFailure(
+          "A restored node that starts late can join a lost history",
+          () ->
+              assertThat(cluster.getNode(4).getGroupStatuses())
+                  .noneMatch(status -> status.lastIndex() > 0 && status.membership().contains(5)));
+    }
+  }
+
+  /** Node 2 merges the map of node 1, its relay parent, before it has the forced map. */
+  @Test
+  void lateRestoredNodeDoesNotStopWithTheLaterNodes() throws Exception {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      cluster.runFor(Duration.ofSeconds(3));
+      List<NodeStorage> backups = copyStorage(cluster);
+      addNode(cluster);
+      restoreNodes(cluster, backups, List.of(2, 3, 4));
+      List<SimulatedNode> forcedNodes = cluster.nodes.subList(2, 4);
+      startAndForceNodes(cluster, forcedNodes);
+
+      Stream.of(2, 1, 5).map(cluster::getNode).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(25));
+
+      assertThat(forcedNodes).noneMatch(FaultsAfterRestoreTest::isStopped);
+      KnownIssues.expectFailure(
+          "A restored node that starts late can join a lost history",
+          () -> assertThat(isStopped(cluster.getNode(2))).isFalse());
+    }
+  }
+
+  /** The drain moves only shards that have no majority on the forced nodes 1 and 5. */
+  @Test
+  void laterNodesStopIfOnlyLeaderlessShardsHadMoved() throws Exception {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(5)) {
+      cluster.runFor(Duration.ofSeconds(3));
+      List<NodeStorage> backups = copyStorage(cluster);
+      cluster
+          .getNode(4)
+          .runOnControlPlane(
+              control -> control.setNodeState(4, NodeRecord.State.DRAINING, reply -> {}));
+      cluster.runFor(Duration.ofSeconds(14));
+      restoreNodes(cluster, backups, List.of(1, 4, 5));
+      startAndForceNodes(cluster, List.of(cluster.getNode(5), cluster.getNode(1)));
+
+      cluster.getNode(3).start();
+      cluster.runFor(Duration.ofSeconds(8));
+      Stream.of(2, 4).map(cluster::getNode).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(25));
+
+      KnownIssues.expectFailure(
+          "Shards that a forced recovery left without a leader can take the later data",
+          () ->
+              assertThat(cluster.nodes.subList(1, 3)).allMatch(FaultsAfterRestoreTest::isStopped));
+    }
+  }
+
+  @Test
+  void restoredNodeWithoutARestoreIdRejoinsAfterItsFormerVotersWereRemoved() throws Exception {
+    try (SimulatedCluster cluster = startRestoredCluster(3)) {
+      SimulatedNode absentNode = cluster.getNode(3);
+      cluster.nodes.forEach(SimulatedNode::kill);
+      cluster.nodes.forEach(SimulatedNode::start);
+      cluster.awaitCondition(
+          "the recovery",
+          () ->
+              cluster.nodes.stream()
+                  .allMatch(
+                      node ->
+                          !node.getGroupStatuses().isEmpty()
+                              && !node.hasRole(GroupStatus.Role.RECOVERING)));
+      absentNode.kill();
+      for (int i = 0; i < 3; i++) {
+        addNode(cluster);
+      }
+      removeNode(cluster, 1);
+      removeNode(cluster, 2);
+
+      absentNode.start();
+      cluster.runFor(Duration.ofSeconds(60));
+
+      KnownIssues.expectFailure(
+          "A restored node can wait for voters that were removed",
+          () -> assertThat(absentNode.isReady()).isTrue());
+      absentNode.runOnControlPlane(ControlPlane::forceBlockedReplicas);
+      cluster.pollCondition("the forced recovery", absentNode::isReady);
+    }
+  }
+
   /** These delays make node 1 discard a log while its split waits for a write to the store. */
   @Test
   void restoredNodeReplaysASplitAfterAForcedRecovery() {
@@ -254,6 +355,13 @@ class FaultsAfterRestoreTest {
 
   private static List<NodeStorage> copyStorage(SimulatedCluster cluster) {
     return cluster.nodes.stream().map(node -> node.getStorage().copy()).toList();
+  }
+
+  /** Kills all nodes, and replaces the storage of {@code nodeIds} with their {@code backups}. */
+  private static void restoreNodes(
+      SimulatedCluster cluster, List<NodeStorage> backups, List<Integer> nodeIds) {
+    cluster.nodes.forEach(SimulatedNode::kill);
+    nodeIds.forEach(id -> cluster.getNode(id).replaceStorage(backups.get(id - 1)));
   }
 
   private static boolean isStopped(SimulatedNode node) {
