@@ -23,7 +23,7 @@ The TypeScript plugin reads outcomes from raw activation jobs.
 
 **Limits.** The innermost interceptor finds the records by the header `epochstream-local`. If a later interceptor encodes that header, the main interceptor
 observes the outcome, and still misses a delayed result or a replaced failure. It also misses a cancellation in a later interceptor's own scope
-if the exception has no `CanceledFailure` cause.
+if the exception has no `CanceledFailure` cause. The tests have an expected failure for the delayed result and one for that cancellation.
 
 **Cost.** One more dependency on the SDK's internals.
 

@@ -3,6 +3,7 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.client.WorkflowClientOptions;
@@ -12,6 +13,7 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.failure.ApplicationFailure;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
@@ -19,18 +21,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A later plugin's interceptor cancels an activity in its own scope, and delays the failure. */
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class DelayedCancellationTest extends TemporalTestBase {
-  @Test
-  void abandonedActivityIsNotFenced() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedActivityIsNotFenced(boolean replacesFailure) throws Exception {
     var plugin =
-        SimplePlugin.newBuilder("delay").addWorkerInterceptors(new DelayingInterceptor()).build();
+        SimplePlugin.newBuilder("delay")
+            .addWorkerInterceptors(new DelayingInterceptor(replacesFailure))
+            .build();
     var clientOptions = WorkflowClientOptions.newBuilder().setPlugins(plugin).build();
     worker.close();
     worker =
@@ -69,10 +75,22 @@ class DelayedCancellationTest extends TemporalTestBase {
     resumed.countDown();
     workflow.terminate("the test has finished");
 
-    assertThat(items).doesNotContain("withdraw");
+    if (replacesFailure) {
+      KnownIssues.expectFailure(
+          "An abandoned activity is fenced if an interceptor replaces its cancellation",
+          () -> assertThat(items).doesNotContain("withdraw"));
+    } else {
+      assertThat(items).doesNotContain("withdraw");
+    }
   }
 
   private static final class DelayingInterceptor extends WorkerInterceptorBase {
+    private final boolean replacesFailure;
+
+    DelayingInterceptor(boolean replacesFailure) {
+      this.replacesFailure = replacesFailure;
+    }
+
     @Override
     public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
       return new WorkflowInboundCallsInterceptorBase(next) {
@@ -99,6 +117,9 @@ class DelayedCancellationTest extends TemporalTestBase {
                             TestWorker.runActivity("await write");
                             scope.cancel();
                             Workflow.sleep(1);
+                            if (replacesFailure && result.getFailure() != null) {
+                              throw ApplicationFailure.newFailure("deadline exceeded", "Deadline");
+                            }
                             return result.get();
                           }));
                 }

@@ -3,8 +3,10 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.common.v1.Payload;
+import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.SimplePlugin;
 import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,6 +73,33 @@ class DelayedLocalFailureTest extends TemporalTestBase {
     List<String> items = readStream();
     assertThat(items).endsWith("fallback", "end:completed");
     assertThat(items).containsExactly("fallback", "end:completed");
+  }
+
+  @Test
+  void delayedResultWithEncodedHeaderKeepsItsRecords() throws Exception {
+    var plugin =
+        SimplePlugin.newBuilder("delay")
+            .addWorkerInterceptors(new DelayingInterceptor(/* encodesHeader= */ true))
+            .build();
+    var clientOptions = WorkflowClientOptions.newBuilder().setPlugins(plugin).build();
+    worker.close();
+    worker =
+        new TestWorker(
+            servers.getTemporalTarget(), createPluginBuilder().build(), workflowId, clientOptions);
+    worker.addScript("immediate", () -> EpochStream.write("immediate"));
+    worker.addScript("delayed", () -> EpochStream.write("delayed"));
+
+    startWorkflow(
+        () -> {
+          TestWorker.runLocalActivity("immediate", Duration.ofMinutes(1));
+          TestWorker.runLocalActivity("delayed", Duration.ofMinutes(1));
+        });
+
+    List<String> items = readStream();
+    assertThat(items).startsWith("immediate").endsWith("end:completed");
+    KnownIssues.expectFailure(
+        "An interceptor that encodes headers can hide a local activity's outcome",
+        () -> assertThat(items).contains("delayed"));
   }
 
   private static final class DelayingInterceptor extends WorkerInterceptorBase {
@@ -127,7 +157,8 @@ class DelayedLocalFailureTest extends TemporalTestBase {
                   return new LocalActivityOutput<>(
                       Async.function(
                           () -> {
-                            if (result.getFailure() != null) {
+                            if (result.getFailure() != null
+                                || "delayed".equals(input.getArgs()[0])) {
                               Workflow.sleep(1);
                             }
                             return result.get();
