@@ -10,10 +10,13 @@ is refused. With the same zone, the node joins as the old machine, and its resta
 and the number of other bytes.
 
 **Fix.** For such a match, the node that answers the join sends `ConfirmMachine` to the nodes of the stored machine, which compare the name
-with their `--machine`. The new machine is distinct if one of them refuses and none accepts.
+with their `--machine`. The new machine is distinct if all of them refuse.
 
-**Left open.** If none of them runs with `--machine`, the match stands, because two names for one machine could put two voters on it.
+**Regression.** At first one refusal sufficed, although a stored name can stand for several machines. An independent model-run test of the
+operator's tools joined a node while the other node of its machine was stopped. The machine got two names, and two voters of up to 3 shards.
+
+**Left open.** If one of them is stopped or runs without `--machine`, the match stands, because two names for one machine could put two voters on it.
 Renaming the machine in the map would cover that, but a concurrent join or a forced recovery could leave it under both names.
 
-**Tests.** `ClusterDiscoveryTest.newMachineIsDistinctFromOneStoredInThePosixLocale`, and
+**Tests.** `ClusterDiscoveryTest.newMachineIsDistinctFromOneStoredInThePosixLocale`, `nodeJoinsUnderTheStoredMachineNameOfAStoppedNode`, and
 `newMachineIsDistinctFromOneWhoseOriginalNameIsUnknown`, an expected failure.

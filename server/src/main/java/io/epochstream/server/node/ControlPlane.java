@@ -352,8 +352,8 @@ public final class ControlPlane {
 
   /**
    * Passes {@code node} to {@code callback}, with the name under which the map has its machine. A
-   * stored name with U+FFFD matches several names, so the nodes of that machine are asked. If none
-   * knows, the match stands, because two names for one machine could put two voters on it.
+   * stored name with U+FFFD matches several names, so the nodes of that machine are asked. Unless
+   * all refuse, the match stands, because two names for one machine could put two voters on it.
    */
   private void resolveMachineName(NodeInfo node, Consumer<NodeInfo> callback) {
     if (context.map().findNodeAt(node.address()) != null) {
@@ -378,9 +378,7 @@ public final class ControlPlane {
             members,
             member -> new ControlMessage.ConfirmMachine(member.id(), node.machine()),
             replies -> {
-              boolean isDistinct =
-                  replies.values().stream().anyMatch(Refused.class::isInstance)
-                      && replies.values().stream().noneMatch(Accepted.class::isInstance);
+              boolean isDistinct = replies.values().stream().allMatch(Refused.class::isInstance);
               callback.accept(
                   isDistinct
                       ? node

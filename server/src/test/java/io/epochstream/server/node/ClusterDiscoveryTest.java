@@ -180,6 +180,25 @@ class ClusterDiscoveryTest {
         () -> assertThat(machines).doesNotHaveDuplicates());
   }
 
+  @Test
+  void nodeJoinsUnderTheStoredMachineNameOfAStoppedNode() throws Exception {
+    HostAndPort address = addresses.get(0);
+    List<HostAndPort> seeds = List.of(address);
+    String storedMachine = "\uFFFD".repeat(6) + "-1";
+    new FoundingRequest(1, 1).writeTo(new FileDisk(getDataDirectory(address)));
+    startNode(address, seeds, "--machine=" + storedMachine).join().close();
+    startNode(address, seeds, "--machine=\u6771\u4eac-1").join();
+    startNode(addresses.get(1), seeds, "--machine=" + storedMachine).join().close();
+    startNode(addresses.get(1), seeds, "--machine=\u5927\u962a-1").join().close();
+
+    startNode(addresses.get(2), seeds, "--machine=\u5927\u962a-1").join();
+
+    List<String> machines =
+        fetchStatus(address).nodes().stream().map(node -> node.machine()).toList();
+    assertThat(machines).hasSize(3);
+    assertThat(machines.get(2)).isEqualTo(machines.get(1));
+  }
+
   private Path getDataDirectory(HostAndPort address) {
     return directory.resolve(Integer.toString(address.getPort()));
   }
