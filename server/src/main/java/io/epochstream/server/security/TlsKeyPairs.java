@@ -1,24 +1,15 @@
 package io.epochstream.server.security;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.ByteArrayInputStream;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
 import java.security.SignatureException;
-import java.security.cert.CertificateFactory;
 import java.security.interfaces.RSAKey;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
-import java.util.Base64;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Compares a private key with a certificate, which TLS providers do only during a handshake. */
 public final class TlsKeyPairs {
@@ -35,33 +26,10 @@ public final class TlsKeyPairs {
       return false;
     }
     try {
-      PublicKey publicKey =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificate(
-                  new ByteArrayInputStream(readPemBlock(certificateFile, "CERTIFICATE")))
-              .getPublicKey();
-      return !isKeyPair(publicKey, decodePrivateKey(readPemBlock(keyFile, "PRIVATE KEY")));
+      return !isKeyPair(
+          NettyPemParser.readPublicKey(certificateFile), NettyPemParser.readPrivateKey(keyFile));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       return false;
-    }
-  }
-
-  private static byte[] readPemBlock(Path file, String label) throws IOException {
-    Matcher block =
-        Pattern.compile("-----BEGIN " + label + "-----([^-]+)")
-            .matcher(Files.readString(file, ISO_8859_1));
-    if (!block.find()) {
-      throw new IOException(file + " has no PEM block with the label " + label);
-    }
-    return Base64.getMimeDecoder().decode(block.group(1));
-  }
-
-  private static PrivateKey decodePrivateKey(byte[] encoded) throws GeneralSecurityException {
-    PKCS8EncodedKeySpec spec = new PKCS8EncodedKeySpec(encoded);
-    try {
-      return KeyFactory.getInstance("RSA").generatePrivate(spec);
-    } catch (InvalidKeySpecException e) {
-      return KeyFactory.getInstance("EC").generatePrivate(spec);
     }
   }
 
@@ -82,6 +50,17 @@ public final class TlsKeyPairs {
     } catch (SignatureException e) {
       // The signature is too long for the curve of publicKey.
       return false;
+    }
+  }
+
+  /** Calls the parsers of {@code SslContextBuilder}, which Netty exposes only to subclasses. */
+  private abstract static class NettyPemParser extends SslContext {
+    static PublicKey readPublicKey(Path certificateFile) throws GeneralSecurityException {
+      return toX509Certificates(certificateFile.toFile())[0].getPublicKey();
+    }
+
+    static PrivateKey readPrivateKey(Path keyFile) throws GeneralSecurityException, IOException {
+      return toPrivateKey(keyFile.toFile(), null);
     }
   }
 }

@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.OpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,22 @@ class TlsHandshakeTest {
     assertThatThrownBy(() -> new NodeSecurity(options, "127.0.0.1").close())
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("--tls-key", "does not match the first certificate");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TRUSTED CERTIFICATE", "X509 CERTIFICATE"})
+  void keyOfALeafWithAnotherPemLabelIsAccepted(String label, @TempDir Path issuerDirectory)
+      throws Exception {
+    TestKeys.generateKeys(directory);
+    TestKeys.generateKeys(issuerDirectory);
+    Path chainFile = directory.resolve("tls-certificate");
+    Files.writeString(
+        chainFile,
+        Files.readString(chainFile).replace("CERTIFICATE", label)
+            + Files.readString(issuerDirectory.resolve("tls-certificate")));
+
+    assertThat(TlsKeyPairs.isMismatched(chainFile, directory.resolve("tls-key"))).isFalse();
+    assertThat(TlsKeyPairs.isMismatched(chainFile, issuerDirectory.resolve("tls-key"))).isTrue();
   }
 
   private static void transferOutput(EmbeddedChannel source, EmbeddedChannel target) {
