@@ -8,9 +8,14 @@ unavailable with one replica, and 4 of 14 with three.
 **Fix.** Just before the founding, the founder sends `ConfirmEnlistment` to each node, 64 at a time. It drops those that have stopped or
 restarted, and waits until enough have enlisted again. That also drops the old address of a node whose `--advertise` was corrected.
 
+**Regression.** A second independent model-run test gave a node a wrong `--advertise`. It enlisted and was dropped in a loop, and no message
+named it. The founder's progress, which enlisting nodes also receive, now has the first address that failed the last confirmation.
+That test also limited the CPU of a founder with 64 TLS nodes. Their handshakes exceeded the timeout of 2 s, so running nodes were dropped
+repeatedly. A confirmation now has the 10 s of a join.
+
 **Rejected.** A file that records the enlistment: a restored copy of it would create a shard again, without its records.
 
-**Cost.** One request per node. A running node that does not answer within 2 s is dropped too, and enlists again within about 30 s.
+**Cost.** One request per node. A running node that does not answer within 10 s is dropped too, and enlists again within about 30 s.
 
 **Left open.** Nodes that stop after their confirmation, and before they have stored the first map, cannot be told from emptied ones.
 That file, with a single-use permission that each node must obtain from the founder's process, could cover them; it has not been tried.

@@ -29,6 +29,9 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
   private final Map<HostAndPort, Integer> indexesByAddress = new HashMap<>();
   private final ListMultimap<String, NodeInfo> nodesByMachine = ArrayListMultimap.create();
 
+  /** Names a node that the latest {@link #confirmNodes} removed, or is empty. */
+  private String confirmationFailure = "";
+
   /** Enlists nodes until there are {@code nodeCount} on {@code replicationFactor} machines. */
   public ClusterFounder(NodeInfo founder, int nodeCount, int replicationFactor) {
     this.nodeCount = nodeCount;
@@ -56,10 +59,22 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
       List<NodeInfo> confirmedNodes,
       Consumer<List<NodeInfo>> callback) {
     if (startIndex == nodes.size()) {
+      List<NodeInfo> enlistedNodes = List.copyOf(nodes);
       nodes.clear();
       indexesByAddress.clear();
       nodesByMachine.clear();
       confirmedNodes.forEach(this::addCandidate);
+      confirmationFailure =
+          enlistedNodes.stream()
+              .map(NodeInfo::address)
+              .filter(address -> !indexesByAddress.containsKey(address))
+              .findFirst()
+              .map(
+                  address ->
+                      "; "
+                          + address
+                          + " failed the last confirmation: it had stopped, or the initialized node cannot reach that address")
+              .orElse("");
       callback.accept(hasEnoughNodes() ? List.copyOf(nodes) : List.of());
       return;
     }
@@ -111,7 +126,7 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
 
   public String describeProgress() {
     int machineCount = nodesByMachine.keySet().size();
-    return "the new cluster has %d of %d nodes, on %d of at least %d machines%s"
+    return "the new cluster has %d of %d nodes, on %d of at least %d machines%s%s"
         .formatted(
             nodes.size(),
             nodeCount,
@@ -119,7 +134,8 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
             replicationFactor,
             machineCount < Math.min(nodes.size(), replicationFactor)
                 ? "; nodes with one advertised host share a machine unless --machine differs"
-                : "");
+                : "",
+            confirmationFailure);
   }
 
   /** Adds {@code candidate} or replaces the node at its address, and returns its index. */

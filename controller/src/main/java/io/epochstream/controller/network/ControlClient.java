@@ -29,7 +29,10 @@ import java.util.function.Function;
 public final class ControlClient {
   private static final long TIMEOUT_NANOS = 2_000_000_000L;
 
-  /** The reply to a join holds the whole map, and its sender may be answering many joins. */
+  /**
+   * The reply to a join holds the whole map, and its sender may be answering many joins. So may a
+   * founder that confirms enlistments, with many TLS handshakes at once.
+   */
   private static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
 
   private static final long HEDGE_DELAY_NANOS = 500_000_000;
@@ -194,7 +197,10 @@ public final class ControlClient {
       Connection connection = network.connect(address, Service.CONTROL, this);
       Cancellable timer =
           loop.schedule(
-              request instanceof ControlMessage.Join ? JOIN_TIMEOUT_NANOS : TIMEOUT_NANOS,
+              request instanceof ControlMessage.Join
+                      || request instanceof ControlMessage.ConfirmEnlistment
+                  ? JOIN_TIMEOUT_NANOS
+                  : TIMEOUT_NANOS,
               this::onClose);
       cleanup =
           () -> {

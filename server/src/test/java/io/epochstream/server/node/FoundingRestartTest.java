@@ -1,9 +1,12 @@
 package io.epochstream.server.node;
 
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import io.epochstream.controller.ClusterFounder;
+import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
@@ -19,6 +22,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -67,6 +71,42 @@ class FoundingRestartTest {
           () ->
               assertThatCode(() -> await().atMost(Duration.ofSeconds(5)).until(restarted::isReady))
                   .doesNotThrowAnyException());
+    }
+  }
+
+  @Test
+  void progressNamesANodeThatFailedItsConfirmation() throws Exception {
+    ClusterFounder founder = new ClusterFounder(nodes.get(0), 2, 1);
+    founder.handleRequest(new ControlMessage.Join(nodes.get(1)), reply -> {});
+    CompletableFuture<List<NodeInfo>> confirmedNodes = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("founder")) {
+      ControlClient client = new ControlClient(loop, new NettyNetwork(loop), "");
+      loop.execute(() -> founder.confirmNodes(client, confirmedNodes::complete));
+      assertThat(confirmedNodes.get()).isEmpty();
+    }
+
+    assertThat(founder.describeProgress()).contains(nodes.get(1).address().toString());
+  }
+
+  @Test
+  void nodeThatConfirmsAfterThreeSecondsStaysEnlisted() throws Exception {
+    ClusterFounder founder = new ClusterFounder(nodes.get(0), 2, 1);
+    founder.handleRequest(new ControlMessage.Join(nodes.get(1)), reply -> {});
+    CompletableFuture<List<NodeInfo>> confirmedNodes = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("founder");
+        NodePort port = new NodePort(loop, nodes.get(1).address(), TransportSecurity.NONE)) {
+      ControlSession.RequestHandler handler =
+          (request, callback) ->
+              loop.schedule(
+                  Duration.ofSeconds(3).toNanos(),
+                  () -> callback.accept(new ControlMessage.Accepted()));
+      port.startFounding(
+          Endpoint.ofFramed(
+              loop, connection -> new ControlSession(loop, connection, "", handler, null)));
+      ControlClient client = new ControlClient(loop, new NettyNetwork(loop), "");
+      loop.execute(() -> founder.confirmNodes(client, confirmedNodes::complete));
+
+      assertThat(confirmedNodes.get()).hasSize(2);
     }
   }
 
