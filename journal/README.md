@@ -435,6 +435,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [small-backlog-refusal](small-backlog-refusal.md) | An almost full node refused a small backlog that fit |
 | [snapshot-size-estimate](snapshot-size-estimate.md) | Snapshots of incompressible shards reserved too little space |
 | [split-batch-fails-on-slow-uplink](split-batch-fails-on-slow-uplink.md) | The appends of a resent batch timed out on a slow uplink |
+| [split-child-loses-restored-writes](split-child-loses-restored-writes.md) | After a restore, a split's child took the later data |
 | [split-reorders-batch](split-reorders-batch.md) | A split reordered the attempts of a batch |
 | [sse-carriage-return](sse-carriage-return.md) | `live=sse` changes a carriage return |
 | [stale-content-type](stale-content-type.md) | A live reader kept the placeholder content type |
