@@ -52,6 +52,9 @@ public final class TailCursor implements Cancellable {
   private boolean retryScheduled;
   private boolean closed;
 
+  /** Changes when a snapshot makes the response to the pending description obsolete. */
+  private int descriptionGeneration;
+
   /**
    * Whether all commits and withdrawals that the feed has seen, and no later ones, were delivered.
    * Only then may an attempt's first provisional record be delivered: otherwise it could precede
@@ -157,11 +160,15 @@ public final class TailCursor implements Cancellable {
     pendingRequestCount++;
     describedSnapshotCount = feed.getSnapshotCount();
     boolean mayWait = delivered.getIncarnation() == 0 && delivered.getOffset() <= 0;
+    int generation = descriptionGeneration;
     feed.describeStream(
         mayWait
             ? new Query.DescribeAwaited(feed.getStream(), maxDeletedIncarnation)
             : new Query.Describe(feed.getStream()),
         response -> {
+          if (generation != descriptionGeneration) {
+            return;
+          }
           pendingRequestCount--;
           if (!closed) {
             onDescribed(response);
@@ -322,7 +329,15 @@ public final class TailCursor implements Cancellable {
 
   /** Takes the next step from the delivered state towards the feed's state. */
   void advance() {
-    if (closed || paused || pendingRequestCount > 0) {
+    if (closed || paused) {
+      return;
+    }
+    if (started && delivered.getIncarnation() == 0 && feed.hasSuccessorOf(maxDeletedIncarnation)) {
+      // A waiting cursor's only request asks for a missed incarnation, and the snapshot shows none.
+      descriptionGeneration++;
+      pendingRequestCount = 0;
+    }
+    if (pendingRequestCount > 0) {
       return;
     }
     if (resetPending) {

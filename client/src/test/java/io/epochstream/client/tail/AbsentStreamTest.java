@@ -85,6 +85,21 @@ class AbsentStreamTest {
   }
 
   @Test
+  void getsTheFirstRecordThatDirectlyFollowsItsFirstSnapshot() {
+    stream.omitsFirstSnapshot = true;
+    CheckingReader reader = openReader(stream, hub);
+    // Queues the first snapshot. The subscription then delivers every change.
+    stream.failOver();
+    stream.createStream();
+    stream.appendRecord(EPOCH, EPOCH + "/0");
+    stream.deleteStream();
+    stream.runUntilIdle();
+
+    assertThat(reader.failure).isNotNull();
+    assertThat(reader.committed).containsExactly(EPOCH + "/0");
+  }
+
+  @Test
   void ignoresAnEarlierIncarnationInALaggingFeed() {
     for (int seed = 0; seed < 200; seed++) {
       FakeStream lagging = new FakeStream(seed);
