@@ -11,7 +11,9 @@ restarted, and waits until enough have enlisted again. That also drops the old a
 **Regression.** A second independent model-run test gave a node a wrong `--advertise`. It enlisted and was dropped in a loop, and no message
 named it. The founder's progress, which enlisting nodes also receive, now has the first address that failed the last confirmation.
 That test also limited the CPU of a founder with 64 TLS nodes. Their handshakes exceeded the timeout of 2 s, so running nodes were dropped
-repeatedly. A confirmation now has the 10 s of a join.
+repeatedly. A confirmation now has the 10 s of a join. That is a partial fix: in one run with 10% of the CPU time, the founder
+still dropped nodes, and the founding took 49 s, against 38 and 107 s with 2 s, and 10 and 14 s without confirmations. Smaller batches, or a
+second request after a timeout, have not been tried; both can lengthen the time between a confirmation and the founding.
 
 **Rejected.** A file that records the enlistment: a restored copy of it would create a shard again, without its records.
 
