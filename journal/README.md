@@ -178,6 +178,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
 | [abort-within-skew-margin](abort-within-skew-margin.md) | An acknowledged abort just after a delete stored no fence |
+| [aborts-time-out-batch](aborts-time-out-batch.md) | A batch with aborts behind their commits timed out |
 | [ai6-tool-input](ai6-tool-input.md) | With `ai` 6, a Stop or a reload erased a tool's input |
 | [altered-machine-name](altered-machine-name.md) | A new machine can be taken for one whose stored name has U+FFFD |
 | [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
@@ -189,6 +190,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
 | [awaited-stream-first-snapshot](awaited-stream-first-snapshot.md) | A waiting reader missed an incarnation before its first snapshot |
+| [awaited-stream-pending-query](awaited-stream-pending-query.md) | A new reader of an absent stream lost its first records during a query |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
 | [backdated-operations](backdated-operations.md) | Operations got a time before their arrival |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |

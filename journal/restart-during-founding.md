@@ -22,4 +22,4 @@ second request after a timeout, have not been tried; both can lengthen the time 
 **Left open.** Nodes that stop after their confirmation, and before they have stored the first map, cannot be told from emptied ones.
 That file, with a single-use permission that each node must obtain from the founder's process, could cover them; it has not been tried.
 
-**Tests.** `FoundingRestartTest`, in which `nodeThatStopsAfterItsConfirmationCreatesItsShards` is an expected failure.
+**Tests.** `FoundingRestartTest`, in which `nodeThatStopsAfterItsConfirmationCreatesItsShards` and `nodeThatConfirmsAfterElevenSecondsStaysEnlisted` are expected failures.

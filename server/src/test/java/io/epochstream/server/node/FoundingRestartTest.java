@@ -90,6 +90,18 @@ class FoundingRestartTest {
 
   @Test
   void nodeThatConfirmsAfterThreeSecondsStaysEnlisted() throws Exception {
+    assertThat(confirmNodesWithDelay(Duration.ofSeconds(3))).hasSize(2);
+  }
+
+  @Test
+  void nodeThatConfirmsAfterElevenSecondsStaysEnlisted() throws Exception {
+    List<NodeInfo> confirmedNodes = confirmNodesWithDelay(Duration.ofSeconds(11));
+
+    KnownIssues.expectFailure(
+        "A slow founder drops running nodes", () -> assertThat(confirmedNodes).hasSize(2));
+  }
+
+  private List<NodeInfo> confirmNodesWithDelay(Duration replyDelay) throws Exception {
     ClusterFounder founder = new ClusterFounder(nodes.get(0), 2, 1);
     founder.handleRequest(new ControlMessage.Join(nodes.get(1)), reply -> {});
     CompletableFuture<List<NodeInfo>> confirmedNodes = new CompletableFuture<>();
@@ -98,15 +110,13 @@ class FoundingRestartTest {
       ControlSession.RequestHandler handler =
           (request, callback) ->
               loop.schedule(
-                  Duration.ofSeconds(3).toNanos(),
-                  () -> callback.accept(new ControlMessage.Accepted()));
+                  replyDelay.toNanos(), () -> callback.accept(new ControlMessage.Accepted()));
       port.startFounding(
           Endpoint.ofFramed(
               loop, connection -> new ControlSession(loop, connection, "", handler, null)));
       ControlClient client = new ControlClient(loop, new NettyNetwork(loop), "");
       loop.execute(() -> founder.confirmNodes(client, confirmedNodes::complete));
-
-      assertThat(confirmedNodes.get()).hasSize(2);
+      return confirmedNodes.get();
     }
   }
 
