@@ -368,12 +368,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [removed-voter-misses-loss](removed-voter-misses-loss.md) | A removed voter does not report that its restored shard has stopped |
 | [replacement-node-bypasses-refusal](replacement-node-bypasses-refusal.md) | A forced cluster with a new node takes over later nodes |
 | [replay-connection-limit](replay-connection-limit.md) | A replay showed nothing without a free connection |
+| [replay-restores-stopped-approval](replay-restores-stopped-approval.md) | A replay of a failed answer restores an approval from before a Stop |
 | [replayed-empty-text](replayed-empty-text.md) | Replicas differed on a replayed text stream of empty records |
 | [replayed-latin-1-text](replayed-latin-1-text.md) | A replayed ISO-8859-1 stream refused every append |
 | [replayed-outcomes](replayed-outcomes.md) | After an upgrade, a repeated commit depended on the leader |
 | [replayed-predecessor](replayed-predecessor.md) | Replicas disagreed about a name's deleted stream after an upgrade |
 | [resend-reorders-outcomes](resend-reorders-outcomes.md) | Under overload, an open or an abort overtook a commit |
 | [resent-commands](resent-commands.md) | A resend reordered plain appends, or hid their effect |
+| [resent-start-runs-stopped-calls](resent-start-runs-stopped-calls.md) | A request that is resent after a Stop runs its approved tools |
 | [reset-and-delete-lookups](reset-and-delete-lookups.md) | Lookups after resets and deletes |
 | [reset-before-close-child](reset-before-close-child.md) | An inherited child wrote to its ended root's stream |
 | [reset-child-lookup](reset-child-lookup.md) | An ended child with records got the stream of its later reset |
@@ -454,8 +456,10 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
+| [stop-ends-approval-before-system-message](stop-ends-approval-before-system-message.md) | An early Stop of an answer to a system message ends an earlier approval |
 | [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ended an approved call of an earlier answer |
 | [stop-misses-answer-before-page-message](stop-misses-answer-before-page-message.md) | A Stop kept an approval if the page had added a message |
+| [stop-misses-replaced-message](stop-misses-replaced-message.md) | A Stop keeps an approval if the page has replaced the answer's message |
 | [stop-overwrites-continued-result](stop-overwrites-continued-result.md) | A Stop overwrites the page's result for a continued message's approved call |
 | [stopped-answer-continues](stopped-answer-continues.md) | Stop started another answer |
 | [stopped-node-isolates-restored-nodes](stopped-node-isolates-restored-nodes.md) | A stopped node made a restored cluster refuse peer sessions until a restart |

@@ -750,12 +750,44 @@ async function startClosedAnswer(chunks) {
   return { stream };
 }
 
+test("a request that is resent after a stop has no approved call", async () => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockResolvedValueOnce(new Response(null, { status: 503 }));
+  const onRetry = vi.fn(() => chat.transport.markAnswerStopped(chat.id));
+  const chat = createPlainChat({ client, startAnswer, onRetry }, { messages: [APPROVED_MESSAGE] });
+  await chat.sendMessage();
+  expect(onRetry).toHaveBeenCalled();
+  const resentStates = startAnswer.mock.calls
+    .slice(1)
+    .flatMap(([{ continuedMessage }]) => getToolStates({ lastMessage: continuedMessage }));
+  await expectFailure("A request that is resent after a Stop runs its approved tools", () =>
+    expect(resentStates).not.toContain("approval-responded"),
+  );
+});
+
 test("a stopped call stays ended after an answer to another message", async () => {
   const { chat, startAnswer } = await stopAfterStreamEnd();
   startAnswer.mockImplementation(() => startClosedAnswer(FINAL_ANSWER));
   await chat.sendMessage({ text: "?" });
   const states = await continueFirstAnswer(chat, startAnswer);
   expect(states).toEqual(["output-error", "approval-responded"]);
+});
+
+test("a stopped call stays ended after a replay of its failed answer", async () => {
+  const failedAnswer = await startClosedAnswer([{ type: "error", errorText: "the activity failed" }]);
+  const startAnswer = vi.fn(() => startClosedAnswer(FINAL_ANSWER)).mockResolvedValueOnce(failedAnswer);
+  const findAnswer = () => ({ ...failedAnswer, continuedMessage: APPROVED_MESSAGE });
+  const chat = createPlainChat({ client, startAnswer, findAnswer }, { messages: [APPROVED_MESSAGE] });
+  await chat.sendMessage();
+  chat.transport.markAnswerStopped(chat.id);
+  await chat.resumeStream();
+  await chat.sendMessage();
+  expect(startAnswer).toHaveBeenCalledTimes(2);
+  const states = getToolStates({ lastMessage: startAnswer.mock.lastCall[0].continuedMessage });
+  await expectFailure("A replay of a failed answer restores an approval from before a Stop", () =>
+    expect(states).toEqual(["output-error"]),
+  );
 });
 
 test("a stopped call stays ended after another message and a reload", async () => {
@@ -795,6 +827,26 @@ test("a stop of an answer that continues an earlier message ends only that messa
   expect(await continueMessage("earlier")).toEqual(["output-error"]);
 });
 
+test("an early stop of an answer to a system message keeps the approval of an earlier answer", async () => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockImplementationOnce(() =>
+      startClosedAnswer([START_STEP, CALL, APPROVAL_REQUEST, ...NEXT_REQUEST, FINISH]),
+    );
+  const chat = createPlainChat({ client, startAnswer });
+  await chat.sendMessage({ text: "?" });
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  startAnswer.mockImplementationOnce(() => {
+    chat.transport.markAnswerStopped(chat.id);
+    return startClosedAnswer([{ type: "abort" }]);
+  });
+  await chat.sendMessage({ role: "system", parts: [{ type: "text", text: "!" }] });
+  const states = await continueFirstAnswer(chat, startAnswer);
+  await expectFailure("An early Stop of an answer to a system message ends an earlier approval", () =>
+    expect(states).toEqual(["approval-responded", "approval-responded"]),
+  );
+});
+
 test("a stop keeps the approval of an earlier answer", async () => {
   const startAnswer = vi
     .fn(() => startClosedAnswer(FINAL_ANSWER))
@@ -826,6 +878,23 @@ test("a stop ends an approved call if the page has added a message after the ans
   chat.transport.markAnswerStopped(chat.id);
   const states = await continueFirstAnswer(chat, startAnswer);
   expect(states).toEqual(["output-error", "approval-responded"]);
+});
+
+test("a stop ends an approved call if the page has replaced the answer's message", async () => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockImplementationOnce(() =>
+      startClosedAnswer([START_STEP, CALL, APPROVAL_REQUEST, ...NEXT_REQUEST, FINISH]),
+    );
+  const chat = createPlainChat({ client, startAnswer });
+  await chat.sendMessage({ text: "?" });
+  chat.messages = chat.messages.map((message, index) => ({ ...message, id: `saved-${index}` }));
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  chat.transport.markAnswerStopped(chat.id);
+  const states = await continueFirstAnswer(chat, startAnswer);
+  await expectFailure("A Stop keeps an approval if the page has replaced the answer's message", () =>
+    expect(states).toEqual(["output-error", "approval-responded"]),
+  );
 });
 
 test("a stop in a reloaded page skips a message that the page has added", async () => {
