@@ -1,17 +1,25 @@
-# An unavailable shard delayed or failed a TypeScript client's other appends
+# One unavailable shard delays a TypeScript client's appends to other shards
 
 An independent model-run test of the clients killed two of six nodes. One append to an unavailable shard shared a batch with 28 others, which
-took 21 to 24 s, or failed with a `writeTimeoutMs` of 10 s. The one append failed after 53 to 56 s instead of 30 s.
+took 21 to 24 s, or failed with a `writeTimeoutMs` of 10 s. The one append failed after 53 to 56 s instead of 30 s. 0.2.0 does the same.
 
-**Cause.** The client resent the whole batch until its request timeout exceeded the node's 5 s. An append that was then sent alone started a
-second `writeTimeoutMs`.
+**Cause.** The client resends the whole batch until its request timeout exceeds the node's 5 s. An append that is then sent alone starts a
+second `writeTimeoutMs`. No other TypeScript write has several streams. The Java client gets a separate response for each request.
 
-**Fix.** After two timeouts, a batch's timeout is at least 6 s, so the node's response arrives. An append that it does not acknowledge is sent alone,
-and inherits the batch's deadline, its count of copies and whether a copy may have taken effect. The 28 appends now take 9 s, and the other fails after 31 s.
-A first fix split the batch at its first timeout. It took 2 s, but [failed appends on slow connections](slow-batch-becomes-many-requests.md).
-No other TypeScript write has several streams. The Java client gets a separate response for each request.
+**Open.** Two fixes were undone. The bug needs a shard without a majority, whereas each fix failed appends to available shards that 0.2.0 completes.
+In both, an append that left its batch inherited the batch's deadline, its count of copies and whether a copy may have taken effect.
 
-**Cost.** A batch that reaches a silent node a third time waits 6 s instead of 2.3 s. With a `writeTimeoutMs` below about 3.5 s, the batch ends
-before its third copy, and all of its appends still fail.
+| Attempt | The 28 appends took | Why it was undone |
+| --- | --- | --- |
+| Send each append alone after the batch's first timeout | 2 s | The separate requests timed out [on a browser's 6 connections](slow-batch-becomes-many-requests.md) and [on a slow uplink](split-batch-fails-on-slow-uplink.md) |
+| Resend the batch whole, with a timeout of at least 6 s after two timeouts | 9 s | [Failover from a silent node was slower](batch-waits-for-silent-node.md), and [a browser's appends still failed after an outage](slow-batch-becomes-many-requests.md#after-an-outage). With a `writeTimeoutMs` of 3 s, the 28 still failed |
 
-**Test.** `append-isolation.test.js`.
+Undoing them also reopened a wrong error. If a batch's response has 503 for an append, and its separate resend gets 403, the client throws that
+refusal instead of `UNAVAILABLE`, although the first copy may have taken effect. This was shown only with a mocked `fetch`.
+
+**Left to try.** Keep the short timeouts, and leave one timed-out copy open for 6 s beside its resend. The first response is used.
+A `/healthz` probe does not help behind a proxy, where another node answers it. For the wrong error, let the resend inherit only whether a copy
+may have taken effect.
+
+**Tests.** Three expected failures in `append-isolation.test.js`: 1.6 s for the other appends and `writeTimeoutMs` plus 10 s for the unavailable one,
+the latter limit after immediate failures, and the 403.

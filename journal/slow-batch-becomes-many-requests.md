@@ -5,13 +5,20 @@ An independent model-run test of the TypeScript client wrote 150 attempts from C
 **Cause.** [A fix](shard-outage-fails-other-appends.md) split a batch at its first timeout. The appends then queued for the browser's 6 connections
 while their timeouts ran.
 
-**Fix.** An unanswered batch is resent whole, with a longer timeout from its third copy on. The 150 appends take 5.6 s. The variants with a slow
-fsync and a paused node pass too. The Java client does not use HTTP batches.
+**Fix.** That fix was undone, so an unanswered batch is resent whole, as in 0.2.0. The Java client does not use HTTP batches.
 
-**Cost.** Appends that share a batch with an unavailable shard take 9 s instead of 2 s. That test's limit rose from 1.6 s to 8.6 s.
+**Cost.** [One unavailable shard delays the other appends of its batch](shard-outage-fails-other-appends.md) again.
 
 **Test.** `append-isolation.test.js`, "appends over 6 connections with a latency of 2 s are acknowledged".
 
-**Open.** Appends that a batch's response reports as unavailable are still resent alone. With a mocked `fetch`, 6 connections, a latency of 300 ms and
-an outage of 12 s, 234 of 600 failed at `writeTimeoutMs`. 0.2.0 exceeded that limit and completed them in 42 s. A fix left to try is to resend them as
-one batch, which must also move on to the next node. It is an expected failure in the same file.
+## After an outage
+
+A second attempt resent the batch whole, with a timeout of 6 s from its third copy on. Another independent model-run test paused two of three nodes
+for 12 s, while Chromium wrote 600 attempts with a latency of 300 ms. In two of four pages, 247 and 157 appends failed. 0.2.0 completed all in 12.1 s.
+
+**Cause.** By the code, the longer timeout let the batch receive a response with 503 for every append. The client then sent 600 requests within the
+batch's deadline. The short timeouts keep the batch whole through this outage.
+
+**Fix.** That attempt was undone too. Appends that a batch's response reports as unavailable are still resent alone, each with its own `writeTimeoutMs`.
+
+**Test.** `append-isolation.test.js`, "appends over 6 connections are acknowledged after a shard's outage of 12 s".

@@ -4,6 +4,6 @@ An independent model-run test of the TypeScript client cut the connection of a b
 
 **Cause.** [A fix](shard-outage-fails-other-appends.md) resent the appends in parallel. Each timeout covered only its own size, although they shared the link.
 
-**Fix and cost.** [The batch is resent whole](slow-batch-becomes-many-requests.md). It completes in 13.8 s.
+**Fix and cost.** That fix was undone, so the batch is resent whole, as in 0.2.0, and [its bug](shard-outage-fails-other-appends.md) is open again.
 
 **Test.** `append-slow-uplink.test.js`.

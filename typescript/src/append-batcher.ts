@@ -1,6 +1,6 @@
-import { createUnavailableError, EpochStreamError } from "./error.js";
+import { EpochStreamError } from "./error.js";
 import { getUtf8Length } from "./json.js";
-import { canResend, type NodePool, type ResendState } from "./node-pool.js";
+import type { NodePool } from "./node-pool.js";
 
 interface PendingAppend {
   /** The JSON members of the operation, without braces. */
@@ -62,28 +62,20 @@ export class AppendBatcher {
     this.#lastSendMs = performance.now();
     clearTimeout(this.#timer);
     this.#timer = undefined;
-    if (appends.length === 1) {
-      appends[0]!.settle(this.#sendAlone(appends[0]!.fields));
-      return;
-    }
-    const state = { ...this.#pool.createResendState(), isBatch: true };
-    const statuses = this.#sendBatch(appends, state);
+    const statuses = appends.length === 1 ? Promise.resolve([]) : this.#sendBatch(appends);
+    // An append that the batch did not acknowledge is sent alone, and gets its own resends or error.
     appends.forEach(({ fields, settle }, index) =>
-      settle(
-        statuses.then((values) => values[index] === 200 || this.#resendAlone(fields, values[index], state)),
-      ),
+      settle(statuses.then((values) => values[index] === 200 || this.#sendAlone(fields))),
     );
   }
 
   /** Returns each append's status, or none if one of them may have caused the request's refusal. */
-  async #sendBatch(appends: PendingAppend[], state: ResendState): Promise<number[]> {
+  async #sendBatch(appends: PendingAppend[]): Promise<number[]> {
     const operations = appends.map(({ fields }) => `{"op":"append",${fields}}`).join(",");
     try {
       const { results } = await this.#pool.postJson<{ results: { status: number }[] }>(
         "/v1/attempts/batch",
         `{"operations":[${operations}]}`,
-        [],
-        state,
       );
       return results.map(({ status }) => status);
     } catch (error) {
@@ -94,18 +86,7 @@ export class AppendBatcher {
     }
   }
 
-  /** Gives an append that its batch did not acknowledge its own resends or error, until the batch's deadline. */
-  #resendAlone(fields: string, status: number | undefined, batchState: ResendState): Promise<unknown> {
-    if (!canResend(batchState)) {
-      throw createUnavailableError(
-        `the append was not acknowledged within writeTimeoutMs (${this.#pool.writeTimeoutMs})`,
-      );
-    }
-    const { deadlineMs, sendCount, maybeApplied } = batchState;
-    return this.#sendAlone(fields, { deadlineMs, sendCount, maybeApplied: maybeApplied || status === 503 });
-  }
-
-  #sendAlone(fields: string, state?: ResendState): Promise<unknown> {
-    return this.#pool.postJson("/v1/attempts/append", `{${fields}}`, [], state);
+  #sendAlone(fields: string): Promise<unknown> {
+    return this.#pool.postJson("/v1/attempts/append", `{${fields}}`);
   }
 }

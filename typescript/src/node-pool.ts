@@ -23,16 +23,6 @@ export interface Target {
   slowerUrl?: string;
 }
 
-/** The history of a write's copies. An operation that leaves a batch continues with a copy of it. */
-export interface ResendState {
-  deadlineMs: number;
-  sendCount: number;
-  /** Whether an earlier copy may have taken effect. */
-  maybeApplied: boolean;
-  /** Whether the request has several operations, of which a late response may acknowledge some. */
-  isBatch?: boolean;
-}
-
 /**
  * A request's timeout starts short and grows slowly, because a proxy may send several resends in a row
  * to the same silent node. The maximum exceeds the 5 s after which a node reports `UNAVAILABLE` itself.
@@ -40,12 +30,6 @@ export interface ResendState {
 const MIN_REQUEST_TIMEOUT_MS = 1_500;
 const MAX_REQUEST_TIMEOUT_MS = 10_000;
 const TIMEOUT_GROWTH = 1.25;
-/**
- * One unavailable shard delays a batch's response by those 5 s. After `MAX_SHORT_TIMEOUT_COUNT` timeouts,
- * a batch waits long enough to get the results of the other shards.
- */
-const STALLED_BATCH_TIMEOUT_MS = 6_000;
-const MAX_SHORT_TIMEOUT_COUNT = 2;
 /** A timeout starts at this multiple of the last latency, so a slow cluster gets no extra resends. */
 const LATENCIES_PER_TIMEOUT = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 100;
@@ -139,22 +123,13 @@ export class NodePool {
    * Sends an idempotent write, and resends it after transient failures for `writeTimeoutMs`. After an
    * unanswered copy, a 401, a 403 or one of `ambiguousCodes` becomes `UNAVAILABLE`.
    */
-  async postJson<Reply>(
-    path: string,
-    body: string,
-    ambiguousCodes: string[] = [],
-    state?: ResendState,
-  ): Promise<Reply> {
-    return JSON.parse((await this.sendRequest("POST", path, body, {}, ambiguousCodes, state)).text) as Reply;
+  async postJson<Reply>(path: string, body: string, ambiguousCodes: string[] = []): Promise<Reply> {
+    return JSON.parse((await this.sendRequest("POST", path, body, {}, ambiguousCodes)).text) as Reply;
   }
 
   /** Sends a query, with the same resends as `postJson`. */
   async getJson<Reply>(path: string): Promise<Reply> {
     return JSON.parse((await this.sendRequest("GET", path)).text) as Reply;
-  }
-
-  createResendState(): ResendState {
-    return { deadlineMs: performance.now() + this.writeTimeoutMs, sendCount: 0, maybeApplied: false };
   }
 
   /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
@@ -164,19 +139,14 @@ export class NodePool {
     body?: string,
     extraHeaders: Record<string, string> = {},
     ambiguousCodes: string[] = [],
-    state = this.createResendState(),
   ): Promise<{ headers: Headers; text: string }> {
-    const { deadlineMs, isBatch } = state;
+    const deadlineMs = performance.now() + this.writeTimeoutMs;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
-    let timeoutCount = 0;
-    for (;;) {
-      const failureCount = state.sendCount++;
-      const timeoutMs = Math.max(
-        Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS),
-        isBatch && timeoutCount >= MAX_SHORT_TIMEOUT_COUNT ? STALLED_BATCH_TIMEOUT_MS : 0,
-      );
+    let maybeApplied = false;
+    for (let failureCount = 0; ; failureCount++) {
+      const timeoutMs = Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS);
       const timer = new RequestTimer();
       let target: Target | undefined;
       try {
@@ -197,30 +167,23 @@ export class NodePool {
         this.handleSuccess(target);
         return { headers: response.headers, text };
       } catch (cause) {
-        if (timer.signal.aborted) {
-          timeoutCount++;
-        }
         try {
           error = this.handleFailure(target, cause, error);
         } catch (refusal) {
           const isAmbiguous = isAccessRefusal(refusal) || hasCode(refusal, ...ambiguousCodes);
-          throw state.maybeApplied && isAmbiguous ? createUnknownResultError(refusal) : refusal;
+          throw maybeApplied && isAmbiguous ? createUnknownResultError(refusal) : refusal;
         }
-        state.maybeApplied ||= method !== "GET" && target !== undefined && !isDefiniteRefusal(error);
+        maybeApplied ||= method !== "GET" && target !== undefined && !isDefiniteRefusal(error);
       } finally {
         timer.stop();
       }
-      if (!canResend(state)) {
-        throw state.maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
+      // A process that was frozen past the deadline, as serverless ones are, still gets one resend.
+      if (failureCount > 0 && performance.now() >= deadlineMs) {
+        throw maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
       }
       await waitForBackoff(failureCount);
     }
   }
-}
-
-/** A process that was frozen past the deadline, as serverless ones are, still gets one resend. */
-export function canResend({ sendCount, deadlineMs }: ResendState): boolean {
-  return sendCount < 2 || performance.now() < deadlineMs;
 }
 
 /**

@@ -3,6 +3,7 @@ import { EpochStreamClient } from "../src/index.js";
 import { expectFailure } from "./support/known-issues.js";
 
 const WRITE_TIMEOUT_MS = 30_000;
+const SHARD_OUTAGE_ISSUE = "One unavailable shard delays a TypeScript client's appends to other shards";
 
 beforeEach(() => vi.useFakeTimers());
 afterEach(() => {
@@ -45,13 +46,15 @@ async function appendInBatch(streams, respond) {
   return Promise.all(results.slice(1));
 }
 
-test("an unavailable shard delays the other appends of its batch by two timeouts and one response", async () => {
+test("an unavailable shard delays the other appends of its batch by one request", async () => {
   const [unavailable, available] = await appendInBatch(["unavailable", "available"], respondDuringOutage);
   expect(available.error).toBeUndefined();
-  expect(available.durationMs).toBeLessThan(8_600);
+  await expectFailure(SHARD_OUTAGE_ISSUE, () => expect(available.durationMs).toBeLessThan(1_600));
   expect(unavailable.error.isRetryable).toBe(true);
   expect(unavailable.durationMs).toBeGreaterThanOrEqual(WRITE_TIMEOUT_MS);
-  expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
+  await expectFailure(SHARD_OUTAGE_ISSUE, () =>
+    expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000),
+  );
 });
 
 test("a batch is resent whole after immediate failures, which count towards writeTimeoutMs", async () => {
@@ -66,13 +69,39 @@ test("a batch is resent whole after immediate failures, which count towards writ
   });
   expect(refusedBodies.size).toBe(1);
   expect(available.error).toBeUndefined();
-  expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
+  await expectFailure(SHARD_OUTAGE_ISSUE, () =>
+    expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000),
+  );
+});
+
+test("a batch that a proxy routes to a silent node three times is acknowledged within 6.5 s", async () => {
+  let sendCount = 0;
+  const respond = ({ body, signal }) => {
+    if (body.includes('"delayed"') && sendCount++ < 3) {
+      return new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+    }
+    return Response.json({ results: JSON.parse(body).operations?.map(() => ({ status: 200 })) });
+  };
+  const [{ error, durationMs }] = await appendInBatch(["delayed", "other"], respond);
+  expect(error).toBeUndefined();
+  expect(durationMs).toBeLessThan(6_500);
 });
 
 test("a 403 after an unanswered batch leaves the result unknown", async () => {
   const respond = vi.fn(() => Response.json({}, { status: 403 })).mockImplementationOnce(respondDuringOutage);
   const results = await appendInBatch(["unavailable", "available"], respond);
   expect(results.map(({ error }) => error.code)).toEqual(["UNAVAILABLE", "UNAVAILABLE"]);
+});
+
+test("a 403 after a 503 in a batch's response leaves the result unknown", async () => {
+  const respond = vi
+    .fn(() => Response.json({}, { status: 403 }))
+    .mockImplementationOnce(() => Response.json({ results: [{ status: 503 }, { status: 200 }] }));
+  const [unavailable, available] = await appendInBatch(["unavailable", "available"], respond);
+  expect(available.error).toBeUndefined();
+  await expectFailure("A TypeScript append with an unknown result can be reported as refused", () =>
+    expect(unavailable.error.code).toBe("UNAVAILABLE"),
+  );
 });
 
 /** Queues the requests that exceed a browser's 6 HTTP/1.1 connections. `getReply` runs when a request leaves the queue. */
@@ -108,8 +137,5 @@ test("appends over 6 connections are acknowledged after a shard's outage of 12 s
     const remainingMs = Math.max(0, recoveryMs - performance.now());
     return { delayMs: 300 + Math.min(remainingMs, 5_000), status: remainingMs > 5_000 ? 503 : 200 };
   });
-  const failureCount = await countFailedAppends(600, respond);
-  await expectFailure("Hundreds of a browser's appends can time out after a shard's outage", () =>
-    expect(failureCount).toBe(0),
-  );
+  expect(await countFailedAppends(600, respond)).toBe(0);
 });
