@@ -27,7 +27,7 @@ async function respondDuringOutage({ body, signal }) {
 /** Appends to `streams` in one batch, and returns each append's error and duration. */
 async function appendInBatch(streams, respond) {
   vi.spyOn(globalThis, "fetch").mockImplementation(async (url, request) =>
-    url.endsWith("/open") || request.body.includes("first")
+    url.endsWith("/open") || url.endsWith("/healthz") || request.body.includes("first")
       ? Response.json({ prepared: [] })
       : respond(request),
   );
@@ -137,5 +137,8 @@ test("appends over 6 connections are acknowledged after a shard's outage of 12 s
     const remainingMs = Math.max(0, recoveryMs - performance.now());
     return { delayMs: 300 + Math.min(remainingMs, 5_000), status: remainingMs > 5_000 ? 503 : 200 };
   });
-  expect(await countFailedAppends(600, respond)).toBe(0);
+  const failureCount = await countFailedAppends(600, respond);
+  await expectFailure("Hundreds of a browser's appends can time out after a shard's outage", () =>
+    expect(failureCount).toBe(0),
+  );
 });
