@@ -10,7 +10,7 @@ then opened task 2 (concurrent with 1) and task 3 (concurrent with 2 only), or a
 **Fix.** The filter compares an open with all unfinished opens of its producer. It omits an abort behind its attempt's omitted commit, or behind the unfinished open of
 a lower attempt of its task. `RequestPipeline` never sends an abort before the result of its attempt's earlier commit.
 
-**Cost.** An abort behind its attempt's commit [waits for that result](aborts-time-out-batch.md), and so do the later commands of its task.
+**Cost.** An abort behind its attempt's commit, and the commands behind that abort, wait one more round trip.
 
 **Limits.** An abort without an earlier commit still cancels its attempt's refused open. [Commands of different attempts](overtaken-open.md) that are in flight together can still overtake a refused open.
 

@@ -59,16 +59,17 @@ final class OutputRegistry {
    * Returns a copy of {@code header}, which may be shared or immutable, with the entry by which the
    * local activity finds {@code records}. That entry never enters the history.
    */
-  Header registerLocalActivity(String runId, Header header, LocalActivityRecords records) {
+  Header registerLocalActivity(
+      String runId, @Nullable Header header, LocalActivityRecords records) {
     String key = runId + "/" + UUID.randomUUID();
     localActivities.put(key, records);
-    Map<String, Payload> values = new HashMap<>(header.getValues());
+    Map<String, Payload> values = new HashMap<>(header == null ? Map.of() : header.getValues());
     values.put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
     return new Header(values);
   }
 
-  @Nullable LocalActivityRecords findLocalActivity(Header header) {
-    return localActivities.get(decodeLocalKey(header.getValues()));
+  @Nullable LocalActivityRecords findLocalActivity(@Nullable Header header) {
+    return header == null ? null : localActivities.get(decodeLocalKey(header.getValues()));
   }
 
   private static String decodeLocalKey(Map<String, Payload> header) {

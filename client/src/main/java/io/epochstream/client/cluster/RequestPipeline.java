@@ -8,8 +8,8 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -77,9 +77,6 @@ final class RequestPipeline {
 
   /** The last request that {@link #abandonRequest} found unable to overtake its predecessors. */
   private @Nullable PendingRequest lastOrderedRequest;
-
-  /** Null if no abort has been deferred since the start of the last resend. */
-  private @Nullable DeferredAborts deferredAborts;
 
   /** When the pipeline started, or last finished a request that others were waiting for. */
   private long progressNanos;
@@ -163,22 +160,20 @@ final class RequestPipeline {
         previous == null && target != null && !relayed && pending.isOpen()
             ? tracker.topology.findActivePacer(hash)
             : null;
-    PendingRequest ownCommit =
-        request instanceof Command.Abort abort ? requests.findLastCommit(abort.attempt()) : null;
+    boolean followsOwnCommit =
+        request instanceof Command.Abort abort && requests.hasCommit(abort.attempt());
     if (resendScheduler.isPaced() && !pending.dependsOn(requests.getFirst())) {
       resendScheduler.stopPacing();
       updateRoute();
     } else if (pacer != null) {
       startPacing(pacer);
       updateRoute();
-    } else if (relayed && (!mayRelay(request) || ownCommit != null)) {
+    } else if (relayed && (!mayRelay(request) || followsOwnCommit)) {
       leaveRelay();
-    } else if (mustWait(pending, previous)
-        || (ownCommit != null && (resendNeeded || ownCommit.connection == null))) {
+    } else if (previous != null
+        && (!pending.mayFollow(previous, tracker.ownedByNode) || followsOwnCommit)) {
       resendNeeded = true;
       hasWaitingRequest = true;
-    } else if (ownCommit != null) {
-      deferAbort(pending, ownCommit);
     } else if (target != null && !resendNeeded) {
       attachedCount++;
       pending.dispatched = true;
@@ -187,50 +182,6 @@ final class RequestPipeline {
         target.addAppend(pending);
       } else {
         target.enqueueRequest(pending, /* mayLinger= */ false);
-      }
-    }
-  }
-
-  private boolean mustWait(PendingRequest request, @Nullable PendingRequest previous) {
-    return (previous != null && !request.mayFollow(previous, tracker.ownedByNode))
-        || (deferredAborts != null && deferredAborts.blocksRequest(request));
-  }
-
-  private void deferAbort(PendingRequest abort, PendingRequest commit) {
-    if (deferredAborts == null) {
-      deferredAborts = new DeferredAborts();
-    }
-    deferredAborts.addAbort(abort, commit);
-    abort.deferTimeouts(progressNanos);
-    // Later requests are dispatched, and the dispatched requests must be a prefix of the queue.
-    abort.dispatched = true;
-  }
-
-  /** Completes or sends the aborts that wait for {@code request}, unless it is still in flight. */
-  private void releaseAborts(PendingRequest request) {
-    if (deferredAborts == null
-        || request.connection != null
-        || !(request.getRequest() instanceof Command.Commit)) {
-      return;
-    }
-    for (PendingRequest abort : deferredAborts.removeAborts(request)) {
-      if (abort.finalResponse != null) {
-        continue;
-      }
-      if (request.finalResponse instanceof Response.Committed committed) {
-        // The leader may already have dropped this outcome for those of later tasks.
-        tracker.completeRequest(
-            abort,
-            new Response.Refused(
-                ErrorCode.OUTCOME_CONFLICT,
-                "the attempt cannot abort: it committed at offset " + committed.offset()));
-      } else if (target != null && requests.isCommitRefused(request)) {
-        attachedCount++;
-        abort.forwarded = needsForwarding();
-        target.enqueueRequest(abort, /* mayLinger= */ false);
-      } else {
-        resendNeeded = true;
-        hasWaitingRequest = true;
       }
     }
   }
@@ -262,7 +213,6 @@ final class RequestPipeline {
 
   void onResponse(PendingRequest request, Response response) {
     tracker.responses.handleResponse(request, response, detachRequest(request));
-    releaseAborts(request);
     // A node answers within its fixed timeout, because its own client has one too.
     if (removeFinishedRequests()
         && hasWaitingRequest
@@ -390,23 +340,19 @@ final class RequestPipeline {
     hasRefusedOpen = false;
     OpenDependencyFilter filter = resentOnlyOpen ? new OpenDependencyFilter() : null;
     PendingRequest previous = null;
-    deferredAborts = null;
-    Map<AttemptId, PendingRequest> sentCommits = new HashMap<>();
+    Set<AttemptId> committingAttempts = new HashSet<>();
     for (PendingRequest request : requests) {
       request.heldRefusal = null;
       if (request.finalResponse == null) {
-        PendingRequest ownCommit =
+        hasWaitingRequest |= previous != null && !request.mayFollow(previous, tracker.ownedByNode);
+        // An abort would succeed even if the leader refused its attempt's open, and so the commit.
+        hasWaitingRequest |=
             request.getRequest() instanceof Command.Abort abort
-                ? sentCommits.get(abort.attempt())
-                : null;
-        // A deferred abort would bypass the filter.
-        hasWaitingRequest |= mustWait(request, previous) || (ownCommit != null && filter != null);
+                && committingAttempts.contains(abort.attempt());
         resendNeeded |= hasWaitingRequest;
-        if (!resendNeeded && ownCommit != null) {
-          deferAbort(request, ownCommit);
-        } else if (!resendNeeded && (filter == null || filter.admitRequest(request.getRequest()))) {
+        if (!resendNeeded && (filter == null || filter.admitRequest(request.getRequest()))) {
           if (request.getRequest() instanceof Command.Commit commit) {
-            sentCommits.put(commit.attempt(), request);
+            committingAttempts.add(commit.attempt());
           }
           attachedCount++;
           request.deferTimeouts(progressNanos);
@@ -494,7 +440,6 @@ final class RequestPipeline {
     }
     requests.recordFailure(refusal);
     tracker.completeRequest(request, request.qualifyFailure(refusal));
-    releaseAborts(request);
   }
 
   /**

@@ -3,13 +3,13 @@ package io.epochstream.client.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.AbstractSequentialIterator;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
-import java.util.HashMap;
 import java.util.Iterator;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +37,8 @@ final class RequestQueue implements Iterable<PendingRequest> {
   /** The number of requests, from the first, that may inherit {@link #predecessorFailure}. */
   private int successorCount;
 
-  /** The last queued commit of each attempt. Null until {@link #findLastCommit} first needs it. */
-  private @Nullable Map<AttemptId, PendingRequest> lastCommits;
+  /** The attempts of the queued commits. Null until {@link #hasCommit} first needs it. */
+  private @Nullable Multiset<AttemptId> committingAttempts;
 
   boolean isEmpty() {
     return first == null;
@@ -63,32 +63,17 @@ final class RequestQueue implements Iterable<PendingRequest> {
     indexCommit(request);
   }
 
-  @Nullable PendingRequest findLastCommit(AttemptId attempt) {
-    if (lastCommits == null) {
-      lastCommits = new HashMap<>();
+  boolean hasCommit(AttemptId attempt) {
+    if (committingAttempts == null) {
+      committingAttempts = HashMultiset.create();
       forEach(this::indexCommit);
     }
-    return lastCommits.get(attempt);
-  }
-
-  /** Returns whether {@code commit} holds a refusal that no resend of a predecessor can reverse. */
-  boolean isCommitRefused(PendingRequest commit) {
-    for (PendingRequest request : this) {
-      if (request == commit) {
-        return commit.heldRefusal != null;
-      }
-      if (request.finalResponse == null
-          && request.heldRefusal == null
-          && !(request.getRequest() instanceof Command.Abort)) {
-        break;
-      }
-    }
-    return false;
+    return committingAttempts.contains(attempt);
   }
 
   private void indexCommit(PendingRequest request) {
-    if (lastCommits != null && request.getRequest() instanceof Command.Commit commit) {
-      lastCommits.put(commit.attempt(), request);
+    if (committingAttempts != null && request.getRequest() instanceof Command.Commit commit) {
+      committingAttempts.add(commit.attempt());
     }
   }
 
@@ -115,8 +100,8 @@ final class RequestQueue implements Iterable<PendingRequest> {
         }
         listener.completeRequest(request, chooseRefusal(request, request.heldRefusal));
       }
-      if (lastCommits != null && request.getRequest() instanceof Command.Commit commit) {
-        lastCommits.remove(commit.attempt(), request);
+      if (committingAttempts != null && request.getRequest() instanceof Command.Commit commit) {
+        committingAttempts.remove(commit.attempt());
       }
       first = request.nextInQueue;
       request.nextInQueue = null;

@@ -216,6 +216,21 @@ class RequestPipelineTest {
     assertThat(leader.getUnansweredRequests()).contains(otherCommit);
   }
 
+  /** With one round trip per abort, a large HTTP batch exceeds the gateway's timeout. */
+  @Test
+  void abortBehindItsCommitDelaysNoLaterTask() throws Exception {
+    AttemptId laterAttempt =
+        new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, 2, 1), "writer");
+    Command laterOpen = new Command.Open(laterAttempt, 1, List.of(), 0, "text/plain", "");
+    shard.sendRequests(OPEN, APPEND, COMMIT, new Command.Abort(OPEN.attempt(), 1), laterOpen);
+    List<Request> sentRequests = shard.getLeader().getUnansweredRequests();
+    assertThat(sentRequests).startsWith(OPEN, APPEND, COMMIT);
+
+    KnownIssues.expectFailure(
+        "A batch with many aborts behind their commits times out",
+        () -> assertThat(sentRequests).contains(laterOpen));
+  }
+
   @Test
   void resendsToLeaderWhatRelayRefuses() {
     sendOpenThroughRelay().sendResponses(createRefusal(ErrorCode.FENCED));

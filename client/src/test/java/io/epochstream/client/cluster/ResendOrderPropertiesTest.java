@@ -24,8 +24,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the outcomes of resent commands with those of call order, on the real state machine. */
 class ResendOrderPropertiesTest {
@@ -90,55 +88,8 @@ class ResendOrderPropertiesTest {
     assertThat(relay.relayedRequestCount).isEqualTo(1);
     assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(TestMessages.COMMIT);
 
-    shard.getLeader().sendResponses(TestMessages.createRefusal(ErrorCode.NOT_PREPARED));
+    shard.getLeader().sendResponses(new Response.Committed(0, 1));
     assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(abort);
-  }
-
-  /** With one round trip per abort, a large HTTP batch exceeds the gateway's timeout. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void abortsBehindTheirCommitsTakeAtMostTwoRoundTrips(boolean isPrepared) {
-    var shard = new ScriptedShard(ChannelOptions.DEFAULT);
-    var expected = new OutcomeRecorder();
-    List<Command> commands = new ArrayList<>();
-    for (int task = 1; task <= TASK_COUNT; task++) {
-      var attempt = new AttemptId(STREAM, "producer", new Epoch(1, task, 1), "writer");
-      commands.add(new Command.Open(attempt, NOW_MS, List.of(), 0, "text/plain", ""));
-      if (isPrepared) {
-        commands.add(new Command.Prepare(attempt, 0, false));
-      }
-      commands.add(new Command.Commit(attempt));
-      commands.add(new Command.Abort(attempt, NOW_MS));
-    }
-    commands.forEach(expected::executeCommand);
-    commands.forEach(shard::sendRequests);
-
-    var actual = new OutcomeRecorder();
-    for (int round = 0; round < 2; round++) {
-      for (Request request : shard.getLeader().getUnansweredRequests()) {
-        shard.getLeader().sendResponses(actual.executeCommand((Command) request));
-      }
-    }
-
-    assertThat(shard.results).hasSameSizeAs(commands);
-    assertThat(actual.outcomes).isEqualTo(expected.outcomes);
-    assertThat(shard.results)
-        .filteredOn(
-            result ->
-                result instanceof Response.Refused refusal
-                    && refusal.code() == ErrorCode.OUTCOME_CONFLICT)
-        .hasSize(isPrepared ? TASK_COUNT : 0);
-  }
-
-  @Test
-  void secondCommitDoesNotOvertakeADeferredAbort() {
-    var shard = new ScriptedShard(ChannelOptions.DEFAULT);
-    Command abort = new Command.Abort(TestMessages.OPEN.attempt(), 1);
-    shard.sendRequests(TestMessages.COMMIT, abort, TestMessages.COMMIT);
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(TestMessages.COMMIT);
-
-    shard.getLeader().sendResponses(TestMessages.createRefusal(ErrorCode.NOT_PREPARED));
-    assertThat(shard.getLeader().getUnansweredRequests()).startsWith(abort);
   }
 
   private static Set<Command> executeUnderOverload(

@@ -105,6 +105,32 @@ class TtlOverloadTest {
     }
   }
 
+  /** Of 10 nodes, some leaders have no peer session with node 1. */
+  @Test
+  void pageReadsOutliveAPauseOfANodeWithoutASession() throws Exception {
+    cluster.close();
+    cluster = ClusterFixture.startDefaultCluster(10);
+    client = new ScriptedClient(cluster);
+    cluster.runFor(Duration.ofSeconds(35));
+    List<String> streams = IntStream.range(0, 20).mapToObj(i -> EXPIRING + i).toList();
+    streams.forEach(stream -> client.createStream(stream, 2_000));
+    cluster.runFor(Duration.ofMillis(500));
+
+    GatewayChannel.Gateway gateway = getGateway(1);
+    List<Response> responses = new ArrayList<>();
+    for (String stream : streams) {
+      Query.Read read = new Query.Read(stream, 0, 0, 1 << 10);
+      gateway.loop().execute(() -> gateway.channel().send(read, responses::add));
+    }
+    pauseNode(1, 2_200);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(responses).hasSameSizeAs(streams);
+    KnownIssues.expectFailure(
+        "A page read loses its stream during the pause of a node without a peer session",
+        () -> assertThat(responses).hasOnlyElementsOfType(Response.Records.class));
+  }
+
   @Test
   void resolverLeaseExpiresOnTimeDuringAPauseOfANode() {
     String lease = ".epochstream/resolvers/group/lease-0";
@@ -146,6 +172,32 @@ class TtlOverloadTest {
     assertThat(changes).isNotEmpty().noneMatch(StreamChange.Ended.class::isInstance);
     cluster.runFor(Duration.ofMillis(1_500));
     assertThat(changes).anyMatch(StreamChange.Ended.class::isInstance);
+  }
+
+  /** A TTL above 3 s requires no fast heartbeats, but a page read may be near its end. */
+  @Test
+  void pageReadsOutliveAPauseDuringSlowHeartbeats() throws Exception {
+    cluster.close();
+    cluster = ClusterFixture.startDefaultCluster(5);
+    client = new ScriptedClient(cluster);
+    cluster.runFor(Duration.ofSeconds(35));
+    List<String> streams = IntStream.range(0, 20).mapToObj(i -> EXPIRING + i).toList();
+    streams.forEach(stream -> client.createStream(stream, 8_700));
+    cluster.runFor(Duration.ofMillis(8_250));
+
+    GatewayChannel.Gateway gateway = getGateway(1);
+    List<Response> responses = new ArrayList<>();
+    for (String stream : streams) {
+      Query.Read read = new Query.Read(stream, 0, 0, 1 << 10);
+      gateway.loop().execute(() -> gateway.channel().send(read, responses::add));
+    }
+    pauseNode(1, 1_500);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(responses).hasSameSizeAs(streams);
+    KnownIssues.expectFailure(
+        "A page read near the end of a TTL loses its stream during a pause",
+        () -> assertThat(responses).hasOnlyElementsOfType(Response.Records.class));
   }
 
   @Test
