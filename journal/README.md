@@ -178,7 +178,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [abandoned-uploads](abandoned-uploads.md) | Uploads that timed out during an outage exhausted the heap |
 | [abort-of-absent-attempt](abort-of-absent-attempt.md) | `attempt abort` reported success for the wrong attempt |
 | [abort-within-skew-margin](abort-within-skew-margin.md) | An acknowledged abort just after a delete stored no fence |
-| [aborts-time-out-batch](aborts-time-out-batch.md) | A batch with aborts behind their commits timed out |
+| [aborts-time-out-batch](aborts-time-out-batch.md) | A batch with many aborts behind their commits times out |
+| [accessor-options-are-dropped](accessor-options-are-dropped.md) | A TypeScript attempt ignores options that are class accessors |
 | [ai6-tool-input](ai6-tool-input.md) | With `ai` 6, a Stop or a reload erased a tool's input |
 | [altered-machine-name](altered-machine-name.md) | A new machine can be taken for one whose stored name has U+FFFD |
 | [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
@@ -193,6 +194,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [awaited-stream-pending-query](awaited-stream-pending-query.md) | A new reader of an absent stream lost its first records during a query |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
 | [backdated-operations](backdated-operations.md) | Operations got a time before their arrival |
+| [batch-waits-for-silent-node](batch-waits-for-silent-node.md) | A batch waited 6 s for a silent node from its third copy on |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
 | [canceled-activity-cannot-write](canceled-activity-cannot-write.md) | With Temporal's TypeScript SDK 1.29.0, a canceled activity could not write |
@@ -212,6 +214,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [close-drops-legacy-outcomes](close-drops-legacy-outcomes.md) | A close dropped another producer's outcomes from before the upgrade |
 | [closed-stream-outcomes](closed-stream-outcomes.md) | A close forgot recent outcomes |
 | [cluster-change-during-election](cluster-change-during-election.md) | `cluster remove` failed during the controller's election |
+| [collected-header-loses-local-records](collected-header-loses-local-records.md) | A deferred local activity loses its records after a garbage collection |
 | [compaction-heap](compaction-heap.md) | Compaction of compressible records exhausted the heap |
 | [compaction-space](compaction-space.md) | Compaction used the last free byte |
 | [completion-by-id](completion-by-id.md) | A completion by id from a TypeScript activity |
@@ -240,6 +243,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [dbos-unwritten-stream](dbos-unwritten-stream.md) | A DBOS workflow that never wrote got no end marker |
 | [dbos-zombie-step](dbos-zombie-step.md) | A DBOS zombie's next step fenced its successor |
 | [dead-non-voters](dead-non-voters.md) | A cold start waited for dead non-voters |
+| [decorated-interceptor-commits-failed-activity](decorated-interceptor-commits-failed-activity.md) | A failed local activity commits if a plugin decorates the interceptors |
 | [delayed-proxy-requests](delayed-proxy-requests.md) | A request that a proxy delays changes the next stream |
 | [delete-before-end-and-reset](delete-before-end-and-reset.md) | A run whose stream was deleted while it ran got a later reset's records |
 | [deleted-child-stream](deleted-child-stream.md) | An ended child whose stream was deleted got its root's stream |
@@ -254,6 +258,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [drain-without-target](drain-without-target.md) | A drain was accepted although only dead machines could take its replicas |
 | [early-continuation](early-continuation.md) | Valid text was refused before its preceding attempt opened |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
+| [early-result-fences-running-activity](early-result-fences-running-activity.md) | A running activity is fenced if an interceptor returns an early result |
 | [emptied-node-blocks-history-selection](emptied-node-blocks-history-selection.md) | An emptied node blocked the selection of the stopped history |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [end-between-two-resets](end-between-two-resets.md) | An inherited child missed an end between two resets of one run |
@@ -320,6 +325,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [nginx-dot-segments](nginx-dot-segments.md) | nginx refuses a path whose stream name has too many `..` segments |
 | [nginx-long-urls](nginx-long-urls.md) | nginx refused a tail of 100 streams |
 | [nginx-long-waits](nginx-long-waits.md) | Idle long polls made nginx answer 502 |
+| [null-local-header](null-local-header.md) | A local activity with a null header blocked its workflow |
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [old-quarantine-blocks-salvage](old-quarantine-blocks-salvage.md) | An interrupted salvage blocked every salvage after a relocation |
 | [old-worker-inherited-child](old-worker-inherited-child.md) | A worker of 0.2.0 does not write to an inherited child's stream |
@@ -338,6 +344,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [parse-failure-skips-event](parse-failure-skips-event.md) | A failure of `parseNumber` skipped records |
 | [partial-removal](partial-removal.md) | A refused removal removed its first node |
 | [partial-resend-text](partial-resend-text.md) | A partial resend stored invalid UTF-8 |
+| [pause-without-session-loses-read](pause-without-session-loses-read.md) | A page read loses its stream during the pause of a node without a peer session |
 | [paused-catch-up](paused-catch-up.md) | One shard's catch-up blocked every shard |
 | [paused-run-counted-as-closed](paused-run-counted-as-closed.md) | A paused run counted as closed |
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
@@ -420,7 +427,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
 | [shard-outage-disables-nginx-upstreams](shard-outage-disables-nginx-upstreams.md) | Batches for an unavailable shard made nginx refuse other requests |
-| [shard-outage-fails-other-appends](shard-outage-fails-other-appends.md) | An unavailable shard delayed or failed a TypeScript client's other appends |
+| [shard-outage-fails-other-appends](shard-outage-fails-other-appends.md) | One unavailable shard delays a TypeScript client's appends to other shards |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [shared-local-activity-header](shared-local-activity-header.md) | A shared header lost a local activity's records |
@@ -432,6 +439,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
 | [slow-batch-becomes-many-requests](slow-batch-becomes-many-requests.md) | The appends of a slow batch timed out as separate requests |
 | [slow-clock-after-majority-error](slow-clock-after-majority-error.md) | A slow clock beside an unknown voter admitted zombies after a brief error of the majority |
+| [slow-heartbeats-lose-read](slow-heartbeats-lose-read.md) | A page read near the end of a TTL loses its stream during a pause |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |
 | [slow-snapshot-pages](slow-snapshot-pages.md) | A copy with slow pages restarted forever |

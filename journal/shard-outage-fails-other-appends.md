@@ -14,12 +14,12 @@ In both, an append that left its batch inherited the batch's deadline, its count
 | Send each append alone after the batch's first timeout | 2 s | The separate requests timed out [on a browser's 6 connections](slow-batch-becomes-many-requests.md) and [on a slow uplink](split-batch-fails-on-slow-uplink.md) |
 | Resend the batch whole, with a timeout of at least 6 s after two timeouts | 9 s | [Failover from a silent node was slower](batch-waits-for-silent-node.md), and [a browser's appends still failed after an outage](slow-batch-becomes-many-requests.md#after-an-outage). With a `writeTimeoutMs` of 3 s, the 28 still failed |
 
-Undoing them also reopened a wrong error. If a batch's response has 503 for an append, and its separate resend gets 403, the client throws that
+Undoing them also reopened a wrong error. If a batch's response has 503 for an append, and its separate resend gets 403, the client threw that
 refusal instead of `UNAVAILABLE`, although the first copy may have taken effect. This was shown only with a mocked `fetch`.
+`AppendBatcher` now converts that refusal itself.
 
 **Left to try.** Keep the short timeouts, and leave one timed-out copy open for 6 s beside its resend. The first response is used.
-A `/healthz` probe does not help behind a proxy, where another node answers it. For the wrong error, let the resend inherit only whether a copy
-may have taken effect.
+A `/healthz` probe does not help behind a proxy, where another node answers it.
 
 **Tests.** Three expected failures in `append-isolation.test.js`: 1.6 s for the other appends and `writeTimeoutMs` plus 10 s for the unavailable one,
-the latter limit after immediate failures, and the 403.
+and the latter limit after immediate failures. The 403 has a plain test there.

@@ -1,6 +1,6 @@
 import { EpochStreamError } from "./error.js";
 import { getUtf8Length } from "./json.js";
-import type { NodePool } from "./node-pool.js";
+import { createUnknownResultError, isAccessRefusal, type NodePool } from "./node-pool.js";
 
 interface PendingAppend {
   /** The JSON members of the operation, without braces. */
@@ -65,7 +65,7 @@ export class AppendBatcher {
     const statuses = appends.length === 1 ? Promise.resolve([]) : this.#sendBatch(appends);
     // An append that the batch did not acknowledge is sent alone, and gets its own resends or error.
     appends.forEach(({ fields, settle }, index) =>
-      settle(statuses.then((values) => values[index] === 200 || this.#sendAlone(fields))),
+      settle(statuses.then((values) => values[index] === 200 || this.#sendAlone(fields, values[index]))),
     );
   }
 
@@ -86,7 +86,12 @@ export class AppendBatcher {
     }
   }
 
-  #sendAlone(fields: string): Promise<unknown> {
-    return this.#pool.postJson("/v1/attempts/append", `{${fields}}`);
+  /** A copy whose `batchStatus` was 503 may have taken effect. */
+  async #sendAlone(fields: string, batchStatus?: number): Promise<unknown> {
+    try {
+      return await this.#pool.postJson("/v1/attempts/append", `{${fields}}`);
+    } catch (error) {
+      throw batchStatus === 503 && isAccessRefusal(error) ? createUnknownResultError(error) : error;
+    }
   }
 }

@@ -228,7 +228,7 @@ async function readText({ body }: Response, onProgress: () => void): Promise<str
   }
 }
 
-function isAccessRefusal(error: unknown): boolean {
+export function isAccessRefusal(error: unknown): boolean {
   return error instanceof EpochStreamError && [401, 403].includes(error.problem.status);
 }
 
@@ -237,7 +237,7 @@ function isDefiniteRefusal(error: EpochStreamError): boolean {
   return isAccessRefusal(error) || hasCode(error, "OVERLOADED", "STORAGE_FULL");
 }
 
-function createUnknownResultError(refusal: unknown): EpochStreamError {
+export function createUnknownResultError(refusal: unknown): EpochStreamError {
   return createUnavailableError(`the result is unknown after ${String(refusal)}`, refusal);
 }
 

@@ -99,9 +99,7 @@ test("a 403 after a 503 in a batch's response leaves the result unknown", async 
     .mockImplementationOnce(() => Response.json({ results: [{ status: 503 }, { status: 200 }] }));
   const [unavailable, available] = await appendInBatch(["unavailable", "available"], respond);
   expect(available.error).toBeUndefined();
-  await expectFailure("A TypeScript append with an unknown result can be reported as refused", () =>
-    expect(unavailable.error.code).toBe("UNAVAILABLE"),
-  );
+  expect(unavailable.error.code).toBe("UNAVAILABLE");
 });
 
 /** Queues the requests that exceed a browser's 6 HTTP/1.1 connections. `getReply` runs when a request leaves the queue. */

@@ -1,5 +1,6 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { expectFailure } from "./support/known-issues.js";
 
 const urls = "http://127.0.0.1:1";
 const ATTEMPT = { stream: "s", epoch: [0, 1, 1], startedAtMs: 1 };
@@ -86,4 +87,20 @@ test("a prepare ignores changes to the options of its open", async () => {
   const streams = new Set(fetch.mock.calls.map(([, { body }]) => JSON.parse(body).stream));
   expect(streams).toContain(ATTEMPT.stream);
   expect(streams).not.toContain("other");
+});
+
+test("an option can be a class accessor", async () => {
+  mockPreparedChildren(0);
+  class TextOptions {
+    get contentType() {
+      return "text/plain";
+    }
+  }
+
+  await new EpochStreamClient({ urls }).openAttempt(Object.assign(new TextOptions(), ATTEMPT));
+
+  const request = JSON.parse(fetch.mock.calls[0][1].body);
+  await expectFailure("A TypeScript attempt ignores options that are class accessors", () =>
+    expect(request.contentType).toBe("text/plain"),
+  );
 });
