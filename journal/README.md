@@ -439,6 +439,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [size-estimate-lock](size-estimate-lock.md) | A size estimate waited for a store write |
 | [slow-batch-becomes-many-requests](slow-batch-becomes-many-requests.md) | The appends of a slow batch timed out as separate requests |
 | [slow-clock-after-majority-error](slow-clock-after-majority-error.md) | A slow clock beside an unknown voter admitted zombies after a brief error of the majority |
+| [slow-disk-drain-timeout](slow-disk-drain-timeout.md) | Simulated workflows miss their timeout with a slow disk and little memory |
 | [slow-heartbeats-lose-read](slow-heartbeats-lose-read.md) | A page read near the end of a TTL loses its stream during a pause |
 | [slow-link-reads](slow-link-reads.md) | A large record never arrived over a slow link |
 | [slow-peer-frames](slow-peer-frames.md) | One large record caused repeated elections |

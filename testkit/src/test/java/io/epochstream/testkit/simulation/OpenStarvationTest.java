@@ -54,6 +54,18 @@ class OpenStarvationTest {
                 .noneMatch(failure -> failure.contains("for Open")));
   }
 
+  /** The seed draws a disk latency of 19.9 ms and a memory budget of 4,324 bytes. */
+  @Test
+  void workflowsFinishWithASlowDiskAndASmallMemoryBudget() throws Exception {
+    String failure = Simulation.runSeed(75001859, null).failure();
+
+    assertThat(Stream.ofNullable(failure))
+        .allSatisfy(text -> assertThat(text).contains("did not finish", "\n0 violations"));
+    KnownIssues.expectFailure(
+        "An open can wait over 3.5 s with a slow disk and little memory",
+        () -> assertThat(failure).isNull());
+  }
+
   private static String findViolation(long seed, long memoryBudgetBytes, Duration diskLatency) {
     NodeSettings node =
         new NodeSettings(
