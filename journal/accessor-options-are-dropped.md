@@ -1,11 +1,12 @@
-# A TypeScript attempt ignores options that are class accessors
+# A TypeScript attempt ignored options that are class accessors
 
-**Open.** An independent model-run test of the TypeScript client showed it on real processes. No fix was tried.
+An independent model-run test of the TypeScript client showed it on real processes.
 
-**Trigger.** The options are a class instance with a getter such as `contentType`. Use own properties.
+**Symptom.** The options were a class instance with a getter such as `contentType`, and the `open` omitted that field. 0.2.0 does the same.
 
-**Cause.** `AttemptWriter` copies its options with a spread, as 0.2.0 does.
+**Cause.** `AttemptWriter` copied its options with a spread, which omits inherited properties.
 
-**Fix left to try.** Copy each field by name.
+**Fix.** It also reads each documented option by name. The spread remains, so a node still refuses a misspelled option.
+The client, readers, listings and resolver already read theirs by name. Java has builders.
 
-**Test.** An expected failure in `many-predecessors.test.js`.
+**Test.** `many-predecessors.test.js`, "an option can be a class accessor" and "every option can be inherited".

@@ -67,8 +67,9 @@ export class AttemptWriter<T = unknown> {
   private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
     this.#pool = pool;
     this.#batcher = batcher;
-    // The caller may change `options` before `prepare` resends the `open`.
-    this.#options = { ...options, epoch: [...options.epoch] };
+    // The caller may change `options` before `prepare` resends the `open`. A spread omits inherited properties.
+    const { startedAtMs, timeoutMs, contentType, reference } = options;
+    this.#options = { ...options, epoch: [...options.epoch], startedAtMs, timeoutMs, contentType, reference };
     if (options.concurrentTasks) {
       this.#options.concurrentTasks = [...options.concurrentTasks];
     }

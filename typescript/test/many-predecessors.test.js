@@ -1,6 +1,5 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
-import { expectFailure } from "./support/known-issues.js";
 
 const urls = "http://127.0.0.1:1";
 const ATTEMPT = { stream: "s", epoch: [0, 1, 1], startedAtMs: 1 };
@@ -100,7 +99,21 @@ test("an option can be a class accessor", async () => {
   await new EpochStreamClient({ urls }).openAttempt(Object.assign(new TextOptions(), ATTEMPT));
 
   const request = JSON.parse(fetch.mock.calls[0][1].body);
-  await expectFailure("A TypeScript attempt ignores options that are class accessors", () =>
-    expect(request.contentType).toBe("text/plain"),
-  );
+  expect(request.contentType).toBe("text/plain");
+});
+
+test("every option can be inherited", async () => {
+  mockPreparedChildren(0);
+  const options = {
+    ...ATTEMPT,
+    producer: "p",
+    concurrentTasks: [0],
+    timeoutMs: 5,
+    contentType: "text/plain",
+    reference: "r",
+  };
+
+  const writer = await new EpochStreamClient({ urls }).openAttempt(Object.create(options));
+
+  expect(JSON.parse(fetch.mock.calls[0][1].body)).toEqual({ ...options, writer: writer.id.writer });
 });
