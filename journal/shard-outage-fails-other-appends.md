@@ -3,7 +3,7 @@
 An independent model-run test of the clients killed two of six nodes. One append to an unavailable shard shared a batch with 28 others, which
 took 21 to 24 s, or failed with a `writeTimeoutMs` of 10 s. The one append failed after 53 to 56 s instead of 30 s. 0.2.0 does the same.
 
-**Cause.** The client resends the whole batch until its request timeout exceeds the node's 5 s. An append that is then sent alone starts a
+**Cause.** The client resends the whole batch until its request timeout exceeds the node's 5 s. An append that is then resent starts a
 second `writeTimeoutMs`. No other TypeScript write has several streams. The Java client gets a separate response for each request.
 
 **Open.** Two fixes were undone. The bug needs a shard without a majority, whereas each fix failed appends to available shards that 0.2.0 completes.

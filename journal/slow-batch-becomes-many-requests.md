@@ -16,12 +16,15 @@ while their timeouts ran.
 A second attempt resent the batch whole, with a timeout of 6 s from its third copy on. Another independent model-run test paused two of three nodes
 for 12 s, while Chromium wrote 600 attempts with a latency of 300 ms. In two of four pages, 247 and 157 appends failed. 0.2.0 completed all in 12.1 s.
 
-**Open.** Undoing both attempts did not fix this. In three pages, 163, 60 and no appends failed. With 0.2.0, none failed in three pages.
+Undoing both attempts did not fix this. In three pages, 163, 60 and no appends failed. With 0.2.0, none failed in three pages.
 
-**Cause.** Appends that a batch's response reports as unavailable are resent alone, and queue for the 6 connections. With 0.2.0's short timeouts, the
-batch stays whole through this outage. [The `/healthz` probes for slow uploads](typescript-slow-transfers.md) now extend a large batch's timeout until
-the node's 503s arrive. With a mocked `fetch`, 138 of 600 appends fail if the probes are answered, and none otherwise.
+**Cause.** Appends that a batch's response reported as unavailable were resent alone, and queued for the 6 connections. With 0.2.0's short timeouts, the
+batch stays whole through this outage. [The `/healthz` probes for slow uploads](typescript-slow-transfers.md) extend a large batch's timeout until
+the node's 503s arrive.
 
-**Left to try.** Treat a response with 503 for every append as a failed request, which resends the batch whole to the next node.
+**Fix.** The appends with 503 form a second batch, which is resent until each has another status or `writeTimeoutMs` has passed.
+An append ends with its first other status.
 
-**Test.** An expected failure in `append-isolation.test.js`, "appends over 6 connections are acknowledged after a shard's outage of 12 s".
+**Cost.** An append whose shard has recovered waits for its batch's response, which takes 5 s while another shard of that batch is unavailable.
+
+**Tests.** `append-isolation.test.js`, "appends over 6 connections are acknowledged after a shard's outage of 12 s" and "appends that got 503 are resent together".

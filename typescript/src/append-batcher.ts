@@ -1,11 +1,12 @@
-import { EpochStreamError } from "./error.js";
+import { createUnavailableError, EpochStreamError } from "./error.js";
 import { getUtf8Length } from "./json.js";
 import { createUnknownResultError, isAccessRefusal, type NodePool } from "./node-pool.js";
 
 interface PendingAppend {
   /** The JSON members of the operation, without braces. */
   fields: string;
-  settle: (result: Promise<unknown>) => void;
+  settle: (result: unknown) => void;
+  reject: (error: unknown) => void;
 }
 
 const BATCH_INTERVAL_MS = 5;
@@ -39,8 +40,8 @@ export class AppendBatcher {
     if (ISOLATES_INVOCATIONS || sizeBytes >= MAX_BATCH_BYTES / 2) {
       return this.#sendAlone(fields);
     }
-    return new Promise((settle) => {
-      this.#pending.push({ fields, settle });
+    return new Promise((settle, reject) => {
+      this.#pending.push({ fields, settle, reject });
       this.#pendingBytes += sizeBytes;
       const delayMs = this.#lastSendMs + BATCH_INTERVAL_MS - performance.now();
       if (
@@ -62,28 +63,46 @@ export class AppendBatcher {
     this.#lastSendMs = performance.now();
     clearTimeout(this.#timer);
     this.#timer = undefined;
-    const statuses = appends.length === 1 ? Promise.resolve([]) : this.#sendBatch(appends);
-    // An append that the batch did not acknowledge is sent alone, and gets its own resends or error.
-    appends.forEach(({ fields, settle }, index) =>
-      settle(statuses.then((values) => values[index] === 200 || this.#sendAlone(fields, values[index]))),
-    );
+    void this.#sendAppends(appends);
   }
 
-  /** Returns each append's status, or none if one of them may have caused the request's refusal. */
-  async #sendBatch(appends: PendingAppend[]): Promise<number[]> {
-    const operations = appends.map(({ fields }) => `{"op":"append",${fields}}`).join(",");
-    try {
-      const { results } = await this.#pool.postJson<{ results: { status: number }[] }>(
-        "/v1/attempts/batch",
-        `{"operations":[${operations}]}`,
-      );
-      return results.map(({ status }) => status);
-    } catch (error) {
-      if (error instanceof EpochStreamError && !error.isRetryable) {
-        return [];
+  /** Settles each append. `previousStatus` is 503 if all of them got that status in an earlier batch. */
+  async #sendAppends(appends: PendingAppend[], previousStatus?: number): Promise<void> {
+    const remaining = new Set(appends);
+    const settleAppend = (append: PendingAppend, status?: number) => {
+      if (remaining.delete(append)) {
+        // A refused append is sent alone, and gets its own resends or error.
+        append.settle(status === 200 || this.#sendAlone(append.fields, previousStatus));
       }
-      throw error;
+    };
+    const handleReply = (text: string) => {
+      const { results } = JSON.parse(text) as { results: { status: number }[] };
+      for (const [index, append] of appends.entries()) {
+        if (results[index]?.status !== 503) {
+          settleAppend(append, results[index]?.status);
+        }
+      }
+      if (previousStatus === 503 && remaining.size > 0) {
+        throw createUnavailableError("the append got 503 in a batch, and its result is unknown");
+      }
+    };
+
+    try {
+      if (appends.length > 1) {
+        const operations = appends.map(({ fields }) => `{"op":"append",${fields}}`).join(",");
+        const body = `{"operations":[${operations}]}`;
+        await this.#pool.sendRequest("POST", "/v1/attempts/batch", body, {}, [], handleReply);
+        // Separate resends would time out in the queue for a browser's 6 connections.
+        return await this.#sendAppends([...remaining], 503);
+      }
+    } catch (error) {
+      // A single append may have caused a refusal of the request. Any other error applies to all.
+      if (!(error instanceof EpochStreamError) || error.isRetryable) {
+        remaining.forEach(({ reject }) => reject(error));
+        return;
+      }
     }
+    appends.forEach((append) => settleAppend(append));
   }
 
   /** A copy whose `batchStatus` was 503 may have taken effect. */

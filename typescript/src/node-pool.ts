@@ -132,13 +132,17 @@ export class NodePool {
     return JSON.parse((await this.sendRequest("GET", path)).text) as Reply;
   }
 
-  /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
+  /**
+   * Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response.
+   * If `checkReply` throws, the response counts as a failure.
+   */
   async sendRequest(
     method: string,
     path: string,
     body?: string,
     extraHeaders: Record<string, string> = {},
     ambiguousCodes: string[] = [],
+    checkReply?: (text: string) => void,
   ): Promise<{ headers: Headers; text: string }> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
@@ -165,6 +169,7 @@ export class NodePool {
         this.#lastLatencyMs = performance.now() - startMs;
         const text = await readText(response, () => timer.restart(timeoutMs));
         this.handleSuccess(target);
+        checkReply?.(text);
         return { headers: response.headers, text };
       } catch (cause) {
         try {

@@ -135,8 +135,33 @@ test("appends over 6 connections are acknowledged after a shard's outage of 12 s
     const remainingMs = Math.max(0, recoveryMs - performance.now());
     return { delayMs: 300 + Math.min(remainingMs, 5_000), status: remainingMs > 5_000 ? 503 : 200 };
   });
-  const failureCount = await countFailedAppends(600, respond);
-  await expectFailure("Hundreds of a browser's appends can time out after a shard's outage", () =>
-    expect(failureCount).toBe(0),
-  );
+  expect(await countFailedAppends(600, respond)).toBe(0);
+});
+
+test("appends that got 503 are resent together, and each ends with its first other status", async () => {
+  // The last status of a stream repeats.
+  const statusesByStream = {
+    available: [200],
+    recovered: [503, 503, 200, 409],
+    fenced: [503, 409],
+    unavailable: [503],
+  };
+  const getResult = ({ stream }) => {
+    const statuses = statusesByStream[stream];
+    return { status: statuses.length > 1 ? statuses.shift() : statuses[0] };
+  };
+  const batches = new Set();
+  const results = await appendInBatch(Object.keys(statusesByStream), ({ body }) => {
+    const request = JSON.parse(body);
+    if (request.operations === undefined) {
+      return Response.json({}, getResult(request));
+    }
+    batches.add(request.operations.map(({ stream }) => stream).join());
+    return Response.json({ results: request.operations.map(getResult) });
+  });
+
+  expect([...batches]).toEqual(["available,recovered,fenced,unavailable", "recovered,fenced,unavailable"]);
+  expect(results.map(({ error }) => error?.problem.status)).toEqual([undefined, undefined, 409, 503]);
+  expect(results.map(({ durationMs }) => durationMs < WRITE_TIMEOUT_MS)).toEqual([true, true, true, false]);
+  expect(results[3].durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
 });
