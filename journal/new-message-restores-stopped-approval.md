@@ -7,6 +7,7 @@ the other call. Both tools ran.
 
 **Fix.** A Stop applies to one message, that of the latest answer. The transport stores the approvals under that message's id, and only an
 answer that continues or replays that message clears them. The same rule fixes [stop-ends-earlier-approval](stop-ends-earlier-approval.md).
+A [later fix](replay-restores-stopped-approval.md) replaced the message id with the approval id.
 
 **Cost.** The page keeps the ids of a stopped message that is never continued.
 

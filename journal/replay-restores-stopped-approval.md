@@ -1,11 +1,18 @@
-# A replay of a failed answer restores an approval from before a Stop
+# A replay of a failed answer restored an approval from before a Stop
 
-**Open.** An independent model-run test of the chat showed it in Chromium. No fix was tried.
+An independent model-run test of the chat let a continuation fail before its approved tools ran, and then stopped, resumed and continued.
+The tools ran.
 
-**Trigger.** A continuation fails before its approved tools run, and the user stops, reloads or resumes, and continues. The tools run.
+**Cause.** Every read deleted its message's stopped approval ids, although a replay restores the responses of `continuedMessage`.
 
-**Cause.** A read deletes the stopped approval ids, although a replay restores the responses of `continuedMessage`. After a reload, nothing records the Stop.
+**Fix.** The transport stores the stopped approval ids by chat, without a message id. It removes one only when it delivers that approval's
+request, and restores it if the same read delivers a response. `canContinueAnswer` follows the same rule: it had ignored a new response to a
+reopened request. A reloaded page [learns of the Stop from `findAnswer`](approval-after-stop-and-reload.md).
 
-**Fix left to try.** Keep the ids that still have a response in `continuedMessage`. That does not cover a reload.
+**Cost.** The page keeps the ids until it is closed. Approval ids must be unique within a chat.
 
-**Test.** An expected failure in `stopped-answers.test.js`.
+**Still open.** If the page reopens a stopped call's request with `setMessages`, a new approval is discarded. That now also applies if the
+message's id changes. The transport sees the same messages as after a `setMessages` that restores the old response, which must not run.
+
+**Test.** `stopped-answers.test.js`, "a stopped call stays ended after a replay", and the expected failure "a new approval of a request that
+the page has reopened".

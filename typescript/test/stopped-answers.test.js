@@ -785,9 +785,7 @@ test("a stopped call stays ended after a replay of its failed answer", async () 
   await chat.sendMessage();
   expect(startAnswer).toHaveBeenCalledTimes(2);
   const states = getToolStates({ lastMessage: startAnswer.mock.lastCall[0].continuedMessage });
-  await expectFailure("A replay of a failed answer restores an approval from before a Stop", () =>
-    expect(states).toEqual(["output-error"]),
-  );
+  expect(states).toEqual(["output-error"]);
 });
 
 test("a stopped call stays ended after another message and a reload", async () => {
@@ -912,3 +910,48 @@ test("a stop in a reloaded page skips a message that the page has added", async 
   const states = await continueFirstAnswer(reloadedChat, startAnswer);
   expect(states).toEqual(["output-error", "approval-responded"]);
 });
+
+test("canContinueAnswer is true after a new approval of a request that a replay has reopened", async () => {
+  const { chat } = await stopAfterStreamEnd();
+  await chat.resumeStream();
+  expect(chat.transport.canContinueAnswer(chat.id)).toBe(false);
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  expect(chat.transport.canContinueAnswer(chat.id)).toBe(true);
+});
+
+test("a stopped call stays ended after a replay of the stream's own approval response", async () => {
+  const response = { type: "tool-approval-response", approvalId: "approval", approved: true };
+  const error = { type: "error", errorText: "the activity failed" };
+  const failedAnswer = await startClosedAnswer([START_STEP, CALL, APPROVAL_REQUEST, response, error]);
+  const startAnswer = vi.fn(() => startClosedAnswer(FINAL_ANSWER)).mockResolvedValueOnce(failedAnswer);
+  const chat = createPlainChat({ client, startAnswer, findAnswer: () => failedAnswer });
+  await chat.sendMessage({ text: "?" });
+  chat.transport.markAnswerStopped(chat.id);
+  await chat.resumeStream();
+  await chat.sendMessage();
+  expect(startAnswer.mock.lastCall[0].continuedMessage.parts.at(-1)).toMatchObject(STOPPED_PART);
+});
+
+test("a stopped call stays ended if the page replaces the message ids after the stop", async () => {
+  const { chat, startAnswer } = await stopAfterStreamEnd();
+  chat.messages = chat.messages.map((message, index) => ({ ...message, id: `saved-${index}` }));
+  expect(await continueFirstAnswer(chat, startAnswer)).toEqual(["output-error", "approval-responded"]);
+});
+
+test("a new approval of a request that the page has reopened after a stop is sent", async () => {
+  const { chat, startAnswer } = await stopAfterStreamEnd();
+  const { stream } = await startAnswer.mock.results[0].value;
+  chat.messages = chat.messages.with(1, { ...chat.lastMessage, parts: await replayApprovalRequests(stream) });
+  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  const states = await continueFirstAnswer(chat, startAnswer);
+  await expectFailure("A repeated approval is discarded if the page itself reopened the request", () =>
+    expect(states).toEqual(["approval-responded", "approval-responded"]),
+  );
+});
+
+async function replayApprovalRequests(stream) {
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream }) });
+  await chat.resumeStream();
+  expect(getToolStates(chat)).toEqual(["approval-requested", "approval-requested"]);
+  return chat.lastMessage.parts;
+}

@@ -84,8 +84,8 @@ export class EpochStreamChatTransport<
   /** The latest answer of each chat, by chat id. */
   readonly #answerStates = new Map<string, AnswerState>();
   /**
-   * The approvals whose calls had a response but no result at a stop, by `getMessageKey`. The next answer
-   * that continues the message ends those calls.
+   * By chat id, the approvals whose calls had a response but no result at a stop. Every request ends those
+   * calls. Only a chunk that reopens the approval request removes an id.
    */
   readonly #approvalIdsToEnd = new Map<string, Set<string>>();
 
@@ -105,11 +105,10 @@ export class EpochStreamChatTransport<
     state.isStopRequested = true;
     state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
     const message = findAnswerMessage(this.#options.getMessages?.(chatId) ?? [], state.messageId);
-    const approvalIds = message?.parts.flatMap((part) =>
-      "toolCallId" in part && part.state === "approval-responded" ? part.approval.id : [],
-    );
-    if (message && approvalIds?.length) {
-      this.#approvalIdsToEnd.set(getMessageKey(chatId, message.id), new Set(approvalIds));
+    for (const part of message?.parts ?? []) {
+      if ("toolCallId" in part && part.state === "approval-responded") {
+        this.#getApprovalIdsToEnd(chatId).add(part.approval.id);
+      }
     }
     return state.getPageResults?.() ?? [];
   }
@@ -135,11 +134,7 @@ export class EpochStreamChatTransport<
     // No chunk could end these calls if the stop followed the end of the read. The backend may save any of
     // the messages for a reload, which loses `#approvalIdsToEnd`.
     const messages = request.messages.map((original) => {
-      const approvalIds = this.#approvalIdsToEnd.get(getMessageKey(request.chatId, original.id));
-      if (approvalIds === undefined) {
-        return original;
-      }
-      const { message, results } = endRespondedCalls(original, approvalIds);
+      const { message, results } = endRespondedCalls(original, this.#getApprovalIdsToEnd(request.chatId));
       if (original === continuedMessage) {
         continuedMessage = message;
         state.initialResults = results;
@@ -168,6 +163,12 @@ export class EpochStreamChatTransport<
       this.#answerStates.set(request.chatId, state);
     }
     return this.#openAnswer(answer, state, true, request);
+  }
+
+  #getApprovalIdsToEnd(chatId: string): Set<string> {
+    const approvalIds = this.#approvalIdsToEnd.get(chatId) ?? new Set();
+    this.#approvalIdsToEnd.set(chatId, approvalIds);
+    return approvalIds;
   }
 
   #getRespondedApprovalIds(chatId: string): string[] {
@@ -211,6 +212,7 @@ export class EpochStreamChatTransport<
     abortSignal?.throwIfAborted();
     abortSignal?.addEventListener("abort", () => cancellation.abort(abortSignal.reason));
     const chunks = this.#readChunks(chatId, answer, state, isReplay, cancellation.signal);
+    const trackApprovals = createApprovalTracker(state, this.#getApprovalIdsToEnd(chatId));
     return new ReadableStream(
       {
         async pull(controller) {
@@ -218,6 +220,7 @@ export class EpochStreamChatTransport<
           if (result.done) {
             controller.close();
           } else {
+            trackApprovals(result.value);
             controller.enqueue(result.value);
           }
         },
@@ -255,8 +258,6 @@ export class EpochStreamChatTransport<
     if (!isReplay) {
       yield* state.initialResults ?? [];
     }
-    // Those calls have ended, or a replay reopens their requests for a new response.
-    this.#approvalIdsToEnd.delete(getMessageKey(chatId, pageMessageId));
     let isFinished = false;
     let firstOffset: number | undefined;
     const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber };
@@ -347,7 +348,7 @@ function endRespondedCalls<Message extends UIMessage>(
       ? { ...part, state: "output-error", errorText: STOPPED_TOOL_TEXT }
       : { ...part, state: "output-denied" };
   });
-  return { message: { ...message, parts }, results };
+  return { message: results.length > 0 ? { ...message, parts } : message, results };
 }
 
 /** Without `messageId`, returns the last message with a tool call that follows the user's last message. */
@@ -360,8 +361,25 @@ function findAnswerMessage(messages: UIMessage[], messageId: string | undefined)
     .findLast(({ parts }) => parts.some((part) => "toolCallId" in part));
 }
 
-function getMessageKey(chatId: string, messageId: string): string {
-  return JSON.stringify([chatId, messageId]);
+/**
+ * Returns a function for each chunk of one read, which updates the stopped approvals. After a request chunk,
+ * the user's next response follows the stop. A response chunk restores an earlier response.
+ */
+function createApprovalTracker(state: AnswerState, approvalIdsToEnd: Set<string>): (chunk: Chunk) => void {
+  const reopenedIds = new Set<string>();
+  return (chunk) => {
+    if (chunk.type === "tool-approval-request") {
+      state.stoppedApprovalIds?.delete(chunk.approvalId);
+      if (approvalIdsToEnd.delete(chunk.approvalId)) {
+        reopenedIds.add(chunk.approvalId);
+      }
+    } else if (chunk.type === "tool-approval-response") {
+      state.stoppedApprovalIds?.add(chunk.approvalId);
+      if (state.stoppedApprovalIds !== undefined || reopenedIds.has(chunk.approvalId)) {
+        approvalIdsToEnd.add(chunk.approvalId);
+      }
+    }
+  };
 }
 
 /** Mirrors the SDK's choice of the message that it applies the answer's chunks to. */
