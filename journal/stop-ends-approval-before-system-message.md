@@ -1,11 +1,13 @@
-# An early Stop of an answer to a system message ends an earlier approval
+# An early Stop of an answer to a system message ended an earlier approval
 
-**Open.** An independent model-run test of the chat showed it in Chromium. No fix was tried.
+An independent model-run test of the chat approved a call, sent a system message, and stopped before `startAnswer` returned. The approved tool
+did not run when its answer continued.
 
-**Trigger.** The Stop precedes the result of `startAnswer`, and an earlier answer has an approved call. That tool does not run.
+**Cause.** The answer had no message yet, so the [search for a reloaded page](stop-misses-answer-before-page-message.md) found the earlier answer.
 
-**Cause.** The answer has no message yet, so the [search for a reloaded page](stop-misses-answer-before-page-message.md) finds the earlier answer.
+**Fix.** At an answer's start, the transport records the approval ids of the message that the search finds. A Stop skips that message unless
+the answer continues it. Omitting the search after `sendMessages` would have missed [a later answer](stop-misses-replaced-message.md).
 
-**Fix left to try.** Skip that search if `sendMessages` created the answer's state.
+**Cost.** One search for each answer.
 
-**Test.** An expected failure in `stopped-answers.test.js`.
+**Test.** `stopped-answers.test.js`, "an early stop of an answer to a system message".

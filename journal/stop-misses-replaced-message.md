@@ -1,11 +1,14 @@
-# A Stop keeps an approval if the page has replaced the answer's message
+# A Stop kept an approval if the page had replaced the answer's message
 
-**Open.** An independent model-run test of the chat showed it in Chromium. No fix was tried.
+An independent model-run test of the chat called `setMessages` with other ids or a later answer, approved a call and stopped. That tool ran
+when the answer continued.
 
-**Trigger.** The page calls `setMessages` with other ids or a later answer, and the user approves a call and stops. That tool runs when the answer continues.
+**Cause.** `markAnswerStopped` [used the answer's message id](stop-misses-answer-before-page-message.md), which outlives its message.
 
-**Cause.** `markAnswerStopped` [uses the answer's message id](stop-misses-answer-before-page-message.md), which outlives its message.
+**Fix.** The transport also recognizes the answer's message by its approval ids. A Stop further applies to the last message with a tool call
+after the user's last message, unless it [preceded the answer](stop-ends-approval-before-system-message.md).
 
-**Fix left to try.** Store stopped approvals by approval id, and search for the message if the id is stale.
+**Cost.** If the page has loaded a later answer, a Stop ends the approved calls of both answers.
 
-**Test.** An expected failure in `stopped-answers.test.js`.
+**Test.** `stopped-answers.test.js`, "a stop ends an approved call if the page has replaced the answer's message" and "a stop ends an approved
+call of a later answer".

@@ -840,9 +840,7 @@ test("an early stop of an answer to a system message keeps the approval of an ea
   });
   await chat.sendMessage({ role: "system", parts: [{ type: "text", text: "!" }] });
   const states = await continueFirstAnswer(chat, startAnswer);
-  await expectFailure("An early Stop of an answer to a system message ends an earlier approval", () =>
-    expect(states).toEqual(["approval-responded", "approval-responded"]),
-  );
+  expect(states).toEqual(["approval-responded", "approval-responded"]);
 });
 
 test("a stop keeps the approval of an earlier answer", async () => {
@@ -890,9 +888,7 @@ test("a stop ends an approved call if the page has replaced the answer's message
   await chat.addToolApprovalResponse({ id: "approval", approved: true });
   chat.transport.markAnswerStopped(chat.id);
   const states = await continueFirstAnswer(chat, startAnswer);
-  await expectFailure("A Stop keeps an approval if the page has replaced the answer's message", () =>
-    expect(states).toEqual(["output-error", "approval-responded"]),
-  );
+  expect(states).toEqual(["output-error", "approval-responded"]);
 });
 
 test("a stop in a reloaded page skips a message that the page has added", async () => {
@@ -955,3 +951,13 @@ async function replayApprovalRequests(stream) {
   expect(getToolStates(chat)).toEqual(["approval-requested", "approval-requested"]);
   return chat.lastMessage.parts;
 }
+
+test("a stop ends an approved call of a later answer that the page has loaded", async () => {
+  const startAnswer = vi.fn(() => startClosedAnswer(FINAL_ANSWER));
+  const chat = createPlainChat({ client, startAnswer });
+  await chat.sendMessage({ text: "?" });
+  chat.messages = [...chat.messages, { ...chat.messages[0], id: "question" }, APPROVED_MESSAGE];
+  chat.transport.markAnswerStopped(chat.id);
+  await chat.sendMessage();
+  expect(startAnswer.mock.lastCall[0].continuedMessage.parts).toMatchObject([STOPPED_PART]);
+});

@@ -65,6 +65,10 @@ interface AnswerState {
   stoppedApprovalIds?: Set<string>;
   /** The id of the answer's message. For a new message, it is absent until the read has started. */
   messageId?: string;
+  /** The approvals of the answer's message. They identify it if the page changes its id. */
+  approvalIds?: Set<string>;
+  /** The approvals of `findLastAnswerMessage` at the answer's start. */
+  previousApprovalIds?: Set<string>;
   /** The results that `startAnswer` received in `continuedMessage`, and that the page's message lacks. */
   initialResults?: Chunk[];
   /** Absent until the read has started. */
@@ -104,8 +108,8 @@ export class EpochStreamChatTransport<
     this.#answerStates.set(chatId, state);
     state.isStopRequested = true;
     state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
-    const message = findAnswerMessage(this.#options.getMessages?.(chatId) ?? [], state.messageId);
-    for (const part of message?.parts ?? []) {
+    const messages = findStoppedMessages(this.#options.getMessages?.(chatId) ?? [], state);
+    for (const part of messages.flatMap(({ parts }) => parts)) {
       if ("toolCallId" in part && part.state === "approval-responded") {
         this.#getApprovalIdsToEnd(chatId).add(part.approval.id);
       }
@@ -129,7 +133,7 @@ export class EpochStreamChatTransport<
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
     let continuedMessage = findContinuedMessage(request);
-    const state: AnswerState = { isStopRequested: false, messageId: continuedMessage?.id };
+    const state = createAnswerState(request.messages, continuedMessage);
     this.#answerStates.set(request.chatId, state);
     // No chunk could end these calls if the stop followed the end of the read. The backend may save any of
     // the messages for a reload, which loses `#approvalIdsToEnd`.
@@ -159,7 +163,8 @@ export class EpochStreamChatTransport<
     checkAnswer("findAnswer", answer);
     let state = this.#answerStates.get(request.chatId);
     if (state?.stream !== answer.stream) {
-      state = { stream: answer.stream, isStopRequested: false, messageId: answer.continuedMessage?.id };
+      const messages = this.#options.getMessages?.(request.chatId) ?? [];
+      state = { ...createAnswerState(messages, answer.continuedMessage ?? undefined), stream: answer.stream };
       this.#answerStates.set(request.chatId, state);
     }
     return this.#openAnswer(answer, state, true, request);
@@ -351,11 +356,34 @@ function endRespondedCalls<Message extends UIMessage>(
   return { message: results.length > 0 ? { ...message, parts } : message, results };
 }
 
-/** Without `messageId`, returns the last message with a tool call that follows the user's last message. */
-function findAnswerMessage(messages: UIMessage[], messageId: string | undefined): UIMessage | undefined {
-  if (messageId !== undefined) {
-    return messages.findLast(({ id }) => id === messageId);
-  }
+function createAnswerState(messages: UIMessage[], continuedMessage: UIMessage | undefined): AnswerState {
+  return {
+    isStopRequested: false,
+    messageId: continuedMessage?.id,
+    approvalIds: new Set(getApprovalIds(continuedMessage)),
+    previousApprovalIds: new Set(getApprovalIds(findLastAnswerMessage(messages))),
+  };
+}
+
+function getApprovalIds(message: UIMessage | undefined): string[] {
+  return message?.parts.flatMap((part) => ("toolCallId" in part ? (part.approval?.id ?? []) : [])) ?? [];
+}
+
+/** Returns the message of the answer of `state`, and that of a later answer that the page has loaded itself. */
+function findStoppedMessages(messages: UIMessage[], state: AnswerState): UIMessage[] {
+  const lastAnswerMessage = findLastAnswerMessage(messages);
+  return messages.filter((message) => {
+    const hasApprovalIn = (ids?: Set<string>) => getApprovalIds(message).some((id) => ids?.has(id));
+    return (
+      message.id === state.messageId ||
+      hasApprovalIn(state.approvalIds) ||
+      (message === lastAnswerMessage && !hasApprovalIn(state.previousApprovalIds))
+    );
+  });
+}
+
+/** Returns the last message with a tool call that follows the user's last message. */
+function findLastAnswerMessage(messages: UIMessage[]): UIMessage | undefined {
   return messages
     .slice(messages.findLastIndex(({ role }) => role === "user") + 1)
     .findLast(({ parts }) => parts.some((part) => "toolCallId" in part));
@@ -369,6 +397,7 @@ function createApprovalTracker(state: AnswerState, approvalIdsToEnd: Set<string>
   const reopenedIds = new Set<string>();
   return (chunk) => {
     if (chunk.type === "tool-approval-request") {
+      state.approvalIds?.add(chunk.approvalId);
       state.stoppedApprovalIds?.delete(chunk.approvalId);
       if (approvalIdsToEnd.delete(chunk.approvalId)) {
         reopenedIds.add(chunk.approvalId);
