@@ -1,11 +1,13 @@
-# A request that is resent after a Stop runs its approved tools
+# A request that was resent after a Stop ran its approved tools
 
-**Open.** An independent model-run test of the chat showed it in Chromium. No fix was tried.
+An independent model-run test of the chat answered `startAnswer` with 503, stopped, and let the backend recover. The workflow started after
+the Stop and ran the approved tools.
 
-**Trigger.** The backend answers `startAnswer` with 503, the user stops, and the backend recovers within 60 s. The workflow starts after the Stop.
+**Cause.** The transport ended the stopped calls once, before the first request.
 
-**Cause.** The transport resends the messages from before the Stop, and ignores `isStopRequested`.
+**Fix.** It ends them for each resend. Ending the resends was rejected: an earlier request may have started the workflow, and the page would
+show a tool that ran as stopped.
 
-**Fix left to try.** End the resends at a Stop, or end the stopped calls in each copy. An earlier copy may have started the workflow.
+**Cost.** The workflow still starts after the Stop, without the approved calls. Requests with one `answerId` can differ.
 
-**Test.** An expected failure in `stopped-answers.test.js`.
+**Test.** `stopped-answers.test.js`, "a request that is resent after a stop".

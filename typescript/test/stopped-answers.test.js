@@ -761,9 +761,7 @@ test("a request that is resent after a stop has no approved call", async () => {
   const resentStates = startAnswer.mock.calls
     .slice(1)
     .flatMap(([{ continuedMessage }]) => getToolStates({ lastMessage: continuedMessage }));
-  await expectFailure("A request that is resent after a Stop runs its approved tools", () =>
-    expect(resentStates).not.toContain("approval-responded"),
-  );
+  expect(resentStates).not.toContain("approval-responded");
 });
 
 test("a stopped call stays ended after an answer to another message", async () => {
@@ -960,4 +958,23 @@ test("a stop ends an approved call of a later answer that the page has loaded", 
   chat.transport.markAnswerStopped(chat.id);
   await chat.sendMessage();
   expect(startAnswer.mock.lastCall[0].continuedMessage.parts).toMatchObject([STOPPED_PART]);
+});
+
+test.each([
+  ["the page", [{ type: "abort" }]],
+  ["the workflow of the first request", [OUTPUT, FINISH]],
+])("a request that is resent after a stop keeps a result from %s", async (source, chunks) => {
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(chunks))
+    .mockImplementationOnce(async () => {
+      if (source === "the page") {
+        await chat.addToolOutput({ tool: "pay", toolCallId: "call", output: "paid" });
+      }
+      chat.transport.markAnswerStopped(chat.id);
+      return new Response(null, { status: 503 });
+    });
+  const chat = createPlainChat({ client, startAnswer }, { messages: [APPROVED_MESSAGE] });
+  await chat.sendMessage();
+  expect(chat.lastMessage.parts).toMatchObject([{ state: "output-available", output: "paid" }]);
+  await validateUIMessages({ messages: chat.messages });
 });

@@ -65,6 +65,7 @@ interface AnswerState {
   stoppedApprovalIds?: Set<string>;
   /** The id of the answer's message. For a new message, it is absent until the read has started. */
   messageId?: string;
+  continuedMessage?: UIMessage;
   /** The approvals of the answer's message. They identify it if the page changes its id. */
   approvalIds?: Set<string>;
   /** The approvals of `findLastAnswerMessage` at the answer's start. */
@@ -109,7 +110,7 @@ export class EpochStreamChatTransport<
     state.isStopRequested = true;
     state.stoppedApprovalIds = new Set(this.#getRespondedApprovalIds(chatId));
     const messages = findStoppedMessages(this.#options.getMessages?.(chatId) ?? [], state);
-    for (const part of messages.flatMap(({ parts }) => parts)) {
+    for (const part of [...messages, state.continuedMessage].flatMap((message) => message?.parts ?? [])) {
       if ("toolCallId" in part && part.state === "approval-responded") {
         this.#getApprovalIdsToEnd(chatId).add(part.approval.id);
       }
@@ -132,23 +133,25 @@ export class EpochStreamChatTransport<
   }
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
-    let continuedMessage = findContinuedMessage(request);
+    const originalMessage = findContinuedMessage(request);
+    let continuedMessage = originalMessage;
     const state = createAnswerState(request.messages, continuedMessage);
     this.#answerStates.set(request.chatId, state);
-    // No chunk could end these calls if the stop followed the end of the read. The backend may save any of
-    // the messages for a reload, which loses `#approvalIdsToEnd`.
-    const messages = request.messages.map((original) => {
-      const { message, results } = endRespondedCalls(original, this.#getApprovalIdsToEnd(request.chatId));
-      if (original === continuedMessage) {
-        continuedMessage = message;
-        state.initialResults = results;
-      }
-      return message;
-    });
     const answerId = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    const answer = await this.#callBackend("startAnswer", request.abortSignal, () =>
-      this.#options.startAnswer({ ...request, messages, answerId, continuedMessage }),
-    );
+    const originalMessages = [...request.messages];
+    const answer = await this.#callBackend("startAnswer", request.abortSignal, () => {
+      // No chunk could end these calls if the stop followed the end of the read, or precedes a resend. The
+      // backend may save any of the messages for a reload, which loses `#approvalIdsToEnd`.
+      const messages = originalMessages.map((original) => {
+        const { message, results } = endRespondedCalls(original, this.#getApprovalIdsToEnd(request.chatId));
+        if (original === originalMessage) {
+          continuedMessage = message;
+          state.initialResults = results;
+        }
+        return message;
+      });
+      return this.#options.startAnswer({ ...request, messages, answerId, continuedMessage });
+    });
     checkAnswer("startAnswer", answer);
     state.stream = answer.stream;
     return this.#openAnswer({ ...answer, continuedMessage }, state, false, request);
@@ -261,7 +264,7 @@ export class EpochStreamChatTransport<
       yield* convertMessage(message).map(adaptChunk);
     }
     if (!isReplay) {
-      yield* state.initialResults ?? [];
+      yield* omitCompletedCalls(state.initialResults ?? [], getPageMessage());
     }
     let isFinished = false;
     let firstOffset: number | undefined;
@@ -316,11 +319,7 @@ function closeStoppedApprovals(
   stoppedApprovalIds: Set<string> | undefined,
 ): { results: Chunk[]; hasResponseAfterStop: boolean } {
   const parts = getToolParts(pageMessage);
-  const results = sequencer
-    .getApprovalResults()
-    .filter(
-      (result) => !("toolCallId" in result && parts.get(result.toolCallId)?.state.startsWith("output-")),
-    );
+  const results = omitCompletedCalls(sequencer.getApprovalResults(), pageMessage);
   let hasResponseAfterStop = false;
   for (const [toolCallId, part] of parts) {
     if (part.state === "approval-responded" && sequencer.isApprovalRequestOpen(toolCallId)) {
@@ -332,6 +331,14 @@ function closeStoppedApprovals(
     }
   }
   return { results, hasResponseAfterStop };
+}
+
+/** Returns the `results` of the calls that have no result in `pageMessage`. */
+function omitCompletedCalls(results: Chunk[], pageMessage: UIMessage | undefined): Chunk[] {
+  const parts = getToolParts(pageMessage);
+  return results.filter(
+    (result) => !("toolCallId" in result && parts.get(result.toolCallId)?.state.startsWith("output-")),
+  );
 }
 
 /** Returns a copy of `message` in which the open calls of `approvalIds` are stopped, and the equivalent chunks. */
@@ -360,6 +367,7 @@ function createAnswerState(messages: UIMessage[], continuedMessage: UIMessage | 
   return {
     isStopRequested: false,
     messageId: continuedMessage?.id,
+    continuedMessage,
     approvalIds: new Set(getApprovalIds(continuedMessage)),
     previousApprovalIds: new Set(getApprovalIds(findLastAnswerMessage(messages))),
   };
