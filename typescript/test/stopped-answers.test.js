@@ -722,7 +722,7 @@ test("an approval after a stop and a reload is sent", async () => {
   await chat.stop();
   const startAnswer = vi.fn().mockRejectedValue(new Error("startAnswer has no second answer"));
   const reloadedChat = createPlainChat(
-    { client, startAnswer, findAnswer: () => ({ stream }) },
+    { client, startAnswer, findAnswer: () => ({ stream, isStopped: true }) },
     { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses },
   );
   const resumed = reloadedChat.resumeStream();
@@ -730,9 +730,7 @@ test("an approval after a stop and a reload is sent", async () => {
   await reloadedChat.addToolApprovalResponse({ id: "approval", approved: true });
   await commitRecords(client, stream, [0, 3, 1], [{ type: "abort", toolResults }], { close: true });
   await resumed;
-  await expectFailure("An approval after a Stop and a reload is discarded", () =>
-    expect(startAnswer).toHaveBeenCalledOnce(),
-  );
+  expect(startAnswer).toHaveBeenCalledOnce();
 });
 
 /** Approves the first answer's second request, and returns the states that `startAnswer` receives. */
@@ -977,4 +975,34 @@ test.each([
   await chat.sendMessage();
   expect(chat.lastMessage.parts).toMatchObject([{ state: "output-available", output: "paid" }]);
   await validateUIMessages({ messages: chat.messages });
+});
+
+test("a stopped call stays ended after a reload of its failed answer", async () => {
+  const failedAnswer = await startClosedAnswer([{ type: "error", errorText: "the activity failed" }]);
+  const startAnswer = vi.fn(() => startClosedAnswer(FINAL_ANSWER));
+  const findAnswer = () => ({ ...failedAnswer, continuedMessage: APPROVED_MESSAGE, isStopped: true });
+  const chat = createPlainChat({ client, startAnswer, findAnswer });
+  await chat.resumeStream();
+  await chat.sendMessage();
+  expect(startAnswer.mock.lastCall[0].continuedMessage.parts).toMatchObject([STOPPED_PART]);
+});
+
+test("an approval after another page's stop is sent", async () => {
+  const { stream, chat, answered } = await startOpenAnswer([CALL, APPROVAL_REQUEST, FINISH_STEP]);
+  const startAnswer = vi.fn().mockRejectedValue(new Error("startAnswer has no second answer"));
+  let isStopped = false;
+  const secondChat = createPlainChat(
+    { client, startAnswer, findAnswer: () => ({ stream, isStopped }) },
+    { sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithApprovalResponses },
+  );
+  const resumed = secondChat.resumeStream();
+  await expect.poll(() => getToolStates(secondChat)).toEqual(["approval-requested"]);
+  chat.transport.markAnswerStopped(chat.id);
+  isStopped = true;
+  await secondChat.addToolApprovalResponse({ id: "approval", approved: true });
+  await commitRecords(client, stream, [0, 3, 1], [{ type: "abort" }], { close: true });
+  await Promise.all([answered, resumed]);
+  await expectFailure("An approval after another page's Stop is discarded", () =>
+    expect(startAnswer).toHaveBeenCalledOnce(),
+  );
 });

@@ -34,6 +34,8 @@ export interface Answer {
   messageId?: string;
   /** From `findAnswer`: the `continuedMessage` of the request that started the answer. */
   continuedMessage?: UIMessage | null;
+  /** From `findAnswer`: whether the backend has received a stop of this answer. */
+  isStopped?: boolean;
 }
 
 export interface ChatTransportOptions<Message extends UIMessage> extends Pick<
@@ -169,6 +171,10 @@ export class EpochStreamChatTransport<
       const messages = this.#options.getMessages?.(request.chatId) ?? [];
       state = { ...createAnswerState(messages, answer.continuedMessage ?? undefined), stream: answer.stream };
       this.#answerStates.set(request.chatId, state);
+    }
+    if (answer.isStopped) {
+      // `isStopRequested` would end the calls whose results the `abort` chunk has yet to restore.
+      state.stoppedApprovalIds ??= new Set(this.#getRespondedApprovalIds(request.chatId));
     }
     return this.#openAnswer(answer, state, true, request);
   }
