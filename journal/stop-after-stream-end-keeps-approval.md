@@ -7,10 +7,12 @@ Both tools ran.
 
 **Fix.** `markAnswerStopped` records the calls that have a response and no result, also in a page that has read no answer. If the next request
 continues their message, `startAnswer` receives them as ended, and the answer's first chunks end them in the page. The record outlasts a failed
-`startAnswer`. A replay clears it, because it reopens the requests.
+`startAnswer`.
 
-**Still open.** The page shows the call as `approval-responded` until that request, because a transport changes a message only through an open
-stream. The record is in memory, so an application that saves the page's own messages and reloads them restores the approval.
+The page still showed the call as `approval-responded` until that request, because a transport changes a message only through an open stream.
+The manual's `stopAnswer` now assigns the result of `endStoppedCalls` to the chat's messages if no answer is being read.
 
-**Test.** `stopped-answers.test.js`, "after a stop after the stream's end, the next answer ends", and the expected failure
+**Cost.** The page needs that line. A read that fails after the Stop still shows the response until the next request.
+
+**Test.** `stopped-answers.test.js`, "after a stop after the stream's end, the next answer ends" and
 "a stop after the stream's end shows an approved call as ended".

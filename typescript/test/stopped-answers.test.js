@@ -692,10 +692,10 @@ test("a new approval of a request that a replay has reopened after a stop is sen
 });
 
 test("a stop after the stream's end shows an approved call as ended", async () => {
-  const { chat } = await stopAfterStreamEnd();
-  await expectFailure("A Stop after the stream's end still shows a call as approved", () =>
-    expect(getToolStates(chat)).toEqual(["output-error", "approval-requested"]),
-  );
+  const { chat, startAnswer } = await stopAfterStreamEnd();
+  chat.messages = chat.transport.endStoppedCalls(chat.id, chat.messages);
+  expect(getToolStates(chat)).toEqual(["output-error", "approval-requested"]);
+  expect(await continueFirstAnswer(chat, startAnswer)).toEqual(["output-error", "approval-responded"]);
 });
 
 test("an approval before another page's stop is not sent", async () => {

@@ -121,6 +121,14 @@ export class EpochStreamChatTransport<
   }
 
   /**
+   * Returns `messages` with the calls ended that the user approved or denied before a stop. Assign it to the
+   * chat's messages after `markAnswerStopped` if no answer is being read, since no chunk can then end them.
+   */
+  endStoppedCalls(chatId: string, messages: Message[]): Message[] {
+    return messages.map((message) => endRespondedCalls(message, this.#getApprovalIdsToEnd(chatId)).message);
+  }
+
+  /**
    * A condition for `sendAutomaticallyWhen`. It is false from a stop of the latest answer of `chatId` until the
    * user responds to an approval request, so that a tool's late result does not continue that answer.
    */
