@@ -9,6 +9,7 @@ import { closeInterruptedToolCalls } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
 import { createPlainChat } from "./support/chat.js";
 import { expectFailure } from "./support/known-issues.js";
+import { simulateStops } from "./support/stop-simulation.js";
 import { commitRecords } from "./support/streams.js";
 
 const client = new EpochStreamClient({ urls: inject("nodeUrls") });
@@ -119,3 +120,6 @@ test("with ai 6, a reload keeps an approval response", async () => {
     expect(parts.at(-1).approval).toEqual(APPROVED.approval),
   );
 });
+
+test("with ai 6, random stops end exactly the calls that were approved before them", () =>
+  simulateStops(sdk, EpochStreamChatTransport));

@@ -5,13 +5,15 @@ import {
   tool,
   validateUIMessages,
 } from "ai";
+import * as sdk from "ai";
 import { convertArrayToReadableStream, MockLanguageModelV4 } from "ai/test";
 import { expect, inject, onTestFinished, test, vi } from "vitest";
 import { z } from "zod";
-import { writeAnswer } from "../src/ai/index.js";
+import { EpochStreamChatTransport, writeAnswer } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
 import { createPlainChat } from "./support/chat.js";
 import { expectFailure } from "./support/known-issues.js";
+import { simulateStops } from "./support/stop-simulation.js";
 import { commitRecords } from "./support/streams.js";
 
 const client = new EpochStreamClient({ urls: inject("nodeUrls") });
@@ -1004,5 +1006,30 @@ test("an approval after another page's stop is sent", async () => {
   await Promise.all([answered, resumed]);
   await expectFailure("An approval after another page's Stop is discarded", () =>
     expect(startAnswer).toHaveBeenCalledOnce(),
+  );
+});
+
+test("random stops end exactly the calls that were approved before them", () =>
+  simulateStops(sdk, EpochStreamChatTransport));
+
+test("a call that is stopped before startAnswer succeeds stays ended after a reload", async () => {
+  const failedAnswer = await startClosedAnswer([{ type: "error", errorText: "the activity failed" }]);
+  let storedAnswer;
+  const startAnswer = vi
+    .fn(() => startClosedAnswer(FINAL_ANSWER))
+    .mockImplementationOnce(({ continuedMessage }) => {
+      // The backend has no `storedAnswer` in which to set `isStopped`.
+      chat.transport.markAnswerStopped(chat.id);
+      storedAnswer = { ...failedAnswer, continuedMessage };
+      return storedAnswer;
+    });
+  const chat = createPlainChat({ client, startAnswer }, { messages: [APPROVED_MESSAGE] });
+  await chat.sendMessage();
+  const reloadedChat = createPlainChat({ client, startAnswer, findAnswer: () => storedAnswer });
+  await reloadedChat.resumeStream();
+  await reloadedChat.sendMessage();
+  expect(startAnswer).toHaveBeenCalledTimes(2);
+  await expectFailure("A Stop before the backend has stored the answer reaches only the page", () =>
+    expect(startAnswer.mock.lastCall[0].continuedMessage.parts).toMatchObject([STOPPED_PART]),
   );
 });
