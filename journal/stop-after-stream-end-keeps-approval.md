@@ -12,7 +12,9 @@ continues their message, `startAnswer` receives them as ended, and the answer's 
 The page still showed the call as `approval-responded` until that request, because a transport changes a message only through an open stream.
 The manual's `stopAnswer` now assigns the result of `endStoppedCalls` to the chat's messages if no answer is being read.
 
-**Cost.** The page needs that line. A read that fails after the Stop still shows the response until the next request.
+**Cost.** The page needs that line.
+
+**Still open.** A read that fails after the Stop shows the response until the next request. An expected failure covers it.
 
 **Test.** `stopped-answers.test.js`, "after a stop after the stream's end, the next answer ends" and
 "a stop after the stream's end shows an approved call as ended".

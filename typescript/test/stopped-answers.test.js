@@ -906,11 +906,30 @@ test("a stop in a reloaded page skips a message that the page has added", async 
 });
 
 test("canContinueAnswer is true after a new approval of a request that a replay has reopened", async () => {
-  const { chat } = await stopAfterStreamEnd();
-  await chat.resumeStream();
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL, APPROVAL_REQUEST, FINISH_STEP]);
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream }) });
+  const replayAndApprove = async () => {
+    void chat.resumeStream();
+    await expect.poll(() => getToolStates(chat)).toEqual(["approval-requested"]);
+    await chat.addToolApprovalResponse({ id: "approval", approved: true });
+    await chat.stop();
+  };
+  await replayAndApprove();
+  chat.transport.markAnswerStopped(chat.id);
   expect(chat.transport.canContinueAnswer(chat.id)).toBe(false);
-  await chat.addToolApprovalResponse({ id: "approval", approved: true });
+  await replayAndApprove();
   expect(chat.transport.canContinueAnswer(chat.id)).toBe(true);
+});
+
+test("a replay of a stopped and failed answer shows an approved call as ended", async () => {
+  const failedAnswer = await startClosedAnswer([{ type: "error", errorText: "the activity failed" }]);
+  const findAnswer = () => ({ ...failedAnswer, continuedMessage: APPROVED_MESSAGE, isStopped: true });
+  const chat = createPlainChat({ client, findAnswer });
+  await chat.resumeStream();
+  await expectFailure("A read that fails after a Stop still shows a call as approved", () =>
+    expect(getToolStates(chat)).toEqual(["output-error"]),
+  );
 });
 
 test("a stopped call stays ended after a replay of the stream's own approval response", async () => {
