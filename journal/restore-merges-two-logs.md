@@ -26,10 +26,19 @@ installs a snapshot instead of a suffix, which costs a full copy if it only lagg
 leader after any start without a leader now logs a [restore id](restored-node-awaits-removed-voters.md). A later log that lacks the replica's
 committed id is from another history, so the replica waits. That costs one entry per group and such start.
 
-**Limit.** A log keeps eight ids. If the later history has had eight more such starts than the restored one, the replica still takes its data.
-So does one that stopped before it received an id, and the voters that have the writes then follow it. Left to try: let a lost id hold a
-replica although one of its voters has the later log. `restoredReplicaKeepsItsLogAfterEightMoreLaterRestoreIds` and
-`restoredWritesSurviveAVoterThatReceivedNoRestoreId` are expected to fail.
+**Fourth fix.** A voter that stopped before it received an id copied the later log, or deleted its replica. Its reply then ruled out a
+restore for the voters that had the writes, and they discarded them. A replica now stops whenever a peer has committed a later generation
+without the replica's committed id, unless that peer was forced. One history cannot produce those two logs. Each such replica then needs
+`cluster recover --accept-data-loss`. On real processes, two such voters replaced 4 and 3 of their 6 restored shards before the fix, and none after it.
 
-**Test.** `RestoredVotersTest.restoredMajorityWaitsForADeadVoter`, `restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter` and
-`restoredReplicaKeepsItsLogBesideTwoDeadVoters`.
+**Limit.** The later data still replaces the writes in these cases:
+
+- The later history has had eight more starts without a leader. A node that was only down for that long has the same ids, so holding the
+  replica would stop nodes of a cluster without a restore. Keeping all ids would enlarge every marker and probe reply without a bound.
+  `restoredReplicaKeepsItsLogAfterEightMoreLaterRestoreIds` is expected to fail.
+- The voters lose power before they have stored the id's commit. In the simulator, a power loss right after the first write lost it, and one
+  100 ms later did not.
+- The later history has had a forced recovery, and a voter without an id has taken its data. This follows from the rule, and was not run.
+
+**Test.** `RestoredVotersTest.restoredMajorityWaitsForADeadVoter`, `restoredReplicasKeepTheirLogsAcrossARestartBesideADeadVoter`,
+`restoredReplicaKeepsItsLogBesideTwoDeadVoters` and `restoredWritesSurviveAVoterThatReceivedNoRestoreId`.

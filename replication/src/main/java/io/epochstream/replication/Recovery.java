@@ -265,6 +265,22 @@ final class Recovery {
         .anyMatch(reply -> reply.latest().lacksRestoreIdOf(committed));
   }
 
+  /**
+   * Returns whether a peer has committed a later generation without a restore id that this replica
+   * has committed, and without a forced recovery. Both logs then have commits that the other lacks.
+   */
+  private boolean hasDivergedFromLaterGeneration() {
+    Configuration committed = log.getCommittedConfiguration();
+    return driver.hasState()
+        && replies.values().stream()
+            .anyMatch(
+                reply ->
+                    reply.hasState()
+                        && reply.committed().generation() > log.getConfiguration().generation()
+                        && reply.committed().lacksRestoreIdOf(committed)
+                        && !isForcedSince(log.getLastPosition().term(), reply.term()));
+  }
+
   /** Returns whether the peers' logs of later generations have the id of the local restore. */
   private boolean isRestoreContinued() {
     Configuration local = log.getConfiguration();
@@ -502,6 +518,9 @@ final class Recovery {
       } else if (mayPrecedeRestore() || !isRoundTimedOut()) {
         return true;
       }
+    } else if (!forced && hasDivergedFromLaterGeneration()) {
+      // A voter that received no restore id may have copied the later log, or deleted its own.
+      recordDivergence(node.nodeId());
     }
     isMajoritySuperseded =
         isMajoritySuperseded

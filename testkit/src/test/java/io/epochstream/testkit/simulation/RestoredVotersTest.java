@@ -411,15 +411,17 @@ class RestoredVotersTest {
     }
   }
 
-  @Test
-  void restoredWritesSurviveAVoterThatReceivedNoRestoreId() throws Exception {
+  /** Node 1 copies the later log if it is a later voter, and otherwise deletes its replica. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void restoredWritesSurviveAVoterThatReceivedNoRestoreId(int laterVoterId) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
       List<SimulatedNode> writingNodes = restoredNodes.subList(1, 3);
       List<NodeStorage> backups = takeBackup(cluster);
       List<SimulatedNode> laterNodes = addNodes(cluster, 2);
-      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 4, 5));
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(laterVoterId, 4, 5));
       shutDownNodes(cluster, cluster.nodes);
       restoredNodes.forEach(node -> node.replaceStorage(backups.get(node.getId() - 1)));
       restoredNodes.forEach(SimulatedNode::start);
@@ -436,9 +438,10 @@ class RestoredVotersTest {
       writingNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
-      KnownIssues.expectFailure(
-          RESTORE_ID_ISSUE,
-          () -> assertThat(writingNodes).anyMatch(RestoredVotersTest::hasRestoredLog));
+      assertThat(writingNodes).allMatch(RestoredVotersTest::hasRestoredLog);
+      writingNodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
+      cluster.runFor(Duration.ofSeconds(15));
+      assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
     }
   }
 
