@@ -21,13 +21,24 @@ Deleting that replica at the split was tried and undone, because it deleted a li
 **Cost.** After a forced recovery, the controller writes each plan once more, and each map keeps an index of start hashes. A request
 to the controller during a reload is repeated by its sender.
 
-**Still open.** A lost child that has moved to a majority of other nodes keeps running there, while its forced parent owns the same range
-until it repeats the split. The repeated child then stops, and its nodes are not ready. A second forced recovery deletes it, and keeps the
-older child.
+**Second fix.** A lost child that has moved to a majority of other nodes keeps running there. Its forced parent repeats the split, and the
+repeated child stops when the running child's leader answers. Forcing that replica gave it a higher term. In six simulated runs it then
+replaced the running child twice, with all 100 writes since the first recovery, and stopped again four times. The command now deletes the
+replica if confirmed leaders serve its whole range, which the running child may have split again. Its tombstone has no position and no
+members, because a later replica on that node would otherwise recover from the repeated child. On real processes, the nodes became ready and
+kept all writes since the first recovery.
 
-Letting the repeated child inherit a [raised generation](lost-move.md) was tried and undone. It replaced the running child, and so deleted
-a stream that an intact majority held. The repeated child wins that way only if the map lacked the lost child at the recovery. Keeping
-the running child needs a parent that refuses the range from its first entry on, and a split entry that creates no child. That was not built.
+**Still open.** Both histories accept writes for the range until one child stops, and one side's writes are lost. The repeated child replaces
+the running one if it raises its generation before that leader answers, or if a forced node votes in both. Otherwise its nodes need the
+second forced recovery.
+
+| Attempt | Why it was undone |
+| --- | --- |
+| The repeated child inherits a [raised generation](lost-move.md) | It always replaced the running child, and so deleted a stream that an intact majority held |
+| The repeated child starts only once the running child's voters have answered or timed out | The running child won all 24 runs in which it was reachable. Behind a partition, 41 of 100 writes were lost instead of 1. A forced node that votes in both stayed unready after the second recovery |
+
+A complete fix needs a parent that refuses the range from its first entry on, and a split entry that creates no child. That was not built.
+The parent cannot tell a dead child from an unreachable one, and may hold the only copy of the range.
 
 **Test.** `LostSplitTest`, `PlannerTest.forcedPlannerRepairsAGapAnOverlapAndAnUnknownVoter` and
 `SplitTest.splitWaitsWhileTheNodeHasAReplicaWithTheChildId`.

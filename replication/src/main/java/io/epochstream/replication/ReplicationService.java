@@ -304,8 +304,13 @@ public final class ReplicationService {
       replica.getDriver().invalidateState();
       replica.stop();
     }
-    log.reset(
-        log.getPosition(log.getCommitIndex()), log.getCommittedConfiguration(), State.DELETED);
+    if (log.getDivergedNodeId() == 0) {
+      log.reset(
+          log.getPosition(log.getCommitIndex()), log.getCommittedConfiguration(), State.DELETED);
+    } else {
+      // The next replica on this node must inherit neither the commits nor the members of this log.
+      log.reset(LogPosition.ORIGIN, Configuration.NONE, State.DELETED);
+    }
     log.whenDurable(callback);
   }
 
@@ -536,6 +541,15 @@ public final class ReplicationService {
     if (replica != null) {
       replica.recordDivergence(leaderId);
     }
+  }
+
+  /**
+   * Returns whether the replica of {@code shardId} has stopped because a peer lacks its commits.
+   */
+  public boolean hasDivergedFromPeer(int shardId) {
+    Replica replica = replicas.get(shardId);
+    int nodeId = replica == null ? 0 : replica.getLog().getDivergedNodeId();
+    return nodeId != 0 && nodeId != node.nodeId();
   }
 
   /** Returns the status of every local replica, by ascending shard id. */

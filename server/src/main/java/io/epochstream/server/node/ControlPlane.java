@@ -213,7 +213,7 @@ public final class ControlPlane {
     // A stopped node may have no replica.
     context.replication().resumeHistory();
     List<GroupStatus> blocked = listBlockedReplicas();
-    blocked.forEach(status -> context.replication().forceRecovery(status.shardId()));
+    blocked.forEach(status -> reconciler.forceReplica(status.shardId()));
     blocked.forEach(status -> reconciler.forceMissingChildren(status.shardId()));
   }
 

@@ -123,6 +123,62 @@ final class ReplicaReconciler {
   }
 
   /**
+   * Forces the recovery of {@code groupId}. The stopped child of a repeated split is deleted
+   * instead if confirmed leaders serve its whole range, because its forced log would replace
+   * theirs.
+   */
+  void forceReplica(int groupId) {
+    ShardReplica replica = replicas.findShard(groupId);
+    if (replica != null && isStoppedByLostMove(groupId)) {
+      deleteIfRangeIsServed(replica, replica.getRoute().startHash());
+    } else {
+      context.replication().forceRecovery(groupId);
+    }
+  }
+
+  /** Returns whether a forced log has diverged from a leader with a move that it has lost. */
+  private boolean isStoppedByLostMove(int groupId) {
+    if (!context.replication().hasDivergedFromPeer(groupId)) {
+      return false;
+    }
+    CommittedVoters published = getPublishedVoters(groupId);
+    CommittedVoters local = context.replication().getCommittedVoters(groupId);
+    return published.generation() > local.generation()
+        && ReplicationService.isForcedSince(published.term(), local.term());
+  }
+
+  /** Deletes {@code replica}, or forces it if a hash from {@code startHash} on has no leader. */
+  private void deleteIfRangeIsServed(ShardReplica replica, long startHash) {
+    int groupId = replica.getRoute().id();
+    if (startHash >= replica.getRoute().endHash()) {
+      replicas.deleteReplica(groupId);
+      return;
+    }
+    ShardDescriptor shard =
+        context.map().getShards().stream()
+            .filter(group -> group.startHash() == startHash && group.endHash() > startHash)
+            .findFirst()
+            .orElse(null);
+    if (shard == null) {
+      context.replication().forceRecovery(groupId);
+      return;
+    }
+    confirmRemoval(
+        shard.id(),
+        reply -> {
+          // A forced recovery would end a stop that the operator has not seen.
+          if (!isStoppedByLostMove(groupId) || context.replication().isHistoryStopped()) {
+            return;
+          }
+          if (reply instanceof ControlMessage.Unavailable) {
+            context.replication().forceRecovery(groupId);
+          } else {
+            deleteIfRangeIsServed(replica, shard.endHash());
+          }
+        });
+  }
+
+  /**
    * Extends the forced recovery of {@code parentId} to the children that the map assigns to this
    * node. They start only once the parent has recovered, and would then wait for the same nodes.
    */

@@ -74,9 +74,10 @@ final class ClusterFixture {
   static void moveGroup(SimulatedCluster cluster, int groupId, List<Integer> voterIds) {
     ShardDescriptor group = cluster.placement.map.findShard(groupId);
     ShardPlan previous = cluster.placement.map.findPlan(groupId);
+    Version version = previous == null ? Version.INITIAL : previous.version();
     ShardPlan plan =
         new ShardPlan(
-            new Version(previous == null ? 1 : Math.max(1, previous.version().term()), 1000),
+            new Version(Math.max(1, version.term()), Math.max(1000, version.sequence() + 1)),
             groupId,
             group.startHash(),
             group.endHash(),

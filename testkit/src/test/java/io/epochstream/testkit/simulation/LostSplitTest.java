@@ -18,6 +18,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testsupport.KnownIssues;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -196,19 +198,7 @@ class LostSplitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void lostChildWithAMajorityOnOtherNodesHasOneHistory(boolean hasForcedMap) throws Exception {
-    splitShards(1);
-    cluster.addNode("machine4");
-    cluster.addNode("machine5");
-    cluster.runFor(Duration.ofSeconds(15));
-    ClusterFixture.moveGroup(cluster, 4, List.of(4, 5, staleNode.getId()));
-    String childStream =
-        IntStream.iterate(0, index -> index + 1)
-            .mapToObj(index -> "later" + index)
-            .filter(name -> getMap().findShard(4).toRoute().containsHash(StreamHash.hashName(name)))
-            .findFirst()
-            .orElseThrow();
-    client.createStream(childStream, Expiry.UNSET);
-    cluster.runFor(Duration.ofSeconds(5));
+    String childStream = createStreamInMovedChild();
 
     forceRestoredNodes();
     if (hasForcedMap) {
@@ -223,6 +213,37 @@ class LostSplitTest {
     KnownIssues.expectFailure(
         "A child of a lost split keeps running on a majority of other nodes",
         () -> assertThat(cluster.nodes).allMatch(SimulatedNode::isReady));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "1500, false", "1500, true"})
+  void secondForcedRecoveryKeepsTheRunningChild(int commandIntervalMs, boolean splitsChild) {
+    String childStream = createStreamInMovedChild();
+    if (splitsChild) {
+      splitShards(4);
+    }
+    // The running child's leader must answer before the repeated child commits an entry.
+    cluster
+        .network
+        .getLink(restoredNodes.get(0).getHost(), restoredNodes.get(1).getHost())
+        .setConditions(0, 30_000_000);
+    forceRestoredNodes();
+    staleNode.start();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(restoredNodes).noneMatch(SimulatedNode::isReady);
+
+    for (SimulatedNode node : restoredNodes) {
+      node.runOnControlPlane(ControlPlane::forceBlockedReplicas);
+      cluster.runFor(Duration.ofMillis(commandIntervalMs));
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+    // The tombstones of the repeated child must not block a move back.
+    ClusterFixture.moveGroup(cluster, 4, List.of(1, 3, 4));
+    assertThat(client.sendRequest(new Query.Describe(childStream)))
+        .isInstanceOf(Response.Described.class);
+    assertStreamsExist();
   }
 
   @Test
@@ -268,6 +289,24 @@ class LostSplitTest {
       node.runOnControlPlane(control -> plans.forEach(control.getMap()::mergeRecord));
     }
     cluster.runFor(Duration.ofSeconds(10));
+  }
+
+  /** Splits shard 1, moves its child to nodes 4, 5 and 2, and returns a new stream of the child. */
+  private String createStreamInMovedChild() {
+    splitShards(1);
+    cluster.addNode("machine4");
+    cluster.addNode("machine5");
+    cluster.runFor(Duration.ofSeconds(15));
+    ClusterFixture.moveGroup(cluster, 4, List.of(4, 5, staleNode.getId()));
+    String childStream =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> "later" + index)
+            .filter(name -> getMap().findShard(4).toRoute().containsHash(StreamHash.hashName(name)))
+            .findFirst()
+            .orElseThrow();
+    client.createStream(childStream, Expiry.UNSET);
+    cluster.runFor(Duration.ofSeconds(5));
+    return childStream;
   }
 
   private void splitShards(int... shardIds) {
