@@ -12,9 +12,14 @@ the last change, so that the records of one recovery do not each interrupt all g
 
 **Cost.** Each node reconnects to its peers once after a forced recovery.
 
-**Limit.** A restored node that reaches only later nodes can still copy their logs before it has either map. Left to try: put the checksum
-of the ids in each peer frame, and merge a peer's map before copying a later generation from it. A restored node that merges the later map
-first also stops with the later nodes. `lateRestoredNodeThatReachesOnlyLaterNodesKeepsItsLogs` and
-`lateRestoredNodeDoesNotStopWithTheLaterNodes` are expected to fail.
+**Second fix.** A restored node that merged the later map first stopped with the later nodes, although a forced node was running. At its first
+start on copied files, a node now fetches the maps of its fellow voters, and stores the one with the latest forced recovery. That start takes up
+to 2 s longer if a voter is silent. On real processes, with the forced nodes paused until 1.3 s after it had detected the copy, the node stopped before
+the fix, and not after it.
 
-**Test.** `FaultsAfterRestoreTest.lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory`.
+**Limit.** A restored node that reaches only later nodes still joins them. It sees the same files and messages as one old disk in a cluster
+whose other nodes are down, which must recover without an operator. A node on a volume snapshot does not know of its restore, so it fetches no map.
+`lateRestoredNodeThatReachesOnlyLaterNodesKeepsItsLogs` and `lateRestoredNodeDoesNotStopWithTheLaterNodes` are expected to fail.
+
+**Test.** `FaultsAfterRestoreTest.lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory` and
+`SalvageTest.nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored`.

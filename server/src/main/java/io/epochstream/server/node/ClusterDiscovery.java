@@ -10,6 +10,10 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.controller.ClusterFounder;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
@@ -17,6 +21,7 @@ import io.epochstream.controller.network.JoinClient;
 import io.epochstream.controller.network.SeedQueryResult;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.replication.ForcedRecovery;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
@@ -25,10 +30,16 @@ import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +52,7 @@ final class ClusterDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
 
   private static final Duration SEED_QUERY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MAP_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
   private final Disk disk;
   private final ServerOptions options;
@@ -85,6 +97,71 @@ final class ClusterDiscovery {
     port.finishFounding();
     FoundingRequest.deleteFrom(disk);
     return identity.withZone(options.zone);
+  }
+
+  /**
+   * Stores the map of the peer with the latest forced recovery that the local map lacks, if one
+   * answers. A backup precedes both that history and the lost one, and the node joins the history
+   * whose map or logs it receives first. Blocks for at most {@link #MAP_REQUEST_TIMEOUT}.
+   */
+  void mergeForcedMap(NodeIdentity identity) {
+    ClusterMap map = ClusterMapFile.readMap(disk);
+    List<MetadataRecord> forcedRecords =
+        fetchPeerMaps(identity, map).stream()
+            .filter(records -> records.stream().noneMatch(map::hasDivergedFrom))
+            .max(Comparator.comparingLong(ClusterDiscovery::getLatestRecoveryTimeMs))
+            .orElse(List.of());
+    if (getLatestRecoveryTimeMs(forcedRecords) > getLatestRecoveryTimeMs(map.listRecords())) {
+      LOG.info("Joining the history of a forced recovery that followed this node's backup");
+      forcedRecords.forEach(map::mergeRecord);
+      new ClusterMapFile.Contents(identity.clusterId(), identity.nodeId(), map.listRecords())
+          .writeTo(disk);
+    }
+  }
+
+  /** Returns 0 if {@code records} have no forced recovery. */
+  private static long getLatestRecoveryTimeMs(List<MetadataRecord> records) {
+    return records.stream()
+        .filter(ShardDescriptor.class::isInstance)
+        .flatMap(record -> ((ShardDescriptor) record).recoveries().stream())
+        .mapToLong(ForcedRecovery::timeMs)
+        .reduce(0, Math::max);
+  }
+
+  /** Asks the members that share a group with this node in {@code map}. */
+  private List<List<MetadataRecord>> fetchPeerMaps(NodeIdentity identity, ClusterMap map) {
+    Set<Integer> peerIds =
+        map.getShards().stream()
+            .map(ShardDescriptor::membership)
+            .filter(membership -> membership.contains(identity.nodeId()))
+            .flatMap(membership -> membership.without(identity.nodeId()).voters().stream())
+            .collect(Collectors.toSet());
+    List<NodeInfo> peers =
+        map.streamMembers()
+            .map(NodeRecord::info)
+            .filter(node -> peerIds.contains(node.id()))
+            .toList();
+    ControlClient client = new ControlClient(port.getLoop(), network, identity.clusterId());
+    Queue<ControlMessage> replies = new ConcurrentLinkedQueue<>();
+    CountDownLatch pendingReplies = new CountDownLatch(peers.size());
+    for (NodeInfo peer : peers) {
+      // A join of the recipient's own address returns its map, and never adds a node.
+      port.getLoop()
+          .execute(
+              () ->
+                  client.sendRequest(
+                      peer.address(),
+                      new ControlMessage.Join(peer),
+                      reply -> {
+                        replies.add(reply);
+                        pendingReplies.countDown();
+                      }));
+    }
+    var unused = Uninterruptibles.awaitUninterruptibly(pendingReplies, MAP_REQUEST_TIMEOUT);
+    return replies.stream()
+        .filter(ControlMessage.Joined.class::isInstance)
+        .map(reply -> MetadataCodec.decodeRecords(((ControlMessage.Joined) reply).encodedRecords()))
+        .toList();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.epochstream.server.node;
 import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.runtime.BlockingExecutor;
@@ -135,8 +136,12 @@ final class DataDirectory implements AutoCloseable {
         damage.getMessage());
   }
 
-  /** Records a possible loss of entries if the files were copied since the last start. Blocks. */
-  void recordCopy(BlockingExecutor executor) {
+  /**
+   * Records a possible loss of entries if the files were copied since the last start, and returns
+   * its cause. Blocks.
+   */
+  @CanIgnoreReturnValue
+  LogLoss.Cause recordCopy(BlockingExecutor executor) {
     LogLoss.Cause cause;
     try {
       cause = CopyDetector.detectCopy(path, disk);
@@ -152,6 +157,7 @@ final class DataDirectory implements AutoCloseable {
       new LostLogFile(disk, executor).recordCopy(cause);
     }
     markOriginal();
+    return cause;
   }
 
   /** Makes all earlier backups count as copies. Call only after {@link #recordCopy}. Blocks. */

@@ -12,6 +12,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.replication.LogLoss;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -120,9 +121,9 @@ public final class NodeServer implements AutoCloseable {
         new NodePort(
             acceptLoop, HostAndPort.fromParts(options.host, options.port), security.getTransport());
     resources.register(port::close);
-    NodeIdentity identity =
-        new ClusterDiscovery(dataDirectory.getDisk(), options, security.getTransport(), port)
-            .loadIdentity();
+    ClusterDiscovery discovery =
+        new ClusterDiscovery(dataDirectory.getDisk(), options, security.getTransport(), port);
+    NodeIdentity identity = discovery.loadIdentity();
     port.setProgress(() -> "the node is opening its data directory");
     KeyValueStore store =
         dataDirectory.openStore(
@@ -147,9 +148,12 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("read", READ_THREAD_COUNT, shardLoop),
                 createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
-    dataDirectory.recordCopy(environment.storeFlushExecutor());
+    LogLoss.Cause copyCause = dataDirectory.recordCopy(environment.storeFlushExecutor());
     // A backup of this boot may be restored into the existing files, which keep their inodes.
     resources.register(dataDirectory::markOriginal);
+    if (copyCause == LogLoss.Cause.COPIED) {
+      discovery.mergeForcedMap(identity);
+    }
     Supplier<ScannedLog> damagedLog =
         Streams.findLast(
                 dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).stream())

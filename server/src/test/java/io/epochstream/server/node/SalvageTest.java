@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -225,6 +226,9 @@ class SalvageTest {
       cluster.stopNode(staleIndex);
       replacePath(backups.get(staleIndex), nodes.get(staleIndex));
       cluster.startNode(staleIndex);
+      // Without the forced map from its start on, the node could first copy a lost history.
+      assertThat(ClusterMapFile.readMap(new FileDisk(nodes.get(staleIndex))).getHistoryChecksum())
+          .isNotZero();
       waitUntilReady(cluster.getUrls().get(staleIndex));
       waitForShards(url, 12);
       cluster.waitUntilReady();
