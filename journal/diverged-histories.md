@@ -16,6 +16,7 @@ decides between two nodes that have removed each other. This replaces `RecoveryR
 | --- | --- |
 | Refuse every node that lacks the id | A node that was only down must rejoin after a recovery that lost nothing |
 | Create the id when the command runs | A forced minority that never leads would stop the cluster on its return |
+| Once any group has a record, add one for each forced replica without a leader | It stopped the later nodes if only leaderless shards had moved. It also stopped the three running nodes of five, in 30 of 30 simulated runs, after two nodes with intact disks had missed a move and were forced behind a partition. Without it, all five rejoined. Four cases of existing tests failed too |
 | Let `cluster recover` always resume a stopped node | Two test scripts forced every unready node. On real processes, the serving history then stopped answering. The command is now refused while that history's node answers |
 
 **Cost.** A node that returns with a lost move or split used to rejoin by itself, and must now be emptied. One record per forced group stays
