@@ -16,7 +16,5 @@ An independent model-run test of the [grace period](ttl-grace-period.md) found t
 **Open.** After a pause that ends a peer session, unread streams expire over 5 s late, which the conformance suite does not allow. The node's readers need that time
 to move, and no leader knows which streams they read. A slow reader of streams with short TTLs still delays other TTLs.
 
-**Limits.** By the code, a leader notices only the pause of a node with which it has a session. A tail on any other node subscribes at a replica, which restarts the TTL for it.
-
 **Tests.** `TtlOverloadTest`, from `tailedStreamsOutliveAPauseOfTheirNode` to `firstTailOfAnIdleLoopOutlivesAStall`,
 `SessionGuardTest.discardedPagesCauseAGracePeriodOnlyForAShortTtl` and `RequestDelayProbeTest`.

@@ -20,6 +20,9 @@ final class GracePeriodExchange {
 
   private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Below {@link #REPORT_INTERVAL_NANOS}, so that jitter drops no probe of a single origin. */
+  private static final long MIN_FORWARD_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(75);
+
   private final LongSupplier nanoClock;
   private final Consumer<PeerMessage> broadcaster;
   private LongSupplier source = () -> 0;
@@ -28,11 +31,16 @@ final class GracePeriodExchange {
   private long sentEndNanos;
   private long nextReportNanos;
 
+  // The last sent probe: a report of 0 ms, which like any message requires a fast heartbeat.
+  private long lastProbeNanos;
+  private int lastProbeHopCount;
+
   GracePeriodExchange(LongSupplier nanoClock, Consumer<PeerMessage> broadcaster) {
     this.nanoClock = nanoClock;
     this.broadcaster = broadcaster;
     sentEndNanos = nanoClock.getAsLong();
     nextReportNanos = sentEndNanos;
+    lastProbeNanos = sentEndNanos - REPORT_INTERVAL_NANOS;
   }
 
   void setListener(LongConsumer listener) {
@@ -50,19 +58,34 @@ final class GracePeriodExchange {
   /** Repeats the local duration while it is positive, so that new sessions get it too. */
   void runTick() {
     int durationMs = Math.toIntExact(source.getAsLong());
-    if ((durationMs > 0 || requiresFastHeartbeats.getAsBoolean())
-        && nanoClock.getAsLong() - nextReportNanos >= 0) {
+    if (durationMs > 0 && nanoClock.getAsLong() - nextReportNanos >= 0) {
       nextReportNanos = nanoClock.getAsLong() + REPORT_INTERVAL_NANOS;
-      // Any message requires a fast heartbeat. A report of 0 does nothing else, so none forwards
-      // it.
-      sendReport(new GracePeriodReport(durationMs, durationMs > 0 ? 1 : MAX_HOP_COUNT));
+      sendReport(new GracePeriodReport(durationMs, 1));
+    }
+    if (requiresFastHeartbeats.getAsBoolean()) {
+      sendProbeIfDue(1, REPORT_INTERVAL_NANOS);
     }
   }
 
   void handleReport(GracePeriodReport report) {
     listener.accept(report.durationMs());
-    if (report.hopCount() < MAX_HOP_COUNT && computeExtensionNanos(report) >= MIN_EXTENSION_NANOS) {
+    if (report.hopCount() >= MAX_HOP_COUNT) {
+      return;
+    }
+    if (report.durationMs() == 0) {
+      sendProbeIfDue(report.hopCount() + 1, MIN_FORWARD_INTERVAL_NANOS);
+    } else if (computeExtensionNanos(report) >= MIN_EXTENSION_NANOS) {
       sendReport(new GracePeriodReport(report.durationMs(), report.hopCount() + 1));
+    }
+  }
+
+  /** A lower {@code hopCount} reaches more nodes, so {@code intervalNanos} does not limit it. */
+  private void sendProbeIfDue(int hopCount, long intervalNanos) {
+    long nowNanos = nanoClock.getAsLong();
+    if (nowNanos - lastProbeNanos >= intervalNanos || hopCount < lastProbeHopCount) {
+      lastProbeNanos = nowNanos;
+      lastProbeHopCount = hopCount;
+      broadcaster.accept(new GracePeriodReport(0, hopCount));
     }
   }
 

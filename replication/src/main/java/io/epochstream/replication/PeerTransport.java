@@ -503,15 +503,16 @@ final class PeerTransport {
      */
     private void dispatchMessages(int peerId, ByteBuf frame) {
       List<Envelope> envelopes = new ArrayList<>();
+      boolean usesSession = false;
       while (frame.isReadable()) {
         Envelope envelope = new Envelope(Fields.readVarInt(frame), MessageCodec.read(frame));
         tickInterval.recordMessage(envelope.message());
         envelopes.add(envelope);
+        // Reports go to every session, so they would keep an unused one open.
+        usesSession |= !(envelope.message() instanceof PeerMessage.GracePeriodReport);
       }
       if (!envelopes.isEmpty()) {
-        // Reports go to every session, so they would keep an unused one open.
-        if (envelopes.size() > 1
-            || !(envelopes.get(0).message() instanceof PeerMessage.GracePeriodReport)) {
+        if (usesSession) {
           usePeer(peerId);
         }
         loop.execute(() -> envelopes.forEach(envelope -> deliverMessage(peerId, envelope)));

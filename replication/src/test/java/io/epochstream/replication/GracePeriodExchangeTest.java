@@ -23,6 +23,20 @@ class GracePeriodExchangeTest {
   }
 
   @Test
+  void probeIsForwardedOncePerIntervalUnlessItsHopCountIsLower() {
+    for (int hopCount : new int[] {3, 3, 4, 1, 2}) {
+      exchange.handleReport(new GracePeriodReport(0, hopCount));
+    }
+    nowNanos += TimeUnit.MILLISECONDS.toNanos(100);
+    exchange.handleReport(new GracePeriodReport(0, 6));
+    exchange.handleReport(new GracePeriodReport(0, 5));
+
+    assertThat(sentMessages)
+        .containsExactly(
+            new GracePeriodReport(0, 4), new GracePeriodReport(0, 2), new GracePeriodReport(0, 6));
+  }
+
+  @Test
   void reportsKeepNoUnusedSessionOpen() {
     TestCluster cluster = new TestCluster(1, 2, 1);
     ScriptedPeer first = new ScriptedPeer(cluster, 1);
@@ -32,6 +46,7 @@ class GracePeriodExchangeTest {
     second.retainsSession = false;
 
     for (int i = 0; i < 350; i++) {
+      first.transport.broadcast(new GracePeriodReport(1_000, 6));
       first.transport.broadcast(new GracePeriodReport(0, 6));
       second.transport.broadcast(new GracePeriodReport(0, 6));
       cluster.runMillis(100);

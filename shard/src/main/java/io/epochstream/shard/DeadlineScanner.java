@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.protocol.ReservedNames;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.Deadline;
 import java.util.List;
@@ -34,6 +35,9 @@ final class DeadlineScanner {
 
   private long latestPostponedDeadlineMs = Long.MIN_VALUE;
 
+  /** The first row of the last scan that was not due and may have a grace period. */
+  private long upcomingDeadlineMs = Long.MAX_VALUE;
+
   /** {@code maintainer} runs a stream's maintenance, and calls back once it is applied. */
   DeadlineScanner(
       AppliedState state,
@@ -64,6 +68,11 @@ final class DeadlineScanner {
     latestPostponedDeadlineMs = Math.max(latestPostponedDeadlineMs, deadlineMs);
   }
 
+  /** Returns whether a TTL may end before {@code timeMs}. Rows do not store a deadline's kind. */
+  boolean hasDeadlineBefore(long timeMs) {
+    return upcomingDeadlineMs < timeMs || state.writer.hasUnwrittenDeadlineBefore(timeMs);
+  }
+
   private void scanIfDue() {
     if (pendingCount > 0) {
       return;
@@ -84,10 +93,9 @@ final class DeadlineScanner {
     Deadline from = cursor;
     if (from.timeMs() <= nowMs && (delayMs == 0 || from.timeMs() <= latestPostponedDeadlineMs)) {
       pendingCount++;
+      long endMs = nowMs + LOOKAHEAD_MS + TtlGracePeriod.PROBE_LEAD_MS;
       readExecutor.submit(
-          () ->
-              Deadline.scan(
-                  state.context.store, state.route, from, nowMs + LOOKAHEAD_MS, PAGE_ROWS),
+          () -> Deadline.scan(state.context.store, state.route, from, endMs, PAGE_ROWS),
           page -> maintainStreams(page, nowMs));
     }
   }
@@ -99,8 +107,17 @@ final class DeadlineScanner {
       cursor = due.get(PAGE_ROWS - 1);
     } else {
       cursor =
-          due.size() < page.size() ? page.get(due.size()) : new Deadline(nowMs + LOOKAHEAD_MS, "");
+          due.size() < page.size() && page.get(due.size()).timeMs() < nowMs + LOOKAHEAD_MS
+              ? page.get(due.size())
+              : new Deadline(nowMs + LOOKAHEAD_MS, "");
     }
+    upcomingDeadlineMs =
+        page.stream()
+            .skip(due.size())
+            .filter(deadline -> !deadline.streamName().startsWith(ReservedNames.PREFIX))
+            .mapToLong(Deadline::timeMs)
+            .findFirst()
+            .orElse(page.size() == PAGE_ROWS ? page.get(PAGE_ROWS - 1).timeMs() : Long.MAX_VALUE);
     List<Deadline> owned =
         due.stream().filter(deadline -> deadline.belongsTo(state.route)).toList();
     pendingCount = owned.size();

@@ -125,6 +125,10 @@ final class Leader {
       requireNonNull(wallClockRecorder).recordIfDue();
       deadlineScanner.runTick();
       overdueScanner.runTick();
+      if (deadlineScanner.hasDeadlineBefore(
+          state.clock.getTimeMs() + TtlGracePeriod.PROBE_LEAD_MS)) {
+        ttlProtection.gracePeriod().recordUpcomingDeadline();
+      }
     }
   }
 

@@ -29,11 +29,15 @@ public final class TtlGracePeriod {
   /** Half of a longer TTL covers the 1.1 s for which slow heartbeats can hide a peer's pause. */
   private static final long MAX_SHORT_TTL_MS = 3_000;
 
+  /** Fast heartbeats start this long before a deadline, so that an earlier pause is reported. */
+  static final long PROBE_LEAD_MS = 1_500;
+
   private final EventLoop loop;
   private final List<LongSupplier> delaySources = new ArrayList<>();
   private LongSupplier peerStallSource = () -> 0;
   private LongSupplier endedSessionStallSource = () -> 0;
   private long shortTtlEndNanos;
+  private long probeEndNanos;
 
   // The end of this node's last isolated pause, and its duration above MULTIPLIED_PAUSE_NANOS.
   private long pauseEndNanos;
@@ -41,6 +45,7 @@ public final class TtlGracePeriod {
 
   private long localEndNanos;
   private long peerEndNanos;
+  private long peerStallEndNanos;
   private long lastSampleNanos;
   private long earliestDelayStartNanos;
 
@@ -48,6 +53,8 @@ public final class TtlGracePeriod {
     this.loop = loop;
     localEndNanos = loop.nanoTime();
     peerEndNanos = localEndNanos;
+    peerStallEndNanos = localEndNanos;
+    probeEndNanos = localEndNanos;
     lastSampleNanos = localEndNanos;
     shortTtlEndNanos = localEndNanos;
     pauseEndNanos = localEndNanos;
@@ -78,9 +85,14 @@ public final class TtlGracePeriod {
     }
   }
 
+  /** Records that a leader on this node may end a TTL within {@link #PROBE_LEAD_MS}. */
+  void recordUpcomingDeadline() {
+    probeEndNanos = extendEnd(probeEndNanos, PROBE_LEAD_MS);
+  }
+
   /** Returns whether a TTL could end before slow heartbeats reveal the pause of a peer. */
   public boolean requiresFastHeartbeats() {
-    return shortTtlEndNanos - loop.nanoTime() > 0;
+    return shortTtlEndNanos - loop.nanoTime() > 0 || probeEndNanos - loop.nanoTime() > 0;
   }
 
   /** Records the {@code durationMs} that another node has published. */
@@ -89,14 +101,16 @@ public final class TtlGracePeriod {
   }
 
   public long measureDurationMs() {
-    sampleDelays();
-    return Math.max(getRemainingMs(localEndNanos), getRemainingMs(peerEndNanos));
+    return Math.max(measureLocalDurationMs(), getRemainingMs(peerEndNanos));
   }
 
-  /** Returns the duration that this node's own delays require. Must be called on every tick. */
+  /**
+   * Returns the duration that this node's own delays and the stalls of its peers require. Must be
+   * called on every tick.
+   */
   public long measureLocalDurationMs() {
     sampleDelays();
-    return getRemainingMs(localEndNanos);
+    return Math.max(getRemainingMs(localEndNanos), getRemainingMs(peerStallEndNanos));
   }
 
   private void sampleDelays() {
@@ -117,10 +131,11 @@ public final class TtlGracePeriod {
     }
     // A peer that resumes reports its own delay. Without a session, its readers must move first.
     long stallNanos = peerStallSource.getAsLong();
-    peerEndNanos =
-        extendEnd(peerEndNanos, computeDurationMs(stallNanos, stallNanos - MULTIPLIED_PAUSE_NANOS));
-    peerEndNanos =
-        extendEnd(peerEndNanos, computeDurationMs(endedSessionStallSource.getAsLong(), 0));
+    peerStallEndNanos =
+        extendEnd(
+            peerStallEndNanos, computeDurationMs(stallNanos, stallNanos - MULTIPLIED_PAUSE_NANOS));
+    peerStallEndNanos =
+        extendEnd(peerStallEndNanos, computeDurationMs(endedSessionStallSource.getAsLong(), 0));
   }
 
   /** A positive {@code excessNanos} is the part of {@code delayNanos} that counts only once. */

@@ -107,7 +107,7 @@ class TtlOverloadTest {
 
   /** Of 10 nodes, some leaders have no peer session with node 1. */
   @Test
-  void pageReadsOutliveAPauseOfANodeWithoutASession() throws Exception {
+  void pageReadsOutliveAPauseOfANodeWithoutASession() {
     cluster.close();
     cluster = ClusterFixture.startDefaultCluster(10);
     client = new ScriptedClient(cluster);
@@ -126,9 +126,7 @@ class TtlOverloadTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(responses).hasSameSizeAs(streams);
-    KnownIssues.expectFailure(
-        "A page read loses its stream during the pause of a node without a peer session",
-        () -> assertThat(responses).hasOnlyElementsOfType(Response.Records.class));
+    assertThat(responses).hasOnlyElementsOfType(Response.Records.class);
   }
 
   @Test
@@ -174,9 +172,9 @@ class TtlOverloadTest {
     assertThat(changes).anyMatch(StreamChange.Ended.class::isInstance);
   }
 
-  /** A TTL above 3 s requires no fast heartbeats, but a page read may be near its end. */
+  /** A TTL above 3 s requires fast heartbeats only near its end. */
   @Test
-  void pageReadsOutliveAPauseDuringSlowHeartbeats() throws Exception {
+  void pageReadsOutliveAPauseDuringSlowHeartbeats() {
     cluster.close();
     cluster = ClusterFixture.startDefaultCluster(5);
     client = new ScriptedClient(cluster);
@@ -195,9 +193,58 @@ class TtlOverloadTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(responses).hasSameSizeAs(streams);
+    assertThat(responses).hasOnlyElementsOfType(Response.Records.class);
+  }
+
+  /** A TTL of 4 s ends in the open write batch, and one of 40 s in the index of an idle cluster. */
+  @ParameterizedTest
+  @CsvSource({
+    "10, 4000, 500, 1500",
+    "10, 40000, 500, 2500",
+    "10, 40000, 2000, 2200",
+    "10, 40000, 500, 6000",
+    "24, 40000, 500, 1500"
+  })
+  void pageReadsOutliveAPauseAcrossTheEndOfTheirTtl(
+      int nodeCount, int ttlMs, int remainingMs, int pauseMs) {
+    assertThat(readPagesDuringPause(nodeCount, ttlMs, remainingMs, pauseMs))
+        .hasOnlyElementsOfType(Response.Records.class);
+  }
+
+  @Test
+  void pageReadsOutliveAPauseThatStartsWithinTheDetectionTime() throws Exception {
+    List<Response> responses = readPagesDuringPause(10, 4_000, 20, 1_500);
+
     KnownIssues.expectFailure(
         "A page read near the end of a TTL loses its stream during a pause",
         () -> assertThat(responses).hasOnlyElementsOfType(Response.Records.class));
+  }
+
+  /** Sends reads to node 1 and pauses it, {@code remainingMs} before their streams' TTLs end. */
+  private List<Response> readPagesDuringPause(
+      int nodeCount, int ttlMs, int remainingMs, int pauseMs) {
+    cluster.close();
+    cluster = ClusterFixture.startDefaultCluster(nodeCount);
+    client = new ScriptedClient(cluster);
+    cluster.runFor(Duration.ofSeconds(10));
+    GatewayChannel.Gateway gateway = getGateway(1);
+    long endNanos = gateway.loop().nanoTime() + Duration.ofMillis(ttlMs).toNanos();
+    List<String> streams = IntStream.range(0, 20).mapToObj(i -> EXPIRING + i).toList();
+    for (String stream : streams) {
+      client.createStream(
+          stream, Duration.ofNanos(endNanos - gateway.loop().nanoTime()).toMillis());
+    }
+    cluster.runFor(Duration.ofNanos(endNanos - gateway.loop().nanoTime()).minusMillis(remainingMs));
+
+    List<Response> responses = new ArrayList<>();
+    for (String stream : streams) {
+      Query.Read read = new Query.Read(stream, 0, 0, 1 << 10);
+      gateway.loop().execute(() -> gateway.channel().send(read, responses::add));
+    }
+    pauseNode(1, pauseMs);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(responses).hasSameSizeAs(streams);
+    return responses;
   }
 
   @Test
