@@ -7,4 +7,4 @@ records was violated, and 58 to 73 attempts completed in each 2 s from the last 
 
 **Cause.** Not isolated. The settings are those with which leaders keep refusing opens in `OpenStarvationTest`.
 
-**Test.** An expected failure in that class.
+**Test.** An expected failure in that class. Any change of timing decides whether the seed fails, so the test also runs 24 workflows with 4 KiB and 80 ms.

@@ -7,6 +7,7 @@ import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;
+import io.epochstream.testkit.scenario.ScenarioResult;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
@@ -54,28 +55,53 @@ class OpenStarvationTest {
                 .noneMatch(failure -> failure.contains("for Open")));
   }
 
-  /** The seed draws a disk latency of 19.9 ms and a memory budget of 4,324 bytes. */
+  /**
+   * The seed draws a disk latency of 19.9 ms and a memory budget of 4,324 bytes. Any change of
+   * timing decides whether it fails, unlike the case with a slower disk.
+   */
   @Test
   void workflowsFinishWithASlowDiskAndASmallMemoryBudget() throws Exception {
     String failure = Simulation.runSeed(75001859, null).failure();
+    ScenarioResult slowerDiskResult = drainWorkflows(4 << 10, Duration.ofMillis(80));
 
+    assertThat(slowerDiskResult.toString()).containsPattern("(?m)^0 violations");
     assertThat(Stream.ofNullable(failure))
         .allSatisfy(text -> assertThat(text).contains("did not finish", "\n0 violations"));
     KnownIssues.expectFailure(
         "An open can wait over 3.5 s with a slow disk and little memory",
-        () -> assertThat(failure).isNull());
+        () -> {
+          assertThat(failure).isNull();
+          assertThat(slowerDiskResult.isPassed()).isTrue();
+        });
   }
 
-  private static String findViolation(long seed, long memoryBudgetBytes, Duration diskLatency) {
+  /** Uses the load duration and the drain timeout of {@link Simulation}, without faults. */
+  private static ScenarioResult drainWorkflows(long memoryBudgetBytes, Duration diskLatency) {
+    try (SimulatedCluster cluster = startCluster(1, memoryBudgetBytes, diskLatency)) {
+      SimulatedClient workers = cluster.addClient("workers");
+      AgentScenario scenario =
+          AgentScenario.start(workers.loop, workers::openChannel, cluster.history, 1, 24);
+      cluster.runFor(Duration.ofSeconds(6));
+      long timeoutNanos = SimulatedCluster.PROGRESS_TIMEOUT.dividedBy(4).toNanos();
+      return cluster.awaitResult(
+          "the workflows", workers.loop, callback -> scenario.stop(timeoutNanos, callback));
+    }
+  }
+
+  private static SimulatedCluster startCluster(
+      long seed, long memoryBudgetBytes, Duration diskLatency) {
     NodeSettings node =
         new NodeSettings(
             ReplicaSettings.DEFAULT.withMemoryBudgetBytes(memoryBudgetBytes),
             ReplicationSettings.DEFAULTS,
             SimulationSettings.FIXED_PLACEMENT,
             32 << 10);
-    try (SimulatedCluster cluster =
-        ClusterFixture.startCluster(
-            seed, new SimulationSettings(3, 1, 3, 3, 3_000_000, diskLatency.toNanos(), node))) {
+    return ClusterFixture.startCluster(
+        seed, new SimulationSettings(3, 1, 3, 3, 3_000_000, diskLatency.toNanos(), node));
+  }
+
+  private static String findViolation(long seed, long memoryBudgetBytes, Duration diskLatency) {
+    try (SimulatedCluster cluster = startCluster(seed, memoryBudgetBytes, diskLatency)) {
       SimulatedClient workers = cluster.addClient("workers");
       cluster.waits.enforceLimit(Duration.ofMillis(3500));
       AgentScenario.start(workers.loop, workers::openChannel, cluster.history, seed, 24);
