@@ -1,11 +1,11 @@
-# A deferred local activity loses its records after a garbage collection
+# A deferred local activity lost its records after a garbage collection
 
-**Open.** An independent model-run test of the Java Temporal plugin showed it on real processes. No fix was tried.
+**Found by** an independent model-run test of the Java Temporal plugin, on real processes.
 
-**Trigger.** In Java, a later plugin's interceptor returns a completed promise, and starts the local activity later.
+**Symptom.** A later plugin's interceptor returned a completed promise, and started the local activity later. Its records were lost, as in 0.2.0.
 
-**Cause.** `OutputRegistry` has weak values, and only the returned promise held the records. 0.2.0 loses them too.
+**Cause.** `OutputRegistry` has weak values, and only the returned promise held the records.
 
-**Fix left to try.** Register new records if the header's key belongs to the run but is absent.
+**Fix.** The [innermost interceptor](inner-workflow-interceptor.md) creates the records when the call reaches the SDK, and the SDK's promise holds them.
 
-**Test.** An expected failure in `DeferredLocalActivityTest`.
+**Test.** `DeferredLocalActivityTest`.

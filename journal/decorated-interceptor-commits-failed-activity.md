@@ -1,11 +1,13 @@
-# A failed local activity commits if a plugin decorates the interceptors
+# A failed local activity committed if a plugin decorated the interceptors
 
-**Open.** An independent model-run test of the Java Temporal plugin showed it on real processes. No fix was tried.
+**Found by** an independent model-run test of the Java Temporal plugin, on real processes.
 
-**Trigger.** In Java, a later plugin wraps each worker interceptor, and another delays the failure of a local activity that had returned. 0.2.0 does not commit it. A delayed result loses its records.
+**Symptom.** A later plugin wrapped each worker interceptor, and another delayed the failure of a local activity that had returned. Its records committed,
+unlike in 0.2.0. A delayed result lost its records.
 
-**Cause.** `LocalActivityInterceptor` cannot find itself among the wrappers, so it is not [innermost](inner-workflow-interceptor.md).
+**Cause.** The plugin searched the array of interceptors for its own observer, did not find it among the wrappers, and left it in an outer position.
 
-**Fix left to try.** Never count an `ActivityFailure` as a completion there, and compose the observer around the last interceptor.
+**Fix.** It [composes the observer with the last interceptor](inner-workflow-interceptor.md), whichever that is. If it cannot modify the array,
+it still counts no `ActivityFailure` as a completion.
 
-**Test.** An expected failure in `DecoratedInterceptorTest`.
+**Test.** `DecoratedInterceptorTest`, for both cases.

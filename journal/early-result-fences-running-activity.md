@@ -1,11 +1,11 @@
-# A running activity is fenced if an interceptor returns an early result
+# A running activity was fenced if an interceptor returned an early result
 
-**Open.** An independent model-run test of the Java Temporal plugin showed it on real processes. No fix was tried.
+**Found by** an independent model-run test of the Java Temporal plugin, on real processes.
 
-**Trigger.** In Java, a later plugin's interceptor returns a fallback value and leaves the activity running. After the workflow's next write, each attempt gets `FENCED`.
+**Symptom.** A later plugin's interceptor returned a fallback value and left the activity running. After the workflow's next write, each attempt got `FENCED`, as in 0.2.0.
 
-**Cause.** The plugin takes the substituted promise for the activity's completion. 0.2.0 does too.
+**Cause.** The plugin took the substituted promise for the activity's completion.
 
-**Fix left to try.** Observe the SDK's promise from the [innermost interceptor](inner-workflow-interceptor.md), by activity id.
+**Fix.** The [innermost interceptor](inner-workflow-interceptor.md) observes the SDK's promise, and the main one finds that outcome by activity id.
 
-**Test.** An expected failure in `EarlyActivityResultTest`.
+**Test.** `EarlyActivityResultTest`.

@@ -13,18 +13,23 @@
 **Cause.** Such an interceptor lies between the plugin's and the SDK. The plugin assumed that a promise completes in the task that records the outcome,
 and on the SDK's callback thread for it.
 
-**Fix.** `LocalActivityInterceptor` observes local activities from the innermost position, so their records join the task that records the marker.
-No plugin hook offers that position, so the plugin reads the private field `WorkerFactory.factoryOptions`, and reorders its interceptors when the factory starts.
-With an SDK that lacks the field, it logs a warning and keeps its position.
+**Fix.** `SdkBoundaryInterceptor` observes the SDK's own promises from the innermost position. No plugin hook offers that position, so the plugin reads
+the private field `WorkerFactory.factoryOptions` when the factory starts, and composes the observer with the last interceptor.
 
-The main interceptor stays in its position. Further in, it would also number the activities of later interceptors, which changes the headers
-of running workflows. It now takes no `ActivityFailure` for a completion, and accepts a `CanceledFailure` cause on any thread.
+- A local activity gets its records and its header entry `epochstream-local` there, so no interceptor can encode, drop or reuse the entry.
+  `LocalHeaderInterceptor` removes it before any activity interceptor runs. `HeaderCopy` keeps the codec settings of the other entries.
+- The main interceptor still numbers the activities, and finds each outcome by activity id. Further in, it would also number the activities of later
+  interceptors, which changes the headers of running workflows. It uses the returned promise only if the SDK has no pending activity with that id.
+
 The TypeScript plugin reads outcomes from raw activation jobs.
 
-**Limits.** The innermost interceptor finds the records by the header `epochstream-local`. If a later interceptor encodes that header, the main interceptor
-observes the outcome, and still misses a delayed result or a replaced failure. It also misses a cancellation in a later interceptor's own scope
-if the exception has no `CanceledFailure` cause. The tests have an expected failure for the delayed result and one for that cancellation.
+**First attempt.** It moved only the observer of local activities, which found their records by a header that the main interceptor had added. An encoded header
+hid the outcome, and a replaced cancellation still fenced an abandoned activity. It also failed with a [decorator](decorated-interceptor-commits-failed-activity.md),
+a [deferred call](collected-header-loses-local-records.md) and an [early result](early-result-fences-running-activity.md).
+
+**Limit.** If the SDK lacks the field, or a later plugin sets an array of a subtype of `WorkerInterceptor`, the plugin logs a warning and observes from its own position.
+It then misses a delayed or replaced outcome.
 
 **Cost.** One more dependency on the SDK's internals.
 
-**Test.** `DelayedLocalResultTest`, `DelayedLocalFailureTest`, `DelayedCancellationTest`.
+**Test.** `DelayedLocalResultTest`, `DelayedLocalFailureTest`, `DelayedCancellationTest`, `LocalHeaderTest`.

@@ -4,8 +4,8 @@
 
 **Symptom.** A later plugin's interceptor started a local activity with a null header, which the SDK accepts. The workflow task failed with a `NullPointerException`.
 
-**Cause.** `OutputRegistry.findLocalActivity` dereferenced the header.
+**Cause.** `OutputRegistry` dereferenced the header.
 
-**Fix.** That method and `registerLocalActivity` treat null as an empty header. The TypeScript SDK's headers cannot be null.
+**Fix.** `registerLocalActivity` treats null as an empty header. The TypeScript SDK's headers cannot be null.
 
 **Test.** `NullLocalHeaderTest`.

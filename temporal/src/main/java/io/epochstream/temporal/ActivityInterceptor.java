@@ -2,6 +2,7 @@ package io.epochstream.temporal;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.epochstream.client.AttemptWriter;
@@ -13,6 +14,7 @@ import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
 import io.temporal.common.interceptors.ActivityInboundCallsInterceptorBase;
+import io.temporal.common.interceptors.Header;
 import io.temporal.failure.ApplicationFailure;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,9 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   private final PreparedActivities activities;
   private final Function<Object, byte[]> serializer;
   private @Nullable ActivityExecutionContext context;
+
+  /** The header of a local activity, before other interceptors have changed it. */
+  private volatile @Nullable Header localHeader;
 
   // Guarded by this.
   private @Nullable AttemptWriter writer;
@@ -52,13 +57,14 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   @Override
   public void init(ActivityExecutionContext context) {
     this.context = context;
+    LocalHeaderInterceptor.setHeaderListener(header -> localHeader = header);
     super.init(context);
   }
 
   @Override
   public ActivityOutput execute(ActivityInput input) {
     ActivityInfo info = requireNonNull(context).getInfo();
-    Map<String, Payload> header = input.getHeader().getValues();
+    Map<String, Payload> header = requireNonNullElse(localHeader, input.getHeader()).getValues();
     if (info.isLocal()) {
       // Displaces the output of a timed-out attempt, even if this attempt throws.
       outputs.addLocalAttempt(getRun(info).runId(), header, info, new RecordBuffer());

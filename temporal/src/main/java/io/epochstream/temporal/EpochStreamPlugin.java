@@ -42,7 +42,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   private final WorkflowStreams streams;
   private final CompletionInterceptor completions;
   private final OutputInterceptor outputInterceptor;
-  private final LocalActivityInterceptor localActivityInterceptor = new LocalActivityInterceptor();
+  private final SdkBoundaryInterceptor boundaryInterceptor = new SdkBoundaryInterceptor();
   private final AtomicBoolean started = new AtomicBoolean();
   private volatile @Nullable WorkflowServiceStubs service;
 
@@ -117,7 +117,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   @Override
   public void configureWorkerFactory(WorkerFactoryOptions.Builder builder) {
     SimplePlugin.newBuilder(NAME)
-        .addWorkerInterceptors(outputInterceptor, localActivityInterceptor)
+        .addWorkerInterceptors(outputInterceptor, boundaryInterceptor)
         .build()
         .configureWorkerFactory(builder);
   }
@@ -133,7 +133,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     checkState(
         started.compareAndSet(false, true),
         "each WorkerFactory needs its own EpochStreamPlugin and WorkflowServiceStubs");
-    localActivityInterceptor.moveToLastIndex(factory);
+    boundaryInterceptor.moveToLastIndex(factory);
     if (runResolver) {
       String namespace = factory.getWorkflowClient().getOptions().getNamespace();
       client.startResolver(

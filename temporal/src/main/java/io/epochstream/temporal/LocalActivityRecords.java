@@ -10,16 +10,6 @@ final class LocalActivityRecords {
   private int highestAttemptNumber;
   private String activityId = "";
   private RecordBuffer buffer = new RecordBuffer();
-  private boolean isObserved;
-
-  /** Returns whether the invocation has passed {@link LocalActivityInterceptor}. */
-  synchronized boolean isObserved() {
-    return isObserved;
-  }
-
-  synchronized void markObserved() {
-    isObserved = true;
-  }
 
   /** Ignores an attempt that returns after its retry has started. */
   synchronized void addAttempt(int attemptNumber, String activityId, RecordBuffer output) {

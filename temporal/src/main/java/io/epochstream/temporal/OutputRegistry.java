@@ -8,7 +8,6 @@ import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.common.interceptors.Header;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -29,7 +28,7 @@ final class OutputRegistry {
   private static final Duration RETENTION =
       CompletionInterceptor.WORKFLOW_TASK_RETENTION.plusMinutes(1);
 
-  private static final String LOCAL_HEADER_NAME = "epochstream-local";
+  static final String LOCAL_HEADER_NAME = "epochstream-local";
 
   private final AtomicLong instanceCount = new AtomicLong();
   private final ConcurrentMap<String, InstanceOutput> outputsByRunId =
@@ -63,13 +62,9 @@ final class OutputRegistry {
       String runId, @Nullable Header header, LocalActivityRecords records) {
     String key = runId + "/" + UUID.randomUUID();
     localActivities.put(key, records);
-    Map<String, Payload> values = new HashMap<>(header == null ? Map.of() : header.getValues());
-    values.put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
-    return new Header(values);
-  }
-
-  @Nullable LocalActivityRecords findLocalActivity(@Nullable Header header) {
-    return header == null ? null : localActivities.get(decodeLocalKey(header.getValues()));
+    Header copy = header == null ? Header.empty() : new HeaderCopy(header);
+    copy.getValues().put(LOCAL_HEADER_NAME, HeaderValues.encodeValue(key));
+    return copy;
   }
 
   private static String decodeLocalKey(Map<String, Payload> header) {

@@ -6,10 +6,11 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.temporal.activity.ActivityCancellationType;
-import io.temporal.activity.ActivityOptions;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.ActivityInput;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.ActivityOutput;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.LocalActivityInput;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.LocalActivityOutput;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
@@ -19,10 +20,13 @@ import io.temporal.internal.sync.DestroyWorkflowThreadError;
 import io.temporal.internal.sync.ReadOnlyException;
 import io.temporal.workflow.CancellationScope;
 import io.temporal.workflow.ChildWorkflowCancellationType;
+import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
 import io.temporal.workflow.WorkflowInfo;
 import io.temporal.workflow.WorkflowLocal;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -53,6 +57,9 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   /** The subset of {@link #pendingActivities} whose end the SDK will not report. */
   private final RangeSet<Long> abandonedActivities = TreeRangeSet.create();
 
+  /** The activities whose promise the SDK has not completed. */
+  private final Map<String, Promise<ActivityOutcome>> outcomesByActivityId = new HashMap<>();
+
   private @Nullable WorkflowTaskOutput taskOutput;
   private @Nullable WorkflowTaskOutput earlyOutput;
   private InstanceOutput.@Nullable CancellationAcknowledgment undetectedAcknowledgment;
@@ -64,6 +71,13 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   /** A thread on which the SDK completes a promise. Numbers follow the order of creation. */
   private record Callback(long number, boolean isActivityFailure) {}
+
+  private enum ActivityOutcome {
+    COMPLETED,
+    FAILED,
+    /** The activity continues and is retried after its promise has failed. */
+    ABANDONED
+  }
 
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
@@ -222,64 +236,71 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
       activityCount = activityNumber;
       Range<Long> activity = Range.closedOpen(activityNumber, activityNumber + 1);
       pendingActivities.add(activity);
-      // The SDK creates the callbacks for a task's events before it runs any of them, so only a
-      // callback that is created after the scope's cancellation can deliver that cancellation.
-      AtomicLong callbackCountAtCancellation = new AtomicLong(Long.MAX_VALUE);
-      CancellationScope.current()
-          .getCancellationRequest()
-          .thenApply(reason -> callbackCountAtCancellation.getAndSet(callbackCount));
-      output
-          .getResult()
-          .handle(
-              (result, failure) -> {
-                // The cause covers an inner interceptor that cancels its own scope.
-                boolean mayBeCanceled =
-                    failure != null
-                        && input.getOptions().getCancellationType()
-                            != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
-                        && (currentCallback.number() > callbackCountAtCancellation.get()
-                            || failure.getCause() instanceof CanceledFailure);
-                // An inner interceptor can delay a failure until after an unrelated callback.
-                boolean hasResult = isCompleted(failure) && !(failure instanceof ActivityFailure);
-                updateTaskOutput(
-                    receivingTask -> {
-                      if (hasResult && !mayBeCanceled) {
-                        receivingTask.addPredecessor(activity);
-                      }
-                    });
-                if (isAbandoned(input.getOptions(), mayBeCanceled)) {
-                  abandonedActivities.add(activity);
-                } else {
-                  pendingActivities.remove(activity);
-                }
-                return result;
-              });
+      Promise<ActivityOutcome> outcome = outcomesByActivityId.get(output.getActivityId());
+      if (outcome == null) {
+        // An inner interceptor has awaited the activity, or has not scheduled it.
+        outcome = observeOutcome(input, output);
+      }
+      outcome.thenApply(
+          value -> {
+            applyOutcome(activity, value);
+            return value;
+          });
       return output;
     }
 
-    /** An abandoned activity continues and is retried after its promise has failed. */
-    private static boolean isAbandoned(ActivityOptions options, boolean mayBeCanceled) {
-      return options.getCancellationType() == ActivityCancellationType.ABANDON && mayBeCanceled;
+    private void applyOutcome(Range<Long> activity, ActivityOutcome outcome) {
+      updateTaskOutput(
+          receivingTask -> {
+            if (outcome == ActivityOutcome.COMPLETED) {
+              receivingTask.addPredecessor(activity);
+            }
+          });
+      if (outcome == ActivityOutcome.ABANDONED) {
+        abandonedActivities.add(activity);
+      } else {
+        pendingActivities.remove(activity);
+      }
     }
+  }
 
-    @Override
-    public <R> LocalActivityOutput<R> executeLocalActivity(LocalActivityInput<R> input) {
-      LocalActivityRecords records = new LocalActivityRecords();
-      LocalActivityOutput<R> output =
-          super.executeLocalActivity(registerLocalActivity(input, records));
-      output
-          .getResult()
-          .handle(
-              (result, failure) -> {
-                // observeLocalActivity cannot find records if an inner interceptor encodes the
-                // header.
-                if (!records.isObserved() && !(failure instanceof ActivityFailure)) {
-                  addLocalRecords(records, failure);
-                }
-                return result;
-              });
-      return output;
-    }
+  /** Runs at the position of {@link SdkBoundaryInterceptor}, which supplies {@code next}. */
+  <R> ActivityOutput<R> observeActivity(
+      ActivityInput<R> input, WorkflowOutboundCallsInterceptor next) {
+    ActivityOutput<R> output = next.executeActivity(input);
+    Promise<ActivityOutcome> outcome = observeOutcome(input, output);
+    outcomesByActivityId.put(output.getActivityId(), outcome);
+    outcome.thenApply(value -> outcomesByActivityId.remove(output.getActivityId(), outcome));
+    return output;
+  }
+
+  /** The returned promise completes before the handlers that are later added to {@code output}. */
+  private Promise<ActivityOutcome> observeOutcome(
+      ActivityInput<?> input, ActivityOutput<?> output) {
+    ActivityCancellationType cancellationType = input.getOptions().getCancellationType();
+    // The SDK creates the callbacks for a task's events before it runs any of them, so only a
+    // callback that is created after the scope's cancellation can deliver that cancellation.
+    AtomicLong callbackCountAtCancellation = new AtomicLong(Long.MAX_VALUE);
+    CancellationScope.current()
+        .getCancellationRequest()
+        .thenApply(reason -> callbackCountAtCancellation.getAndSet(callbackCount));
+    return output
+        .getResult()
+        .handle(
+            (result, failure) -> {
+              // The cause covers an inner interceptor that cancels its own scope.
+              boolean mayBeCanceled =
+                  failure != null
+                      && cancellationType != ActivityCancellationType.WAIT_CANCELLATION_COMPLETED
+                      && (currentCallback.number() > callbackCountAtCancellation.get()
+                          || failure.getCause() instanceof CanceledFailure);
+              if (mayBeCanceled) {
+                return cancellationType == ActivityCancellationType.ABANDON
+                    ? ActivityOutcome.ABANDONED
+                    : ActivityOutcome.FAILED;
+              }
+              return isCompleted(failure) ? ActivityOutcome.COMPLETED : ActivityOutcome.FAILED;
+            });
   }
 
   /**
@@ -287,22 +308,17 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
    * application's converters and codecs choose the exception in both cases.
    */
   private boolean isCompleted(@Nullable RuntimeException failure) {
-    return failure == null || !currentCallback.isActivityFailure();
+    // An inner interceptor can delay an ActivityFailure until after an unrelated callback.
+    return failure == null
+        || !(currentCallback.isActivityFailure() || failure instanceof ActivityFailure);
   }
 
-  /** Runs at the position of {@link LocalActivityInterceptor}, which supplies {@code next}. */
+  /** Runs at the position of {@link SdkBoundaryInterceptor}, which supplies {@code next}. */
   <R> LocalActivityOutput<R> observeLocalActivity(
       LocalActivityInput<R> input, WorkflowOutboundCallsInterceptor next) {
-    LocalActivityRecords registered = outputs.findLocalActivity(input.getHeader());
-    if (registered == null) {
-      return next.executeLocalActivity(input);
-    }
-    // An interceptor can pass one header to several invocations, and each needs its own records.
-    boolean isHeaderReused = registered.isObserved();
-    registered.markObserved();
-    LocalActivityRecords records = isHeaderReused ? new LocalActivityRecords() : registered;
+    LocalActivityRecords records = new LocalActivityRecords();
     LocalActivityOutput<R> output =
-        next.executeLocalActivity(isHeaderReused ? registerLocalActivity(input, records) : input);
+        next.executeLocalActivity(registerLocalActivity(input, records));
     // The promise completes in the workflow task that records the marker.
     output
         .getResult()

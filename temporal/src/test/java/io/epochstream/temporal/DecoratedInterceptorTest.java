@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.common.RetryOptions;
 import io.temporal.common.SimplePlugin;
@@ -21,16 +20,19 @@ import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A later plugin decorates every interceptor, and another delays a local activity's failure. */
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class DecoratedInterceptorTest extends TemporalTestBase {
-  @Test
-  void failedLocalActivityCommitsNothing() throws Exception {
+  /** The plugin cannot store its own interceptor in an array of a subtype. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedLocalActivityCommitsNothing(boolean usesSubtypeArray) throws Exception {
     var plugin =
         SimplePlugin.newBuilder("later").addWorkerInterceptors(new DelayingInterceptor()).build();
     var clientOptions =
@@ -39,7 +41,7 @@ class DecoratedInterceptorTest extends TemporalTestBase {
                   throw new IllegalStateException("injected encoding failure");
                 })
             .toBuilder()
-            .setPlugins(plugin, new DecoratingPlugin())
+            .setPlugins(plugin, new DecoratingPlugin(usesSubtypeArray))
             .build();
     worker.close();
     worker =
@@ -63,14 +65,15 @@ class DecoratedInterceptorTest extends TemporalTestBase {
 
     List<String> items = readStream();
     assertThat(items).endsWith("fallback", "end:completed");
-    KnownIssues.expectFailure(
-        "A failed local activity commits if a plugin decorates the interceptors",
-        () -> assertThat(items).doesNotContain("failed"));
+    assertThat(items).doesNotContain("failed");
   }
 
   private static final class DecoratingPlugin extends SimplePlugin {
-    DecoratingPlugin() {
+    private final boolean usesSubtypeArray;
+
+    DecoratingPlugin(boolean usesSubtypeArray) {
       super("decorator");
+      this.usesSubtypeArray = usesSubtypeArray;
     }
 
     @Override
@@ -78,7 +81,8 @@ class DecoratedInterceptorTest extends TemporalTestBase {
       builder.setWorkerInterceptors(
           Arrays.stream(builder.build().getWorkerInterceptors())
               .map(DecoratingPlugin::decorateInterceptor)
-              .toArray(WorkerInterceptor[]::new));
+              .<WorkerInterceptor>toArray(
+                  usesSubtypeArray ? WorkerInterceptorBase[]::new : WorkerInterceptor[]::new));
     }
 
     private static WorkerInterceptor decorateInterceptor(WorkerInterceptor delegate) {

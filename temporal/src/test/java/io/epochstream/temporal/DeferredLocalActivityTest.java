@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.SimplePlugin;
 import io.temporal.common.interceptors.WorkerInterceptorBase;
@@ -52,9 +51,7 @@ class DeferredLocalActivityTest extends TemporalTestBase {
 
     List<String> items = readStream();
     assertThat(items).endsWith("workflow", "end:completed");
-    KnownIssues.expectFailure(
-        "A deferred local activity loses its records after a garbage collection",
-        () -> assertThat(items).containsExactly("local", "workflow", "end:completed"));
+    assertThat(items).containsExactly("local", "workflow", "end:completed");
   }
 
   private static final class DeferringInterceptor extends WorkerInterceptorBase {

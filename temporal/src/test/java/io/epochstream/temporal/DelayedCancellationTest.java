@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.client.WorkflowClientOptions;
@@ -75,13 +74,7 @@ class DelayedCancellationTest extends TemporalTestBase {
     resumed.countDown();
     workflow.terminate("the test has finished");
 
-    if (replacesFailure) {
-      KnownIssues.expectFailure(
-          "An abandoned activity is fenced if an interceptor replaces its cancellation",
-          () -> assertThat(items).doesNotContain("withdraw"));
-    } else {
-      assertThat(items).doesNotContain("withdraw");
-    }
+    assertThat(items).doesNotContain("withdraw");
   }
 
   private static final class DelayingInterceptor extends WorkerInterceptorBase {

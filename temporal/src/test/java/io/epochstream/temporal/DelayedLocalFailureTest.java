@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.client.WorkflowClientOptions;
@@ -97,9 +96,7 @@ class DelayedLocalFailureTest extends TemporalTestBase {
 
     List<String> items = readStream();
     assertThat(items).startsWith("immediate").endsWith("end:completed");
-    KnownIssues.expectFailure(
-        "An interceptor that encodes headers can hide a local activity's outcome",
-        () -> assertThat(items).contains("delayed"));
+    assertThat(items).contains("delayed");
   }
 
   private static final class DelayingInterceptor extends WorkerInterceptorBase {

@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.SimplePlugin;
 import io.temporal.common.interceptors.WorkerInterceptorBase;
@@ -58,9 +57,7 @@ class EarlyActivityResultTest extends TemporalTestBase {
     resumed.countDown();
     workflow.terminate("the test has finished");
 
-    KnownIssues.expectFailure(
-        "A running activity is fenced if an interceptor returns an early result",
-        () -> assertThat(items).doesNotContain("withdraw"));
+    assertThat(items).doesNotContain("withdraw");
   }
 
   private static final class FallbackInterceptor extends WorkerInterceptorBase {

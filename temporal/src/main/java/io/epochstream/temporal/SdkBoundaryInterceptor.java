@@ -1,0 +1,107 @@
+package io.epochstream.temporal;
+
+import io.nexusrpc.handler.OperationContext;
+import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
+import io.temporal.common.interceptors.NexusOperationInboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkerInterceptor;
+import io.temporal.common.interceptors.WorkerInterceptorBase;
+import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.worker.WorkerFactory;
+import io.temporal.worker.WorkerFactoryOptions;
+import java.lang.reflect.Field;
+import java.lang.reflect.InaccessibleObjectException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Intercepts the calls of activities and local activities next to the SDK, where no other
+ * interceptor can change their outcomes or headers.
+ */
+final class SdkBoundaryInterceptor extends WorkerInterceptorBase {
+  private static final Logger LOG = LoggerFactory.getLogger(SdkBoundaryInterceptor.class);
+
+  /**
+   * Disables this interceptor at its registered index, where a later plugin may have wrapped it.
+   */
+  private volatile boolean isMoved;
+
+  /**
+   * Makes this act after the last interceptor of {@code factory}: innermost for outbound calls, and
+   * outermost for inbound calls. No plugin hook can change the list after later plugins have
+   * extended it, so this modifies the array that {@code factory} shares with its workers. Call it
+   * before they start.
+   */
+  void moveToLastIndex(WorkerFactory factory) {
+    try {
+      Field field = WorkerFactory.class.getDeclaredField("factoryOptions");
+      field.setAccessible(true);
+      WorkerInterceptor[] interceptors =
+          ((WorkerFactoryOptions) field.get(factory)).getWorkerInterceptors();
+      int lastIndex = interceptors.length - 1;
+      if (lastIndex >= 0) {
+        interceptors[lastIndex] = new CompositeInterceptor(interceptors[lastIndex]);
+        isMoved = true;
+      }
+    } catch (ReflectiveOperationException | InaccessibleObjectException | ArrayStoreException e) {
+      LOG.warn(
+          "Cannot modify the interceptors in WorkerFactory.factoryOptions, so a later plugin's"
+              + " workflow interceptor must not delay or replace the outcome of an activity"
+              + " that writes",
+          e);
+    }
+  }
+
+  @Override
+  public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
+    return isMoved ? next : new WorkflowObserver(next);
+  }
+
+  private record CompositeInterceptor(WorkerInterceptor delegate) implements WorkerInterceptor {
+    @Override
+    public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
+      return new WorkflowObserver(delegate.interceptWorkflow(next));
+    }
+
+    @Override
+    public ActivityInboundCallsInterceptor interceptActivity(ActivityInboundCallsInterceptor next) {
+      return new LocalHeaderInterceptor(delegate.interceptActivity(next));
+    }
+
+    @Override
+    public NexusOperationInboundCallsInterceptor interceptNexusOperation(
+        OperationContext context, NexusOperationInboundCallsInterceptor next) {
+      return delegate.interceptNexusOperation(context, next);
+    }
+  }
+
+  private static final class WorkflowObserver extends WorkflowInboundCallsInterceptorBase {
+    WorkflowObserver(WorkflowInboundCallsInterceptor next) {
+      super(next);
+    }
+
+    @Override
+    public void init(WorkflowOutboundCallsInterceptor outboundCalls) {
+      super.init(
+          new WorkflowOutboundCallsInterceptorBase(outboundCalls) {
+            @Override
+            public <R> ActivityOutput<R> executeActivity(ActivityInput<R> input) {
+              WorkflowInterceptor instance = WorkflowInterceptor.getCurrentInstance();
+              return instance == null
+                  ? outboundCalls.executeActivity(input)
+                  : instance.observeActivity(input, outboundCalls);
+            }
+
+            @Override
+            public <R> LocalActivityOutput<R> executeLocalActivity(LocalActivityInput<R> input) {
+              WorkflowInterceptor instance = WorkflowInterceptor.getCurrentInstance();
+              return instance == null
+                  ? outboundCalls.executeLocalActivity(input)
+                  : instance.observeLocalActivity(input, outboundCalls);
+            }
+          });
+    }
+  }
+}
