@@ -5,6 +5,6 @@ a timer, and its records were lost without an error. With an immutable header, t
 
 **Cause.** `OutputRegistry` put the invocation's key into the caller's map, which the SDK reads again for such a retry.
 
-**Fix.** It passes a copy. That needs the SDK's constructor with an activity id, which 1.42.0 has. Every release depends on that version, and no manual names another. The TypeScript plugin already copies its headers.
+**Fix.** It passes a copy. The constructor for that [depends on the SDK's version](older-sdk-local-activity.md). The TypeScript plugin already copies its headers.
 
 **Test.** `SdkExtensionsTest.localActivitiesCanShareAHeader`.

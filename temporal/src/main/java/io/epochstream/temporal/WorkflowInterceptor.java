@@ -332,13 +332,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
 
   private <R> LocalActivityInput<R> registerLocalActivity(
       LocalActivityInput<R> input, LocalActivityRecords records) {
-    return new LocalActivityInput<>(
-        input.getActivityName(),
-        input.getActivityId(),
-        input.getResultClass(),
-        input.getResultType(),
-        input.getArgs(),
-        input.getOptions(),
+    return LocalActivityInputs.replaceHeader(
+        input,
         outputs.registerLocalActivity(requireNonNull(info).getRunId(), input.getHeader(), records));
   }
 
