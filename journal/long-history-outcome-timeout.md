@@ -18,7 +18,7 @@ of 9,000 events delayed other workflows' lost commits by 8 to 16 s.
 **Cost.** Up to 64 MiB of cached pages for each Java plugin and each resolver source.
 
 **Limits.** A writer still fails if the first, uncached read takes over 30 s. Its retry continues that read only in the same process.
-The search for output repeats the run in which it failed, so the forward read of a single run must take under 30 s. `followRuns` keeps no position,
+The forward read of a single run [also resumes](interrupted-history-read.md). `followRuns` keeps no position,
 but reads a whole chain only if Temporal's list lacks its last run.
 
 **Tests.** `LongHistoryTest`, `LongRunChainTest.searchForOutputResumesAfterEachTimeout`, `temporal-outcome-reader.test.js`.

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
@@ -33,6 +32,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryReader {
   private static final int MAX_CACHED_RUNS = 20_000;
   private static final int MAX_INTERRUPTED_SEARCHES = 256;
+  private static final int MAX_PAGE_FAILURES = 3;
   private static final int PAGE_SIZE = 32;
   private static final int MAX_LISTED_RUNS = 1000;
 
@@ -77,6 +78,13 @@ final class HistoryReader {
 
   /** Lets {@link #findEndWithoutOutput} finish although the resolver interrupts each call. */
   private final Cache<RunReference, OutputSearch> interruptedSearches =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_INTERRUPTED_SEARCHES)
+          .expireAfterWrite(Duration.ofMinutes(10))
+          .build();
+
+  /** Does the same for {@link #getRunInfo}, which reads a reset run up to its reset point. */
+  private final Cache<RunReference, RunInfoSearch> interruptedInfoSearches =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_INTERRUPTED_SEARCHES)
           .expireAfterWrite(Duration.ofMinutes(10))
@@ -131,12 +139,68 @@ final class HistoryReader {
 
   private record Page(History history, ByteString nextPageToken) {}
 
+  /** Iterates over pages of events. After an exception, the next call repeats the request. */
+  private static final class EventIterator implements Iterator<HistoryEvent> {
+    private final Function<ByteString, Page> readPage;
+    private final Queue<HistoryEvent> events = new ArrayDeque<>();
+    private @Nullable ByteString nextPageToken = ByteString.EMPTY;
+    private int failedRequestCount;
+
+    EventIterator(Function<ByteString, Page> readPage) {
+      this.readPage = readPage;
+    }
+
+    /** Returns false after repeated failures, because a failover can invalidate a page token. */
+    boolean isResumable() {
+      return failedRequestCount < MAX_PAGE_FAILURES;
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (events.isEmpty() && nextPageToken != null) {
+        failedRequestCount++;
+        Page page = readPage.apply(nextPageToken);
+        failedRequestCount = 0;
+        events.addAll(page.history().getEventsList());
+        nextPageToken = page.nextPageToken().isEmpty() ? null : page.nextPageToken();
+      }
+      return !events.isEmpty();
+    }
+
+    @Override
+    public HistoryEvent next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return events.remove();
+    }
+  }
+
+  /** The progress of {@link #readRunInfo}. One thread uses it at a time. */
+  private static final class RunInfoSearch {
+    final EventIterator events;
+    final HistoryEvent firstEvent;
+    final Set<String> inheritedChildRunIds = new HashSet<>();
+    final Map<Long, String> pendingInitiations = new HashMap<>();
+    long lastEventId;
+
+    RunInfoSearch(EventIterator events) {
+      this.events = events;
+      HistoryEvent.Builder event = events.next().toBuilder();
+      event.getWorkflowExecutionStartedEventAttributesBuilder().clearInput();
+      firstEvent = event.build();
+    }
+  }
+
   /** The progress of {@link #findEndWithoutOutput}. One thread uses it at a time. */
   private static final class OutputSearch {
     final Queue<RunReference> pendingRuns;
     final Set<RunReference> visitedRuns = new HashSet<>();
     final boolean skipsExpiredRuns;
     @Nullable RunEnd lastEnd;
+
+    /** The unread events of the first pending run, if it had ended before the first was read. */
+    @Nullable EventIterator remainingEvents;
 
     OutputSearch(List<RunReference> initialRuns, boolean skipsExpiredRuns) {
       this.pendingRuns = new ArrayDeque<>(initialRuns);
@@ -285,6 +349,7 @@ final class HistoryReader {
       RunReference next = pendingRuns.element();
       if (search.visitedRuns.contains(next)
           || (search.skipsExpiredRuns && findRunInfo(next).isEmpty())) {
+        search.remainingEvents = null;
         continue;
       }
       // The end is read first, so that no event can follow the scan of an ended run.
@@ -297,7 +362,12 @@ final class HistoryReader {
         search.lastEnd =
             search.lastEnd == null || end.taskId() > search.lastEnd.taskId() ? end : search.lastEnd;
       }
-      for (Iterator<HistoryEvent> events = readEvents(next); events.hasNext(); ) {
+      EventIterator events = search.remainingEvents;
+      if (events == null || !events.isResumable()) {
+        events = readEvents(next);
+      }
+      search.remainingEvents = end == null ? null : events;
+      while (events.hasNext()) {
         HistoryEvent event = events.next();
         if (CompletionStamp.hasWriter(event)) {
           return Optional.empty();
@@ -315,6 +385,7 @@ final class HistoryReader {
               describeRun(next).getWorkflowExtendedInfo().getResetRunId())
           .filter(runId -> !runId.isEmpty())
           .forEach(runId -> pendingRuns.add(next.withRunId(runId)));
+      search.remainingEvents = null;
     }
     return Optional.ofNullable(search.lastEnd)
         .filter(end -> end.nextRunId().isEmpty() && !end.isCausedByReset());
@@ -620,15 +691,35 @@ final class HistoryReader {
    * shares a prefix with its base run, so its first own event is the one that names it.
    */
   private RunInfo readRunInfo(RunReference run) {
-    Iterator<HistoryEvent> events = readEvents(run);
-    HistoryEvent firstOwnEvent = events.next();
+    RunInfoSearch search = interruptedInfoSearches.asMap().remove(run);
+    if (search == null || !search.events.isResumable()) {
+      search = new RunInfoSearch(readEvents(run));
+    }
+    try {
+      return continueInfoSearch(run, search);
+    } catch (RuntimeException e) {
+      // A concurrent call has started from the first event.
+      interruptedInfoSearches
+          .asMap()
+          .merge(
+              run,
+              search,
+              (stored, added) -> stored.lastEventId > added.lastEventId ? stored : added);
+      throw e;
+    }
+  }
+
+  private static RunInfo continueInfoSearch(RunReference run, RunInfoSearch search) {
+    Iterator<HistoryEvent> events = search.events;
+    HistoryEvent firstOwnEvent = search.firstEvent;
     WorkflowExecutionStartedEventAttributes started =
         firstOwnEvent.getWorkflowExecutionStartedEventAttributes();
     boolean isReset = !started.getOriginalExecutionRunId().equals(run.runId());
-    Set<String> inheritedChildRunIds = new HashSet<>();
-    Map<Long, String> pendingInitiations = new HashMap<>();
+    Set<String> inheritedChildRunIds = search.inheritedChildRunIds;
+    Map<Long, String> pendingInitiations = search.pendingInitiations;
     while (isReset && events.hasNext()) {
       HistoryEvent event = events.next();
+      search.lastEventId = event.getEventId();
       if (event.getWorkflowTaskFailedEventAttributes().getNewRunId().equals(run.runId())) {
         firstOwnEvent = event;
         break;
@@ -677,13 +768,13 @@ final class HistoryReader {
     return initiatedEventId + "/" + childWorkflowId;
   }
 
-  private Iterator<HistoryEvent> readEvents(RunReference run) {
+  private EventIterator readEvents(RunReference run) {
     var request =
         GetWorkflowExecutionHistoryRequest.newBuilder()
             .setNamespace(run.namespace())
             .setExecution(run.toExecution())
             .setMaximumPageSize(PAGE_SIZE);
-    return readPages(
+    return new EventIterator(
         token -> {
           var response =
               callService(
@@ -703,7 +794,7 @@ final class HistoryReader {
             .setNamespace(run.namespace())
             .setExecution(run.toExecution())
             .setMaximumPageSize(PAGE_SIZE);
-    return readPages(
+    return new EventIterator(
         token -> {
           var response =
               callService(
@@ -719,18 +810,6 @@ final class HistoryReader {
    */
   Iterator<HistoryEvent> readOutcomeEvents(RunReference run) {
     return outcomeEvents.readEventsInReverse(run);
-  }
-
-  private static Iterator<HistoryEvent> readPages(Function<ByteString, Page> readPage) {
-    Iterator<Page> pages =
-        Stream.iterate(
-                readPage.apply(ByteString.EMPTY),
-                page -> page != null,
-                page ->
-                    page.nextPageToken().isEmpty() ? null : readPage.apply(page.nextPageToken()))
-            .iterator();
-    return Iterators.concat(
-        Iterators.transform(pages, page -> page.history().getEventsList().iterator()));
   }
 
   DescribeNamespaceResponse describeNamespace(String namespace) {
