@@ -21,5 +21,9 @@ the fix, and not after it.
 whose other nodes are down, which must recover without an operator. A node on a volume snapshot does not know of its restore, so it fetches no map.
 `lateRestoredNodeThatReachesOnlyLaterNodesKeepsItsLogs` and `lateRestoredNodeDoesNotStopWithTheLaterNodes` are expected to fail.
 
+An independent model-run test of the second fix found that a node also fetches no map at its second start, or with a backup of 0.2.0.
+A fetch whenever `wal.lost` exists fixed both cases in a trial. It was not kept, because it would also run in every ordinary upgrade, where it is untested.
+`SalvageTest.unrecoveredNodeFetchesTheForcedMap` is expected to fail.
+
 **Test.** `FaultsAfterRestoreTest.lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory` and
 `SalvageTest.nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored`.

@@ -16,8 +16,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.Network;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -261,6 +265,79 @@ class SalvageTest {
                       .hasSize(7)
                       .allMatch(replica -> replica.path("lacksSource").asBoolean()));
     }
+  }
+
+  /** A backup of a release before 0.3.0 lacks the file of the {@link CopyDetector}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unrecoveredNodeFetchesTheForcedMap(boolean isEarlierRelease) throws Exception {
+    List<Path> nodes = copyCluster(threeNodes);
+    List<Path> backups = copyDirectories(nodes, directory.resolve("backup"));
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      for (int i = 0; i < 3; i++) {
+        cluster.stopNode(i);
+        replacePath(backups.get(i), nodes.get(i));
+      }
+      if (isEarlierRelease) {
+        Files.delete(nodes.get(2).resolve(CopyDetector.FILE_NAME));
+      } else {
+        cluster.startNode(2);
+        cluster.stopNode(2);
+      }
+      cluster.startNode(0);
+      cluster.startNode(1);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                forceRecovery(cluster.getUrls().get(0));
+                forceRecovery(cluster.getUrls().get(1));
+                return readHistoryChecksum(nodes.get(0)) != 0;
+              });
+
+      long historyChecksum = startIsolatedNode(cluster, 2, nodes.get(2));
+
+      KnownIssues.expectFailure(
+          "A restored node that starts late can join a lost history",
+          () -> assertThat(historyChecksum).isNotZero());
+    }
+  }
+
+  /** Returns the stored history checksum from before the node has any relay link. */
+  private static long startIsolatedNode(EmbeddedCluster cluster, int index, Path node)
+      throws IOException {
+    CompletableFuture<Long> historyChecksum = new CompletableFuture<>();
+    cluster.startNode(
+        index,
+        new RuntimeDecorator() {
+          @Override
+          public NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
+            return new NodeEnvironment(
+                environment.loop(),
+                (address, service, handler) ->
+                    environment
+                        .network()
+                        .connect(cluster.getAddresses().get(index), service, handler),
+                environment.disk(),
+                environment.store(),
+                environment.logExecutor(),
+                environment.storeWriteExecutor(),
+                environment.storeFlushExecutor(),
+                environment.readExecutor(),
+                environment.bulkReadExecutor());
+          }
+
+          @Override
+          public Network decorateGatewayNetwork(EventLoop loop, Network network) {
+            historyChecksum.complete(readHistoryChecksum(node));
+            return network;
+          }
+        });
+    return historyChecksum.join();
+  }
+
+  private static long readHistoryChecksum(Path node) {
+    return ClusterMapFile.readMap(new FileDisk(node)).getHistoryChecksum();
   }
 
   private static JsonNode forceRecovery(URI url) throws IOException {
