@@ -184,8 +184,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [altered-machine-name](altered-machine-name.md) | A new machine can be taken for one whose stored name has U+FFFD |
 | [append-racing-open](append-racing-open.md) | An HTTP append that raced its open was stored as raw JSON |
 | [apply-backpressure](apply-backpressure.md) | A replica applied entries faster than its store wrote them |
-| [approval-after-stop-and-reload](approval-after-stop-and-reload.md) | An approval after a Stop and a reload is discarded |
 | [approval-after-stop](approval-after-stop.md) | An approval in a stopped answer was never sent |
+| [approval-after-stop-and-reload](approval-after-stop-and-reload.md) | An approval after a Stop and a reload is discarded |
 | [approval-before-stream-end-is-not-sent](approval-before-stream-end-is-not-sent.md) | An approval between a Stop and the stream's end is not sent |
 | [argument-locale](argument-locale.md) | Non-ASCII arguments in the POSIX locale |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
@@ -290,6 +290,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run followed a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
 | [inner-workflow-interceptor](inner-workflow-interceptor.md) | A later plugin's workflow interceptor hid the outcomes of activities |
+| [interrupted-history-read](interrupted-history-read.md) | The read of one long history restarted after each timeout |
 | [invalid-key-file](invalid-key-file.md) | One invalid key file kept a removed key valid |
 | [invalid-names](invalid-names.md) | Different invalid names became one name |
 | [json-key-table](json-key-table.md) | The keys of JSON records accumulated in the heap |
@@ -329,6 +330,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [null-request-fields](null-request-fields.md) | A null field blocked a connection |
 | [old-quarantine-blocks-salvage](old-quarantine-blocks-salvage.md) | An interrupted salvage blocked every salvage after a relocation |
 | [old-worker-inherited-child](old-worker-inherited-child.md) | A worker of 0.2.0 does not write to an inherited child's stream |
+| [older-sdk-local-activity](older-sdk-local-activity.md) | A local activity failed with Temporal's Java SDK 1.38.0 |
 | [open-pacing](open-pacing.md) | Refused opens that kept a client from catching up |
 | [open-within-skew-margin](open-within-skew-margin.md) | A zombie entered a name just after its delete |
 | [outage-activity-attempts](outage-activity-attempts.md) | A short outage used up the attempts of activities |
@@ -391,8 +393,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [resolver-stale-membership](resolver-stale-membership.md) | Resolvers kept leases for ranges that they could not serve |
 | [resolver-unavailable-shard](resolver-unavailable-shard.md) | One unavailable shard stopped the TypeScript resolver |
 | [restart-during-founding](restart-during-founding.md) | A shard never started if all its nodes were down at the founding |
-| [restore-across-forced-recovery-deletes-replicas](restore-across-forced-recovery-deletes-replicas.md) | Later nodes replace a restore from before a forced recovery |
 | [restore-across-forced-recovery](restore-across-forced-recovery.md) | A restore from before a forced recovery replaced moved shards and stopped the others |
+| [restore-across-forced-recovery-deletes-replicas](restore-across-forced-recovery-deletes-replicas.md) | Later nodes replace a restore from before a forced recovery |
 | [restore-merges-two-logs](restore-merges-two-logs.md) | A restored replica appended a later log to its own |
 | [restored-files](restored-files.md) | One empty and one restored disk lost writes silently |
 | [restored-node-awaits-removed-voters](restored-node-awaits-removed-voters.md) | A restored node waited for removed voters |
@@ -405,8 +407,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvage-abandoned-history](salvage-abandoned-history.md) | A salvage preferred a history that the node had abandoned |
 | [salvage-between-relocations](salvage-between-relocations.md) | A relocation directly after a salvage blocked the start |
 | [salvage-damaged-header](salvage-damaged-header.md) | A damaged header made a second salvage omit a replaced log |
-| [salvage-discarded-state-after-gap](salvage-discarded-state-after-gap.md) | A second salvage selected a discarded stored state |
 | [salvage-discarded-state](salvage-discarded-state.md) | A second salvage replaced new writes with a discarded stored state |
+| [salvage-discarded-state-after-gap](salvage-discarded-state-after-gap.md) | A second salvage selected a discarded stored state |
 | [salvage-gap-before-later-term](salvage-gap-before-later-term.md) | A second salvage restored entries that the first discarded |
 | [salvage-log-precedence](salvage-log-precedence.md) | A second salvage preferred a discarded history to a peer's log |
 | [salvage-moved-shard](salvage-moved-shard.md) | A salvage revived a shard that had moved away |
@@ -463,6 +465,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [starved-open](starved-open.md) | Newer opens starved the oldest of a short queue |
 | [stop-after-stream-end-keeps-approval](stop-after-stream-end-keeps-approval.md) | A Stop after the stream's end kept an earlier approval |
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
+| [stop-before-start-misses-workflow](stop-before-start-misses-workflow.md) | A Stop before the backend has stored the answer reaches only the page |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
 | [stop-ends-approval-before-system-message](stop-ends-approval-before-system-message.md) | An early Stop of an answer to a system message ends an earlier approval |
@@ -476,6 +479,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stopped-root-hides-resumed-history](stopped-root-hides-resumed-history.md) | Two histories accepted writes while the resumed one's relay root was stopped |
 | [stopped-tool-stays-open](stopped-tool-stays-open.md) | Stop left an approved tool call without a result |
 | [stored-text-resend](stored-text-resend.md) | A resend of stored text got 400 |
+| [stream-ownership](stream-ownership.md) | Which execution owns a stream |
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
 | [tail-drops-records-of-deleted-stream](tail-drops-records-of-deleted-stream.md) | `tail` dropped the received records of a deleted stream |
@@ -495,8 +499,8 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [ttl-behind-small-appends](ttl-behind-small-appends.md) | A stream expired while its reader's client queued many small appends |
 | [ttl-during-node-pause](ttl-during-node-pause.md) | A stream expired under a reader with a backlog while its node was paused |
 | [ttl-during-upload](ttl-during-upload.md) | A stream expired while its reader's client uploaded a large record |
-| [ttl-grace-period-regressions](ttl-grace-period-regressions.md) | The TTL grace period began too late, and delayed too much |
 | [ttl-grace-period](ttl-grace-period.md) | Leaders postpone the end of a TTL while a node is behind |
+| [ttl-grace-period-regressions](ttl-grace-period-regressions.md) | The TTL grace period began too late, and delayed too much |
 | [ttl-held-pages](ttl-held-pages.md) | Pages that waited for a TTL renewal |
 | [ttl-live-read](ttl-live-read.md) | A caught-up reader lost a large record to the next delete |
 | [ttl-renewal-by-reads](ttl-renewal-by-reads.md) | Reads that did not restart a TTL |
