@@ -29,23 +29,11 @@ the TTL of an indexed stream when it ends. The fingerprints of a client that has
 because the largest client would still lose streams.
 
 **Cost.** Up to 1/16 of the heap, which fits two compact standbys for each reader that a node of that heap admits. Beyond that, about one million per GiB, a node still refuses.
-Unlike a full standby, a compact one has no effect on a follower.
+`RequestMemoryTest.standbysOfOneConnectionLeaveCapacityForAnother` expects that failure. Unlike a full standby, a compact one has no effect on a follower.
 
 **Tests.** `TtlOverloadTest.compactStandbyKeepsItsStreamOnlyWhileTheClientIsLive` and `ConnectionBudgetTest.compactStandbysHaveASeparatePool`.
 On real processes with 40,000 idle readers, 10 of 24 streams expired without the fix, and none with it.
 
-## Both pools full
-
-By the code, a refused standby left no state, so its stream expired under a reader with a backlog during a pause of the leader. A simulation confirmed it.
-
-**Fix.** The node adds the stream to `RefusedStandbyFilter`, a Bloom filter with two generations of 3 minutes. Its leaders postpone the end of a TTL while the filter
-contains the stream, and the client resends the standby within a minute of each refusal. A restart of the TTL was rejected, because a false positive would add a whole TTL.
-A connection's limit on subscriptions, which also refused standbys, no longer applies to them.
-
-**Cost.** Up to 2 MiB after a refusal. Such a stream expires up to 6.5 minutes after its reader has left, and its other deadlines wait with an overdue TTL.
-False positives delay other streams too: by calculation, 3% per generation at one million refused streams, and most at ten million.
-
-**Limits.** A backlog delays the refusal, and so the resend. One of over 2 minutes can outlast the filter's entry.
-
-**Test.** `TtlOverloadTest.refusedStandbyKeepsItsStreamForAtMostSixMinutes`. It replaces a test that expected a full pool to admit a standby.
-`refusedStandbyKeepsItsStreamDuringALongBacklog` expects the remaining failure. Neither case was run on real processes.
+**Tried and undone.** A Bloom filter of 2 MiB recorded the refused standbys, and postponed their streams' expiry by up to 6.5 minutes. It passed in the simulation.
+A third independent model-run test saturated it with 12 million standbys from one read token. Then 90 of 100 streams outside that token's grant outlived
+a TTL of 2 s by five minutes. A limit on the set bits prevents that, but the filter then covers only about 175,000 more streams.

@@ -370,17 +370,12 @@ final class Leader {
     if (stream.name.startsWith(ReservedNames.PREFIX)) {
       return false;
     }
-    long deadlineMs = speculative.getNextDeadlineMs();
-    // A restart would let a false positive add a whole TTL, which may last days.
-    if (ttlProtection.standbyIndex().mayHaveRecentRefusal(stream.name, context.loop.nanoTime())) {
-      deadlineScanner.scheduleRescan(deadlineMs, nowMs + TtlGracePeriod.MAX_DURATION_MS);
-      return true;
-    }
     long graceMs = ttlProtection.gracePeriod().measureDurationMs();
     if (speculative.getRemainingTtlMs(nowMs) + graceMs <= 0) {
       return false;
     }
     // Without a further delay, the grace period decreases as fast as the overdue time increases.
+    long deadlineMs = speculative.getNextDeadlineMs();
     deadlineScanner.scheduleRescan(deadlineMs, nowMs + graceMs / 2);
     overdueScanner.scheduleRescan(deadlineMs, deadlineMs);
     return true;

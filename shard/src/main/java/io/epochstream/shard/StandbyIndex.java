@@ -11,8 +11,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 public final class StandbyIndex {
   private final Long2IntOpenHashMap countsByFingerprint = new Long2IntOpenHashMap();
 
-  private final RefusedStandbyFilter refusals = new RefusedStandbyFilter();
-
   public static long computeFingerprint(String stream) {
     return Hashing.sipHash24().hashUnencodedChars(stream).asLong();
   }
@@ -25,16 +23,6 @@ public final class StandbyIndex {
     if (countsByFingerprint.addTo(fingerprint, -1) == 1) {
       countsByFingerprint.remove(fingerprint);
     }
-  }
-
-  /** Records a standby that fit no pool. Its client resends it a minute after the refusal. */
-  public synchronized void recordRefusal(String stream, long nowNanos) {
-    refusals.addFingerprint(computeFingerprint(stream), nowNanos);
-  }
-
-  /** Returns true for 3 to 6 minutes after {@link #recordRefusal}, with false positives. */
-  synchronized boolean mayHaveRecentRefusal(String stream, long nowNanos) {
-    return refusals.mayContainFingerprint(computeFingerprint(stream), nowNanos);
   }
 
   public synchronized boolean containsStream(String stream) {

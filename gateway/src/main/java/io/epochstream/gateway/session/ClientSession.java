@@ -259,7 +259,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
     }
     Response.Refused refusal =
-        kind == SubscriptionKind.STANDBY || subscriptions.size() < MAX_SUBSCRIPTIONS
+        subscriptions.size() < MAX_SUBSCRIPTIONS
             ? group.validator.validateStreamName(stream)
             : new Response.Refused(
                 ErrorCode.OVERLOADED,

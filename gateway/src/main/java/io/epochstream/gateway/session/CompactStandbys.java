@@ -45,7 +45,6 @@ final class CompactStandbys {
   boolean tryAddStandby(long subscriptionId, String stream) {
     if (fingerprintsById.size() >= MAX_STANDBYS
         || !account.tryAddCompactStandbyBytes(STANDBY_BYTES)) {
-      index.recordRefusal(stream, loop.nanoTime());
       return false;
     }
     if (fingerprintsById.isEmpty()) {

@@ -353,44 +353,6 @@ class TtlOverloadTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void compactStandbyKeepsItsStreamOnlyWhileTheClientIsLive(boolean closesClient) {
-    SimulatedClient host = cluster.addClient("reader");
-    ClusterChannel channel = pauseLeaderUnderBacklog(host, /* admitsCompactStandbys= */ true);
-    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
-
-    if (closesClient) {
-      host.loop.execute(channel::close);
-    } else {
-      cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
-    }
-    cluster.runFor(Duration.ofSeconds(closesClient ? 9 : 14));
-    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
-  }
-
-  @Test
-  void refusedStandbyKeepsItsStreamForAtMostSixMinutes() {
-    SimulatedClient host = cluster.addClient("reader");
-    ClusterChannel channel = pauseLeaderUnderBacklog(host, /* admitsCompactStandbys= */ false);
-    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
-
-    host.loop.execute(channel::close);
-    cluster.runFor(Duration.ofMinutes(6));
-    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
-  }
-
-  @Test
-  void refusedStandbyKeepsItsStreamDuringALongBacklog() throws Exception {
-    pauseLeaderUnderBacklog(cluster.addClient("reader"), /* admitsCompactStandbys= */ false);
-    cluster.runFor(Duration.ofMinutes(6));
-    Response response = describeStream(EXPIRING);
-
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader whose standbys are refused",
-        () -> assertThat(response).isInstanceOf(Response.Described.class));
-  }
-
-  /** Returns the channel of a reader for which no node has admitted a full standby. */
-  private ClusterChannel pauseLeaderUnderBacklog(
-      SimulatedClient host, boolean admitsCompactStandbys) {
     cluster.network.setMemoryAccount(
         new MemoryAccount() {
           @Override
@@ -402,12 +364,8 @@ class TtlOverloadTest {
           public boolean tryAddStandbyBytes(long byteCount) {
             return false;
           }
-
-          @Override
-          public boolean tryAddCompactStandbyBytes(long byteCount) {
-            return admitsCompactStandbys;
-          }
         });
+    SimulatedClient host = cluster.addClient("reader");
     BackloggedNetwork network = new BackloggedNetwork(host, /* hasSmallFrames= */ false);
     ClusterChannel channel =
         new RoutingChannel(host.loop, network, cluster.seeds, ChannelOptions.DEFAULT);
@@ -419,7 +377,15 @@ class TtlOverloadTest {
 
     findNode(GroupStatus.Role.LEADER).getProcess().setPaused(true);
     cluster.runFor(Duration.ofSeconds(45));
-    return channel;
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
+
+    if (closesClient) {
+      host.loop.execute(channel::close);
+    } else {
+      cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
+    }
+    cluster.runFor(Duration.ofSeconds(closesClient ? 9 : 14));
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
   }
 
   /** Describes the stream 5 s after the end of its TTL. */
