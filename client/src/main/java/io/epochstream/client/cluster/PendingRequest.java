@@ -246,7 +246,8 @@ final class PendingRequest {
         default -> false;
       };
     }
-    // A refused open, append or prepare fails its attempt, whose records therefore never commit.
+    // A refused open, append or prepare fails its attempt, unless the commit is already queued.
+    // RequestQueue handles that case.
     return request instanceof IncarnationCommand;
   }
 

@@ -118,9 +118,20 @@ final class RequestQueue implements Iterable<PendingRequest> {
     if (successorCount > 0 && indicatesMissingPredecessor(ownRefusal.code())) {
       return request.qualifyFailure(requireNonNull(predecessorFailure));
     }
-    return request.mayTakeEffectDespite(ownRefusal.code())
+    return request.mayTakeEffectDespite(ownRefusal.code()) || mayHaveCommitted(request)
         ? request.qualifyFailure(ownRefusal)
         : ownRefusal;
+  }
+
+  /**
+   * Returns whether {@code request} is an open, append or prepare whose unanswered copy may have
+   * applied together with its attempt's commit. The leader then refuses the resent copy.
+   */
+  private boolean mayHaveCommitted(PendingRequest request) {
+    return request.maybeApplied
+        && request.getRequest() instanceof Command.AttemptCommand command
+        && !(command instanceof Command.Commit || command instanceof Command.Abort)
+        && hasCommit(command.attempt());
   }
 
   private static boolean indicatesMissingPredecessor(ErrorCode code) {

@@ -2,11 +2,13 @@ package io.epochstream.client.cluster;
 
 import static io.epochstream.client.cluster.TestMessages.APPEND;
 import static io.epochstream.client.cluster.TestMessages.COMMIT;
+import static io.epochstream.client.cluster.TestMessages.OPEN;
 import static io.epochstream.client.cluster.TestMessages.STREAM;
 import static io.epochstream.client.cluster.TestMessages.createRefusal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
@@ -24,10 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A resend must neither change the order of commands, nor hide an earlier copy's effect. */
 class ResendSafetyTest {
+  private static final Command PREPARE =
+      new Command.Prepare(OPEN.attempt(), /* recordCount= */ 1, /* close= */ true);
   private static final long INCARNATION = 7;
   private static final StreamInfo INFO =
       new StreamInfo(STREAM, INCARNATION, "text/plain", 0, 0, false, null, Expiry.NEVER, "", 0, 0);
@@ -200,14 +206,46 @@ class ResendSafetyTest {
 
   @Test
   void refusalThatDescribesTheAttemptStaysDefinite() {
-    shard.sendRequests(APPEND, COMMIT);
+    AttemptId otherAttempt =
+        new AttemptId(STREAM, "other", OPEN.attempt().epoch(), OPEN.attempt().writer());
+    shard.sendRequests(APPEND, PREPARE, new Command.Commit(otherAttempt));
     shard.electLeader(2);
+    Response fenced = createRefusal(ErrorCode.FENCED);
+    shard.getLeader().sendResponses(fenced, fenced, createRefusal(ErrorCode.OUTCOME_CONFLICT));
+    assertThat(shard.results)
+        .map(TestMessages::getErrorCode)
+        .containsExactly(ErrorCode.FENCED, ErrorCode.FENCED, ErrorCode.OUTCOME_CONFLICT);
+  }
+
+  /** The first leader applied all four commands, so the next one refuses the resent writes. */
+  @ParameterizedTest
+  @EnumSource(names = {"FENCED", "STREAM_CLOSED"})
+  void resentWritesOfACommittedAttemptGetNoDefiniteRefusal(ErrorCode code) {
+    shard.sendRequests(OPEN, APPEND, PREPARE, COMMIT);
+    shard.electLeader(2);
+    Response refusal = createRefusal(code);
+    Response committed = new Response.Committed(/* offset= */ 0, /* recordCount= */ 1);
+    shard.getLeader().sendResponses(refusal, refusal, refusal, committed);
+    assertThat(shard.results).hasSize(4).endsWith(committed);
+    assertThat(shard.results.subList(0, 3))
+        .map(TestMessages::getErrorCode)
+        .containsOnly(ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, FENCED", "true, UNAVAILABLE"})
+  void pipelinedCommitOfAFencedAttemptGetsADefiniteRefusal(
+      boolean isResent, ErrorCode expectedAppendCode) {
+    shard.sendRequests(APPEND, COMMIT);
+    if (isResent) {
+      shard.electLeader(2);
+    }
     shard
         .getLeader()
         .sendResponses(createRefusal(ErrorCode.FENCED), createRefusal(ErrorCode.OUTCOME_CONFLICT));
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)
-        .containsExactly(ErrorCode.FENCED, ErrorCode.OUTCOME_CONFLICT);
+        .containsExactly(expectedAppendCode, ErrorCode.OUTCOME_CONFLICT);
   }
 
   @Test
