@@ -21,7 +21,7 @@ after the response. The gateway cannot know whether a pipelined request is still
 Tests: `HttpConnectionTest.pipelinedAppendBehindAnAbandonedOneIsNotSent` and `pipelinedDeleteBehindABatchWithAnAbandonedCommitIsNotSent`.
 
 **Still open.** The copy can apply after a command that the caller issues after the failure. `AbandonedCommandTest` is the expected failure.
-`Producer-Seq` or `Stream-Seq` prevents it for appends. None of these options was built:
+`Producer-Seq` or `Stream-Seq` prevents it for appends. Of these options, only the reset was built:
 
 | Option | Assessment |
 | --- | --- |
@@ -29,3 +29,14 @@ Tests: `HttpConnectionTest.pipelinedAppendBehindAnAbandonedOneIsNotSent` and `pi
 | Reset the connection before reporting the failure | It discards only what the sender's kernel still holds, not a copy at a paused leader, a relay or a proxy. It also makes the results of all other commands on that connection unknown |
 | A sequence number per client, which the shard checks | It needs replicated state per client. Requests through two gateways have no common client |
 | Each command has a deadline on the leader's clock, and its failure is reported only after it | It covers all callers, given a bound on clock drift. It changes the client protocol and the relay, and every failure then takes the whole timeout. The most promising |
+
+**Attempt: reset the connection.** When `RequestPipeline` abandoned a create, a plain append without a producer or a delete without an incarnation on a connection that had been
+silent for 3 s, it first closed that connection with `SO_LINGER` 0. Each run appended 0, then 1 during the fault, then 2 after the failure of 1.
+
+| Run | Result |
+| --- | --- |
+| Three node processes, HTTP appends, nftables drops the gateway's packet with append 1 | 0.2.0 stored 0, 2, 1 on three of three streams. With the reset, all three stored 0, 2 |
+| `AbandonedCommandTest`, with a simulated reset that ends retransmissions | Append 1 did not apply |
+| The same, but the link holds the packets, as a proxy does | Append 1 still applied after append 2 |
+
+The reset was not kept. It covers only packet loss on a silent connection, and it was not tested with TLS, failovers or random fault schedules.
