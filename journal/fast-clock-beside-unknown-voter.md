@@ -11,9 +11,19 @@ Smaller steps do not move the bound, so one slow clock cannot lower it gradually
 **Cost.** After a majority was behind, one clock that stays behind beside an unknown one keeps the wall clock behind.
 
 **Open.** If the voter is unknown before the correction is logged, the fast clock still sets the wall clock. The readings equal those after 28 minutes of downtime with the
-other clock 30 minutes behind. Bounding the forward step would admit zombies after longer downtime, so it was not done. The fix left to try is to fence with
-the substitute clock without ever confirming it. That needs a new kind of log entry, and only shortens the effect.
+other clock 30 minutes behind. Bounding the forward step would admit zombies after longer downtime, so it was not done. The shard now fences with
+the substitute clock [without ever confirming it](slow-clock-after-majority-error.md), which only shortens the effect.
 
 **Undone.** The fix [admitted zombies](slow-clock-after-majority-error.md), so the whole bug is open again.
+
+**Further attempts.** Two other rules in `WallClockRecorder` ran against the 13 cases of `UnknownVoterClockTest`, and not on real processes. Neither was kept.
+
+| Rule | Valid attempts | Zombies |
+| --- | --- | --- |
+| Take the lower known clock | Accepted in all four expected failures | Admitted in five cases. In a sixth, a slow clock gave a valid attempt `INVALID_REQUEST` |
+| Take it only within 2 s of the confirmed offset | Accepted in one of the four | Admitted when the slow clock's error equals the downtime |
+
+One clock that is 60 s ahead gives the same readings as 60 s of downtime with the other clock 60 s behind. A `startedAtMs` between the two readings at the delete
+is valid in the first case and a zombie in the second, so no rule on these readings answers both correctly.
 
 **Test.** `UnknownVoterClockTest.fastClockDoesNotReplaceALoggedCorrection` and `fastClockDoesNotReplaceAnUnloggedCorrection`, both expected failures.
