@@ -1052,3 +1052,18 @@ test("a call that is stopped before startAnswer succeeds stays ended after a rel
     expect(startAnswer.mock.lastCall[0].continuedMessage.parts).toMatchObject([STOPPED_PART]),
   );
 });
+
+test("a stop while findAnswer is in flight runs no tool call of that answer", async () => {
+  const onToolCall = vi.fn();
+  const findAnswer = () => startClosedAnswer([START_STEP, CALL, FINISH_STEP, FINISH]);
+  const findAnswerMock = vi.fn(findAnswer).mockImplementationOnce(() => {
+    chat.transport.markAnswerStopped(chat.id);
+    return findAnswer();
+  });
+  const chat = createPlainChat({ client, findAnswer: findAnswerMock }, { onToolCall });
+  await chat.resumeStream();
+  expect(onToolCall).not.toHaveBeenCalled();
+  expect(getToolStates(chat)).toEqual(["output-error"]);
+  await chat.resumeStream();
+  expect(onToolCall).toHaveBeenCalledOnce();
+});

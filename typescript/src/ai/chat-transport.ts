@@ -169,6 +169,7 @@ export class EpochStreamChatTransport<
 
   async reconnectToStream(request: ReconnectRequest): Promise<ReadableStream<Chunk> | null> {
     const findAnswer = () => this.#options.findAnswer?.(request) ?? null;
+    const previousStoppedIds = this.#answerStates.get(request.chatId)?.stoppedApprovalIds;
     const answer = await this.#callBackend("findAnswer", request.abortSignal, findAnswer);
     if (!answer) {
       return null;
@@ -177,7 +178,12 @@ export class EpochStreamChatTransport<
     let state = this.#answerStates.get(request.chatId);
     if (state?.stream !== answer.stream) {
       const messages = this.#options.getMessages?.(request.chatId) ?? [];
+      const { isStopRequested, stoppedApprovalIds } = state ?? {};
       state = { ...createAnswerState(messages, answer.continuedMessage ?? undefined), stream: answer.stream };
+      // Every stop assigns a new set. A stop during `findAnswer` applies to the answer that it returns.
+      if (isStopRequested && stoppedApprovalIds !== previousStoppedIds) {
+        state = { ...state, isStopRequested, stoppedApprovalIds };
+      }
       this.#answerStates.set(request.chatId, state);
     }
     if (answer.isStopped) {
