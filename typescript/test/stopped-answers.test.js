@@ -1067,3 +1067,28 @@ test("a stop while findAnswer is in flight runs no tool call of that answer", as
   await chat.resumeStream();
   expect(onToolCall).toHaveBeenCalledOnce();
 });
+
+test("a replay of a stopped answer without an abort chunk runs no tool call", async () => {
+  const answer = await startClosedAnswer([START_STEP, CALL, FINISH_STEP, FINISH]);
+  const onToolCall = vi.fn();
+  const findAnswer = () => ({ ...answer, isStopped: true });
+  const chat = createPlainChat({ client, findAnswer }, { onToolCall });
+  await chat.resumeStream();
+  expect(onToolCall).not.toHaveBeenCalled();
+  expect(getToolStates(chat)).toEqual(["output-error"]);
+});
+
+test("a replay of a stopped answer restores the page's result from a later abort chunk", async () => {
+  const stream = `stopped/${crypto.randomUUID()}`;
+  await commitRecords(client, stream, [0, 1, 1], [START_STEP, CALL, FINISH_STEP, FINISH]);
+  const onToolCall = vi.fn();
+  const chat = createPlainChat({ client, findAnswer: () => ({ stream, isStopped: true }) }, { onToolCall });
+  const replay = chat.resumeStream();
+  await vi.waitFor(() => expect(getToolStates(chat)).toHaveLength(1), { timeout: 10_000 });
+  const toolResults = [{ toolCallId: "call", offset: 1, output: "paid" }];
+  await commitRecords(client, stream, [0, 2, 1], [{ type: "abort", toolResults }], { close: true });
+  await replay;
+  expect(onToolCall).not.toHaveBeenCalled();
+  expect(chat.lastMessage.parts.at(-1)).toMatchObject({ state: "output-available", output: "paid" });
+  expect(chat.lastMessage.parts.at(-1).errorText).toBeUndefined();
+});

@@ -187,7 +187,7 @@ export class EpochStreamChatTransport<
       this.#answerStates.set(request.chatId, state);
     }
     if (answer.isStopped) {
-      // `isStopRequested` would end the calls whose results the `abort` chunk has yet to restore.
+      state.isStopRequested = true;
       state.stoppedApprovalIds ??= new Set(this.#getRespondedApprovalIds(request.chatId));
     }
     return this.#openAnswer(answer, state, true, request);

@@ -80,7 +80,16 @@ export class ChunkSequencer {
       this.#preview = undefined;
     }
     const newChunks = this.#state.committed.slice(committedCount);
-    this.#pageResults = this.#pageResults.concat(newChunks.flatMap(readPageResults));
+    const newPageResults = newChunks.flatMap(readPageResults);
+    this.#pageResults = this.#pageResults.concat(newPageResults);
+    // `isStopRequested()` can end a call in an earlier event than the `abort` chunk that has its result.
+    const endedCallResults = newPageResults.filter(
+      ({ toolCallId, offset = committedCount }) =>
+        offset < committedCount &&
+        !this.#deliveredCalls.has(toolCallId) &&
+        offset === this.#findOffset((record) => "toolCallId" in record && record.toolCallId === toolCallId),
+    );
+    newChunks.unshift(...endedCallResults.map(convertPageResult));
     const stoppedCalls = findStoppedCalls(newChunks);
     for (const call of stoppedCalls) {
       insertResultBeforeIdReuse(newChunks, call, (result) => this.#restorePageResult(result, call));
