@@ -49,6 +49,8 @@ final class CompletionInterceptor implements ClientInterceptor {
   private final Cache<ByteString, PolledWorkflowTask> workflowTasks =
       CacheBuilder.newBuilder().expireAfterWrite(WORKFLOW_TASK_RETENTION).build();
 
+  private volatile boolean hasInterceptedCall;
+
   CompletionInterceptor(
       WorkflowStreams streams, OutputRegistry outputs, PreparedActivities activities) {
     this.streams = streams;
@@ -59,7 +61,12 @@ final class CompletionInterceptor implements ClientInterceptor {
   @Override
   public <Q, R> ClientCall<Q, R> interceptCall(
       MethodDescriptor<Q, R> method, CallOptions options, Channel next) {
+    hasInterceptedCall = true;
     return new InterceptedCall<>(next.newCall(method, options));
+  }
+
+  boolean hasInterceptedCall() {
+    return hasInterceptedCall;
   }
 
   private Object stampRequest(Object request) {

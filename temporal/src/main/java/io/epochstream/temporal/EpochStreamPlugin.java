@@ -62,7 +62,13 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     PreparedActivities activities = new PreparedActivities(streams);
     completions = new CompletionInterceptor(streams, outputs, activities);
     outputInterceptor =
-        new OutputInterceptor(earlyResumption, streams, outputs, activities, builder.objectMapper);
+        new OutputInterceptor(
+            earlyResumption,
+            streams,
+            outputs,
+            activities,
+            builder.objectMapper,
+            this::checkCompletionsIntercepted);
   }
 
   /** Starts a builder for the cluster at {@code url}, with commas between several nodes. */
@@ -95,6 +101,17 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   public String getStreamName(WorkflowClient workflowClient, WorkflowExecution execution) {
     return streams.getStreamName(
         new RunReference(workflowClient.getOptions().getNamespace(), execution));
+  }
+
+  /**
+   * A started worker polls before it runs a task, so {@link #completions} has intercepted a call
+   * unless it was removed. The stubs' options cannot tell a removed interceptor from a wrapped one.
+   */
+  private void checkCompletionsIntercepted() {
+    checkState(
+        !started.get() || completions.hasInterceptedCall(),
+        "a later plugin removed the gRPC interceptor of EpochStreamPlugin; it must call"
+            + " addGrpcClientInterceptor instead of setGrpcClientInterceptors");
   }
 
   private WorkflowServiceStubs getService() {

@@ -14,17 +14,22 @@ final class OutputInterceptor extends WorkerInterceptorBase {
   private final PreparedActivities activities;
   private final ObjectMapper objectMapper;
 
+  /** Runs in each write, and throws if the worker cannot commit records. */
+  private final Runnable configurationCheck;
+
   OutputInterceptor(
       EarlyResumption earlyResumption,
       WorkflowStreams streams,
       OutputRegistry outputs,
       PreparedActivities activities,
-      ObjectMapper objectMapper) {
+      ObjectMapper objectMapper,
+      Runnable configurationCheck) {
     this.earlyResumption = earlyResumption;
     this.streams = streams;
     this.outputs = outputs;
     this.activities = activities;
     this.objectMapper = objectMapper;
+    this.configurationCheck = configurationCheck;
   }
 
   @Override
@@ -38,6 +43,7 @@ final class OutputInterceptor extends WorkerInterceptorBase {
   }
 
   private byte[] serializeRecord(Object record) {
+    configurationCheck.run();
     try {
       return objectMapper.writeValueAsBytes(record);
     } catch (JsonProcessingException e) {
