@@ -65,6 +65,7 @@ final class WorkflowStreams implements AutoCloseable {
   private final StreamLocator workflowTaskLocator;
 
   private final PendingActivityReader pendingActivities;
+  private final UnaryOperator<String> streamNamer;
   private final boolean separateChildStreams;
 
   /** The resolver repeats the work that this executor discards. */
@@ -104,6 +105,7 @@ final class WorkflowStreams implements AutoCloseable {
     this.locator = new StreamLocator(client, history, streamNamer);
     this.workflowTaskLocator = new StreamLocator(client, history, streamNamer, new WaitLimiter());
     this.pendingActivities = new PendingActivityReader(history);
+    this.streamNamer = streamNamer;
     this.separateChildStreams = separateChildStreams;
   }
 
@@ -264,8 +266,7 @@ final class WorkflowStreams implements AutoCloseable {
     }
     // A reset run continues a stream that its base run claimed after the reset point.
     if (stamp.precedesReset()
-        && locator
-            .findStream(run)
+        && findChildStream(locator, run)
             .filter(stream -> !locator.isStreamOfLaterReset(stream, run))
             .isPresent()
         && usesOwnStream(locator, run)) {
@@ -320,9 +321,20 @@ final class WorkflowStreams implements AutoCloseable {
         || !HistoryReader.findRetained(() -> locator.hasReachedEnd(run)).orElse(true);
   }
 
+  /** Returns empty if {@code streamNamer} rejects the id of {@code child}, as in every process. */
+  private Optional<StreamInfo> findChildStream(StreamLocator locator, RunReference child) {
+    String name;
+    try {
+      name = streamNamer.apply(child.workflowId());
+    } catch (RuntimeException e) {
+      return Optional.empty();
+    }
+    return name == null ? Optional.empty() : locator.findStream(child);
+  }
+
   /** Ignores the empty stream of an ended child, which a resolver creates for any reader. */
   private boolean usesOwnStream(StreamLocator locator, RunReference child) {
-    StreamInfo stream = locator.findStream(child).orElse(null);
+    StreamInfo stream = findChildStream(locator, child).orElse(null);
     if (stream == null) {
       return false;
     }
