@@ -22,6 +22,8 @@ final class SpareFiles {
   /** A filled file only saves time, so it takes at most one part in this many of the free space. */
   private static final int MIN_FREE_SPACE_FACTOR = 16;
 
+  private static final long LOW_FREE_BYTES = 1L << 30;
+
   private static final String SUFFIX = ".spare";
   private static final int FILL_BYTES = 256 << 10;
 
@@ -72,25 +74,26 @@ final class SpareFiles {
 
   /**
    * Durably takes {@code segment} out of the log, then runs {@code callback}. Its file is kept if
-   * there are fewer than {@code maxCount} spare ones.
+   * there are fewer than {@code maxCount} spare ones. With little free space, only one is kept.
    */
   void recycleSegment(Segment segment, int maxCount, Runnable callback) {
-    boolean isKept = names.size() < maxCount;
+    int spareCount = names.size();
     String spareName = segment.basePosition + SUFFIX;
     executor.submit(
         () -> {
           segment.closeFiles();
+          boolean isKept = spareCount < (disk.getFreeBytes() < LOW_FREE_BYTES ? 1 : maxCount);
           if (isKept) {
             disk.renameFile(segment.getFileName(), spareName);
           } else {
             disk.deleteFile(segment.getFileName());
           }
           disk.syncDirectory();
-          return spareName;
+          return isKept;
         },
-        name -> {
-          if (isKept && !names.contains(name)) {
-            names.add(name);
+        isKept -> {
+          if (isKept && !names.contains(spareName)) {
+            names.add(spareName);
           }
           callback.run();
         });
