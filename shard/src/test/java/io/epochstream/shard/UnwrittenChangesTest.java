@@ -1,6 +1,7 @@
 package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -14,13 +15,17 @@ import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.testsupport.KnownIssues;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The memory and disk space that applied changes need until the store has them. */
 class UnwrittenChangesTest {
@@ -73,33 +78,36 @@ class UnwrittenChangesTest {
         .isEqualTo(ErrorCode.STORAGE_FULL);
   }
 
-  /** The rows take 12 MiB in the memtable, and 1 MiB after a flush. The disk has 16 MiB free. */
+  /** The rows take 12 MiB in the memtable, and 1 MiB after a flush. */
   @Test
   void overwrittenRowsDoNotCountAsUsedDiskSpace(@TempDir Path directory) throws Exception {
-    ShuffledLoop loop = new ShuffledLoop(new Random(1), TestShard.START_MS);
     try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
       for (int i = 0; i < 12; i++) {
         store.write(List.of(new Mutation.Put(Table.STATE, new byte[1], new byte[1 << 20])));
       }
-      List<Long> measurements = new ArrayList<>();
 
-      new ShardContext(
-              loop,
-              store,
-              loop.writeExecutor,
-              loop.readExecutor,
-              loop.readExecutor,
-              ReplicaSettings.DEFAULT,
-              () -> 16L << 20)
-          .measureFreeSpace(measurements::add);
-      while (measurements.isEmpty()) {
-        assertThat(loop.runStep()).isTrue();
-      }
-
-      assertThat(measurements.get(0)).isBetween((4L << 20) - (64 << 10), 16L << 20);
+      long availableBytes = measureFreeBytes(store, directory, 10L << 20);
       KnownIssues.expectFailure(
           "An almost full node refuses a small backlog that fits",
-          () -> assertThat(measurements.get(0)).isGreaterThan(14L << 20));
+          () -> assertThat(availableBytes).isCloseTo(9L << 20, within(64L << 10)));
+      assertThat(measureFreeBytes(store, directory, 16L << 20))
+          .isCloseTo(15L << 20, within(64L << 10));
+    }
+  }
+
+  /** The rows take 12 MiB before and after a flush, which does not fit into 10 MiB. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "16, true", "100, false"})
+  void rowsWithDistinctKeysCountAsUsedDiskSpace(
+      long freeMebibytes, boolean expectsFlush, @TempDir Path directory) {
+    try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
+      for (byte key = 0; key < 12; key++) {
+        store.write(List.of(new Mutation.Put(Table.STATE, new byte[] {key}, new byte[1 << 20])));
+      }
+
+      assertThat(measureFreeBytes(store, directory, freeMebibytes << 20))
+          .isCloseTo((freeMebibytes - 12) << 20, within(64L << 10));
+      assertThat(sumTableFileBytes(directory) > 0).isEqualTo(expectsFlush);
     }
   }
 
@@ -153,6 +161,32 @@ class UnwrittenChangesTest {
 
       assertThat(context.isDiskExhausted()).isTrue();
     }
+  }
+
+  /**
+   * Measures a disk of {@code capacityBytes} that holds only the SST files in {@code directory}.
+   */
+  private static long measureFreeBytes(KeyValueStore store, Path directory, long capacityBytes) {
+    ShuffledLoop loop = new ShuffledLoop(new Random(1), TestShard.START_MS);
+    List<Long> measurements = new ArrayList<>();
+    new ShardContext(
+            loop,
+            store,
+            loop.writeExecutor,
+            loop.readExecutor,
+            loop.readExecutor,
+            ReplicaSettings.DEFAULT,
+            () -> capacityBytes - sumTableFileBytes(directory))
+        .measureFreeSpace(measurements::add);
+    while (measurements.isEmpty()) {
+      assertThat(loop.runStep()).isTrue();
+    }
+    return measurements.get(0);
+  }
+
+  private static long sumTableFileBytes(Path directory) {
+    File[] files = directory.toFile().listFiles((parent, name) -> name.endsWith(".sst"));
+    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   private static void writeRecords(TestShard shard, long totalBytes) {
