@@ -17,6 +17,7 @@ import java.net.HttpURLConnection;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -216,12 +217,26 @@ final class TailCommand implements Callable<Integer> {
     ArrayNode values = fields.putArray("records");
     for (String record : records) {
       if (contentKind == ContentKind.JSON) {
-        values.addRawValue(new RawValue(record));
+        values.addRawValue(new RawValue(escapeNonAscii(record)));
       } else {
         values.add(record);
       }
     }
     options.printResult(fields, "");
+  }
+
+  /** Preserves the value of {@code json}, where non-ASCII characters occur only in strings. */
+  private static String escapeNonAscii(String json) {
+    StringBuilder escaped = new StringBuilder(json.length());
+    for (int i = 0; i < json.length(); i++) {
+      char codeUnit = json.charAt(i);
+      if (codeUnit > 0x7F) {
+        escaped.append("\\u").append(HexFormat.of().toHexDigits(codeUnit));
+      } else {
+        escaped.append(codeUnit);
+      }
+    }
+    return escaped.toString();
   }
 
   private static ContentKind parseContentKind(JsonNode fields) {

@@ -62,6 +62,23 @@ class AdminCommandsTest {
     return output.toString();
   }
 
+  /** In the POSIX locale, Java 17 prints {@code ?} for each character outside ASCII. */
+  @Test
+  void jsonTailEscapesNonAsciiText() throws Exception {
+    try (EpochStreamClient client =
+        EpochStreamClient.builder().url(cluster.getUrls().get(0)).build()) {
+      var writer = client.openAttempt("non-ascii", new Epoch(0, 1, 1), Instant.now());
+      writer.append("\"café\"");
+      writer.prepare();
+      writer.commit();
+    }
+
+    String output = runCommand(0, "tail non-ascii --json --no-follow");
+
+    assertThat(OutputOptions.MAPPER.readTree(output).at("/records/0").asText()).isEqualTo("café");
+    assertThat(output).matches("\\p{ASCII}*");
+  }
+
   @Test
   void commitsReadsTrimsClosesAndDeletesStream() throws IOException {
     try (EpochStreamClient client =
