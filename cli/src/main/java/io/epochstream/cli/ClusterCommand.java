@@ -287,6 +287,12 @@ final class ClusterCommand {
         // The map may predate the join of a node that it lacks.
         continue;
       }
+      for (NodeStatus node : nodes) {
+        // A settled status has the controller's map, which includes the accepted change.
+        if (status.settled() && !status.mapStale() && node.state() == NodeRecord.State.ACTIVE) {
+          throw new IOException("the change was canceled: node " + node.id() + " is ACTIVE");
+        }
+      }
       Progress progress =
           new Progress(
               nodeIds,

@@ -2,6 +2,7 @@ package io.epochstream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstream.controller.ClusterHealth;
@@ -71,6 +72,49 @@ final class RemovalProgressTest {
     assertThat(output.toString())
         .matches("Node 4 is REMOVING\\R[1-9] replicas remain\\RComplete\\R");
     assertThat(statuses).isEmpty();
+  }
+
+  /**
+   * After {@code drain --cancel}, each status shows node 4 as active. A final 400 ends the command.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"remove", "drain"})
+  @Timeout(60)
+  void canceledChangeEndsTheWait(String command) throws Exception {
+    int maxRequestCount = 10;
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body =
+              OutputOptions.MAPPER.writeValueAsBytes(
+                  exchange.getRequestURI().getPath().equals("/v1/cluster")
+                      ? OutputOptions.MAPPER
+                          .<ObjectNode>valueToTree(createStatus(4, 4))
+                          .put("settled", true)
+                      : Map.of(
+                          "nodeId", 4, "state", command.equals("drain") ? "DRAINING" : "REMOVING"));
+          exchange.sendResponseHeaders(
+              requestCount.incrementAndGet() < maxRequestCount ? 200 : 400, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    StringWriter output = new StringWriter();
+    try {
+      int exitCode =
+          CommandLines.createCommandLine(new ClusterCommand())
+              .setOut(new PrintWriter(output))
+              .setErr(new PrintWriter(output))
+              .execute(command, "--url=http://127.0.0.1:" + server.getAddress().getPort(), "4");
+      assertThat(exitCode).as(output.toString()).isEqualTo(1);
+    } finally {
+      server.stop(0);
+    }
+
+    assertThat(requestCount).hasValueLessThan(maxRequestCount);
   }
 
   /** A node that is still starting answers every change with 503. */
