@@ -24,7 +24,7 @@ public final class SecretFiles {
     try {
       secrets =
           Files.readString(file)
-              .replaceFirst("^\\uFEFF", "")
+              .replaceAll("(?m)^\\uFEFF", "")
               .lines()
               .map(String::strip)
               .filter(line -> !line.isEmpty() && !line.startsWith("#"))
