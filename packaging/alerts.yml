@@ -67,7 +67,7 @@ groups:
         annotations:
           summary: "The p99 of commit visibility is {{ $value | humanizeDuration }}."
       - alert: EpochstreamFrequentElections
-        expr: max by (job) (changes(epochstream_shard_term[15m])) > 10
+        expr: max by (job) ((max_over_time(epochstream_shard_term[15m]) - min_over_time((epochstream_shard_term > 0)[15m:])) % 65536) > 10
         labels: { severity: warning }
         annotations:
           summary: "A shard had {{ $value }} elections in 15 minutes."
