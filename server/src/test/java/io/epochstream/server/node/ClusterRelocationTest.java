@@ -8,6 +8,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -63,6 +64,40 @@ class ClusterRelocationTest {
     assertThat(ClusterRelocation.isRelocated(UUID.randomUUID().toString())).isFalse();
     assertThat(ClusterRelocation.isRelocated(relocatePorts(Map.of(1, 11), false).clusterId()))
         .isTrue();
+  }
+
+  @Test
+  void relocationAfterAFailedFirstStartKeepsTheDirectoryUsable(@TempDir Path clusterDirectory)
+      throws Exception {
+    List<Path> nodeDirectories = DirectoryFixtures.writeCluster(clusterDirectory, 1, "a");
+    Path path = nodeDirectories.get(0);
+    HostAndPort first = NodeIdentity.readFrom(new FileDisk(path)).node().address();
+    HostAndPort second = createAddress(LoopbackPorts.reserveFreePort());
+    HostAndPort third = createAddress(LoopbackPorts.reserveFreePort());
+    ClusterRelocation.relocateDirectory(
+        path, Map.of(first, second), /* allowsUnknownAddresses= */ false);
+    ServerOptions options =
+        ServerOptions.parse(List.of("--data-dir=" + path, "--port=" + second.getPort()));
+    RuntimeDecorator failingDecorator =
+        new RuntimeDecorator() {
+          @Override
+          public NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
+            throw new IllegalStateException(
+                "injected failure between opening the store and the log");
+          }
+        };
+    assertThatThrownBy(() -> NodeServer.start(options, failingDecorator, failure -> {}))
+        .hasMessageContaining("injected failure");
+    LoopbackPorts.releasePort(second.getPort());
+
+    ClusterRelocation.relocateDirectory(
+        path, Map.of(second, third), /* allowsUnknownAddresses= */ false);
+
+    KnownIssues.expectFailure(
+        "A relocation after a failed first start makes the directory unusable",
+        () ->
+            assertThatCode(() -> EmbeddedCluster.startNodes(nodeDirectories).close())
+                .doesNotThrowAnyException());
   }
 
   private NodeIdentity relocatePorts(Map<Integer, Integer> newPorts, boolean allowsUnknownAddresses)
