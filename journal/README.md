@@ -189,15 +189,18 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [approval-before-stream-end-is-not-sent](approval-before-stream-end-is-not-sent.md) | An approval between a Stop and the stream's end is not sent |
 | [argument-locale](argument-locale.md) | Non-ASCII arguments in the POSIX locale |
 | [attempt-memory](attempt-memory.md) | Undecided attempts could exhaust every replica's heap |
+| [await-interceptor](await-interceptor.md) | A workflow's write calls the interceptors of Workflow.await |
 | [awaited-stream-first-records](awaited-stream-first-records.md) | A waiting reader lost its first records to an immediate trim or delete |
 | [awaited-stream-first-snapshot](awaited-stream-first-snapshot.md) | A waiting reader missed an incarnation before its first snapshot |
 | [awaited-stream-pending-query](awaited-stream-pending-query.md) | A new reader of an absent stream lost its first records during a query |
 | [awaited-stream-position](awaited-stream-position.md) | A reader that waited for its stream could skip records |
 | [backdated-operations](backdated-operations.md) | Operations got a time before their arrival |
+| [batch-refuses-committed-attempt](batch-refuses-committed-attempt.md) | A batch reported a committed attempt as refused |
 | [batch-waits-for-silent-node](batch-waits-for-silent-node.md) | A batch waited 6 s for a silent node from its third copy on |
 | [blocked-outcome-source](blocked-outcome-source.md) | A blocked `OutcomeSource` hung `prepare` |
 | [cached-token-refusal](cached-token-refusal.md) | A second 401 was final even for a cached token |
 | [canceled-activity-cannot-write](canceled-activity-cannot-write.md) | With Temporal's TypeScript SDK 1.29.0, a canceled activity could not write |
+| [canceled-removal-waits-forever](canceled-removal-waits-forever.md) | A canceled drain or removal waited forever |
 | [catch-up-margins](catch-up-margins.md) | A node near 64 MiB refused small backlogs |
 | [catch-up-space](catch-up-space.md) | A catch-up used the last free byte |
 | [changed-tests](changed-tests.md) | Audit of the tests that changed since 0.2.0 |
@@ -206,6 +209,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [child-fan-out-fails-activity](child-fan-out-fails-activity.md) | A healthy activity failed beside hundreds of prepared children |
 | [child-of-reset-run](child-of-reset-run.md) | A reset run got a child's result without its records |
 | [child-stamp-of-other-stream](child-stamp-of-other-stream.md) | A child's later write hid the deletion of its root's records |
+| [child-stream-lookup](child-stream-lookup.md) | A child cannot write if the token or streamNamer rejects its workflow id |
 | [child-stream-name](child-stream-name.md) | A reader of a child's id changed the child's stream name |
 | [child-write-in-temporal-outage](child-write-in-temporal-outage.md) | An outage of Temporal failed a child's write |
 | [cli-resend-refusal](cli-resend-refusal.md) | The CLI reported a resend's refusal as definite |
@@ -259,7 +263,9 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [early-continuation](early-continuation.md) | Valid text was refused before its preceding attempt opened |
 | [early-refusal-reset](early-refusal-reset.md) | An early refusal reached the client as a connection reset |
 | [early-result-fences-running-activity](early-result-fences-running-activity.md) | A running activity is fenced if an interceptor returns an early result |
+| [election-burst-raises-no-alert](election-burst-raises-no-alert.md) | A burst of elections raised no alert |
 | [emptied-node-blocks-history-selection](emptied-node-blocks-history-selection.md) | An emptied node blocked the selection of the stopped history |
+| [empty-json-page-enters-text](empty-json-page-enters-text.md) | A Durable Streams reader got `[]` in a text stream |
 | [empty-text-records](empty-text-records.md) | A text tail started slowly after many empty records |
 | [end-between-two-resets](end-between-two-resets.md) | An inherited child missed an end between two resets of one run |
 | [ends-between-resets](ends-between-resets.md) | An end between two resets |
@@ -286,6 +292,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [handshake-bursts](handshake-bursts.md) | A burst of new connections evicted its own handshakes |
 | [hidden-prepared-records](hidden-prepared-records.md) | The operator could not see a superseded prepared attempt |
 | [host-with-underscore](host-with-underscore.md) | The CLI could not address a host name with an underscore |
+| [in-memory-test-server](in-memory-test-server.md) | A workflow cannot write on Temporal's in-memory test server |
 | [index-compaction-space](index-compaction-space.md) | A compaction of the index can stop an almost full node |
 | [inherited-child-copied-stamp](inherited-child-copied-stamp.md) | An inherited child's reset run followed a copied stamp |
 | [inherited-child-without-stamp](inherited-child-without-stamp.md) | An ended, inherited child without a stamp got its original root's stream |
@@ -321,6 +328,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [memory-images](memory-images.md) | A node that resumed from a memory image voted without recovering |
 | [merged-append-limit](merged-append-limit.md) | Merged appends exceeded the request limit |
 | [mismatched-tls-key](mismatched-tls-key.md) | A node started with a `--tls-key` of another certificate |
+| [netty-version](netty-version.md) | The Java client does not start with Netty 4.1 |
 | [new-message-restores-stopped-approval](new-message-restores-stopped-approval.md) | A new message restored an approval from before a Stop |
 | [new-segment-stall](new-segment-stall.md) | A new log segment counted as a disk stall |
 | [nginx-dot-segments](nginx-dot-segments.md) | nginx refuses a path whose stream name has too many `..` segments |
@@ -351,6 +359,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [paused-run-counted-as-closed](paused-run-counted-as-closed.md) | A paused run counted as closed |
 | [pending-header-growth](pending-header-growth.md) | Headers beside many pending activities |
 | [pinned-log-space](pinned-log-space.md) | One full disk made the leaders fill theirs |
+| [plugin-connection-retry](plugin-connection-retry.md) | The Java plugin cannot be reused after a failed connection to Temporal |
 | [pre-upgrade-backup](pre-upgrade-backup.md) | A backup of an earlier release counted as original |
 | [preallocation-on-a-full-disk](preallocation-on-a-full-disk.md) | A small catch-up used the last free byte |
 | [premature-removal](premature-removal.md) | `cluster remove` printed "Complete" too early |
@@ -369,12 +378,15 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [reload-ends-completed-call](reload-ends-completed-call.md) | A reload reports a call that the page completed as stopped |
 | [reload-restores-stopped-approval](reload-restores-stopped-approval.md) | A new message and a reload restored an approval from before a Stop |
 | [reload-runs-stopped-call](reload-runs-stopped-call.md) | A reload ran a stopped call |
+| [reload-runs-stopped-page-tool](reload-runs-stopped-page-tool.md) | A reload ran a page's tool that a Stop had ended, despite `isStopped` |
 | [relocated-segment-salvage](relocated-segment-salvage.md) | A salvage erased an intact segment after a relocation |
+| [relocation-after-failed-start](relocation-after-failed-start.md) | A relocation after a failed first start makes the directory unusable |
 | [relocation-lists](relocation-lists.md) | A relocation refused a lagging node, and was not repeatable |
 | [remaining-waits](remaining-waits.md) | Waits that a second review left in place |
 | [removed-keys](removed-keys.md) | A removed key kept its connections |
 | [removed-node-stops-repaired-cluster](removed-node-stops-repaired-cluster.md) | One removed node stopped all shards of a repaired cluster |
 | [removed-voter-misses-loss](removed-voter-misses-loss.md) | A removed voter does not report that its restored shard has stopped |
+| [replaced-grpc-interceptor](replaced-grpc-interceptor.md) | A plugin that replaced the gRPC interceptors lost all records |
 | [replacement-node-bypasses-refusal](replacement-node-bypasses-refusal.md) | A forced cluster with a new node takes over later nodes |
 | [replay-connection-limit](replay-connection-limit.md) | A replay showed nothing without a free connection |
 | [replay-restores-stopped-approval](replay-restores-stopped-approval.md) | A replay of a failed answer restores an approval from before a Stop |
@@ -427,12 +439,14 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [salvaged-log-end](salvaged-log-end.md) | Damage to a salvaged log's last block looked like a torn tail |
 | [salvaged-term](salvaged-term.md) | A salvaged store lost to a lagging replica |
 | [second-410-inside-character](second-410-inside-character.md) | A trim inside a UTF-8 character can cause a second 410 |
+| [secret-bom-breaks-rotation](secret-bom-breaks-rotation.md) | A byte order mark broke the rotation of a secret |
 | [segment-padding](segment-padding.md) | Compaction ignored padding |
 | [shard-outage-disables-nginx-upstreams](shard-outage-disables-nginx-upstreams.md) | Batches for an unavailable shard made nginx refuse other requests |
 | [shard-outage-fails-other-appends](shard-outage-fails-other-appends.md) | One unavailable shard delays a TypeScript client's appends to other shards |
 | [shared-catch-up-quota](shared-catch-up-quota.md) | Shards shared the catch-up quota, and none finished |
 | [shared-feed-charges](shared-feed-charges.md) | Readers of the same streams were each charged for the shared feeds |
 | [shared-local-activity-header](shared-local-activity-header.md) | A shared header lost a local activity's records |
+| [shared-stream-across-upgrade](shared-stream-across-upgrade.md) | A stream that two executions shared under 0.1.0 is attributed to one of them |
 | [short-padding-upgrade](short-padding-upgrade.md) | The upgrade from 0.1.0 took intact segments for foreign ones |
 | [short-timeout-after-restore](short-timeout-after-restore.md) | Short timeouts kept the routes from before a restore |
 | [short-ttl-after-subscription-end](short-ttl-after-subscription-end.md) | A TTL below 1 s could pass while a subscription's end was in transit |
@@ -467,6 +481,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [stop-before-approved-call](stop-before-approved-call.md) | A Stop before the activity's start left an approved call open |
 | [stop-before-start-misses-workflow](stop-before-start-misses-workflow.md) | A Stop before the backend has stored the answer reaches only the page |
 | [stop-denies-completed-call](stop-denies-completed-call.md) | A Stop denied a call that the page had run |
+| [stop-during-find-answer-is-lost](stop-during-find-answer-is-lost.md) | A Stop while `findAnswer` was in flight was lost |
 | [stop-during-page-tool](stop-during-page-tool.md) | The page ran further calls after a Stop |
 | [stop-ends-approval-before-system-message](stop-ends-approval-before-system-message.md) | An early Stop of an answer to a system message ends an earlier approval |
 | [stop-ends-earlier-approval](stop-ends-earlier-approval.md) | A Stop ended an approved call of an earlier answer |
@@ -483,6 +498,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [suspension-in-backup](suspension-in-backup.md) | Restored nodes did not wait for a voter that their backup had suspended |
 | [sync-stall-timeout](sync-stall-timeout.md) | A sync above 500 ms counted as a stalled disk |
 | [tail-drops-records-of-deleted-stream](tail-drops-records-of-deleted-stream.md) | `tail` dropped the received records of a deleted stream |
+| [tail-json-loses-non-ascii](tail-json-loses-non-ascii.md) | `tail --json` lost non-ASCII text |
 | [tail-state-memory](tail-state-memory.md) | Tails with parallel attempts or long references exhausted the heap |
 | [temporal-open-cases](temporal-open-cases.md) | Temporal cases that stay as they are |
 | [temporal-remaining-limits](temporal-remaining-limits.md) | Two limits of the Temporal plugins, and two unexplained events |
@@ -517,6 +533,7 @@ Each entry gives the finder, the symptom, the cause, the fix or the reason for n
 | [unequal-zones](unequal-zones.md) | Unequal zones put two replicas in one zone |
 | [unknown-voter-clock](unknown-voter-clock.md) | One slow clock beside a dead voter set the shard's wall clock |
 | [unreachable-leader](unreachable-leader.md) | A client that reached only followers was not served |
+| [unreachable-node-takes-leadership](unreachable-node-takes-leadership.md) | A node that its peers cannot connect to takes leaderships |
 | [unread-small-responses](unread-small-responses.md) | Unread small responses |
 | [unreadable-inode-file](unreadable-inode-file.md) | An unreadable `inode` file failed every start |
 | [unreadable-sector](unreadable-sector.md) | One unreadable sector stopped a node after every start |
