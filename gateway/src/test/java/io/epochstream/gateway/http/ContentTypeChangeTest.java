@@ -12,6 +12,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +92,29 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
     cluster.sendResponse(new Response.Described(configured));
 
     assertThat(readText()).startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  /** A reader that concatenates pages prepends this body to the text of a later attempt. */
+  @ParameterizedTest
+  @CsvSource({"s", "s?last=200", "s?offset=0000000000000001_0000000000000000"})
+  void readOfAnUnconfiguredStreamReturnsNoJsonArray(String target) throws Exception {
+    sendText("GET /v1/stream/" + target + " HTTP/1.1\r\n\r\n");
+    for (int index = 0; index < cluster.requests.size(); index++) {
+      if (cluster.requests.get(index) instanceof Query.DescribeConfigured) {
+        cluster.sendResponse(new Response.Refused(ErrorCode.STREAM_NOT_FOUND, "unconfigured"));
+      } else if (cluster.requests.get(index) instanceof Query.Read) {
+        cluster.sendResponse(new Response.Records(STREAM, List.of()));
+      } else {
+        cluster.sendResponse(new Response.Described(STREAM));
+      }
+      cluster.runUntilIdle();
+    }
+    String response = readText();
+    assertThat(response).containsPattern("^HTTP/1.1 (200|204|404)");
+
+    KnownIssues.expectFailure(
+        "A reader can get `[]` in a text stream that an abort created",
+        () -> assertThat(response).doesNotEndWith("[]"));
   }
 
   private void startFirstRead(String requestLine) {
