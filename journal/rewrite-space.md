@@ -12,6 +12,5 @@ start, because a new partial copy took the space that the operator had freed.
 **Cost.** Until the copy fits, the stalled shard keeps all later segments of the log, as in 0.2.0.
 
 **Limits.** A rewrite that has started reserves no space, and is not stopped if other writes take it.
-A rewrite starts only once the entries leave the retained log, which on a full disk [follows the free space](mass-delete-space.md).
 
 **Test.** `LogSpaceTest.stalledGroupIsRewrittenOnlyIfTheCopyFits`.

@@ -18,13 +18,12 @@ With one shared quota, two large batches could leave nothing for the deletes of 
 **Fix.** One margin replaces the limits of 8 and 16 MiB: 3 MiB, which covers the quota of small batches, plus the size of the backlogs, up to 56 MiB.
 Snapshots still leave 16 MiB. The measurement no longer counts the memtable's Bloom filter of 1 MiB.
 
-Overwritten rows of the memtables counted as used space, as in the case with 30 MiB free. The measurement now flushes the index if its unflushed rows fit, but take over
-half of the free space. That flush was once reverted, because it can start a compaction, and depends on the [abort of compactions](index-compaction-space.md).
-On three real processes with 30 MiB free, the node served 9 of 24 streams in one run without the flush, and served and deleted all 24 in two runs with it.
+**Still open.** Overwritten rows of the memtables count as used space, as in the case with 30 MiB free. For a time, the measurement flushed the index if those rows took over
+half of the free space. With that flush, the node served and deleted 24 of 24 streams in one run of each case. It was reverted with the
+[suspension of compactions](index-compaction-space.md), because a flush can start a compaction that stops the node.
 
-**Still open.** If the memtables exceed eight ninths of the free space, the flush might not fit, so the node does not try it.
+A second attempt, with the same result, was undone with the [abort of compactions](index-compaction-space.md). By the code, its flush could leave too little space for that abort.
 
-**Cost.** Less space remains for errors of estimates. A backlog of 13 to 56 MiB needs up to 3 MiB more. The early flush can start a compaction that misses its abort.
+**Cost.** Less space remains for errors of estimates. A backlog of 13 to 56 MiB needs up to 3 MiB more.
 
-**Test.** `LogSpaceTest.groupCommitsIfItsBacklogFitsOnlyInsideTheMargin`, and `overwrittenRowsDoNotCountAsUsedDiskSpace` and `rowsWithDistinctKeysCountAsUsedDiskSpace` in `UnwrittenChangesTest`.
-The first of those two also has the expected failure.
+**Test.** `LogSpaceTest.groupCommitsIfItsBacklogFitsOnlyInsideTheMargin`, and the expected failure `UnwrittenChangesTest.overwrittenRowsDoNotCountAsUsedDiskSpace`.

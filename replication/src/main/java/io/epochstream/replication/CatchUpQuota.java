@@ -182,11 +182,6 @@ final class CatchUpQuota {
         - reservationsByGroup.values().stream().mapToLong(Reservation::backlogBytes).sum();
   }
 
-  /** Returns {@link Long#MAX_VALUE} unless the disk is full and has been measured. */
-  long getAvailableBytes() {
-    return isDiskFull() && hasMeasurement ? availableBytes : Long.MAX_VALUE;
-  }
-
   void releaseReservation(int groupId) {
     reservationsByGroup.remove(groupId);
   }

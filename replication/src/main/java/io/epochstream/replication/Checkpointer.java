@@ -42,9 +42,6 @@ final class Checkpointer {
   /** The largest rewrite that may use the disk's reserve. A larger one must fit the spare space. */
   private static final long MAX_REWRITTEN_BYTES = 64L << 20;
 
-  /** The log that an almost full disk retains, so that a short lag needs no snapshot. */
-  private static final long MIN_RETAINED_BYTES = 32L << 20;
-
   private final EventLoop loop;
   private final int nodeId;
   private final WriteAheadLog wal;
@@ -212,10 +209,7 @@ final class Checkpointer {
   }
 
   private void releaseEntries() {
-    // Deletes grow the log and the store before they free space, so a full disk retains less.
-    long maxRetainedBytes =
-        Math.max(MIN_RETAINED_BYTES, pressure.getCatchUpQuota().getAvailableBytes());
-    long retainedBytes = Math.min(updateRetainedBytes(), maxRetainedBytes);
+    long retainedBytes = updateRetainedBytes();
     boolean honorPins = mayHonorPins(retainedBytes);
     boolean pinned = false;
     for (int groupId : wal.getPinningGroups(retainedBytes)) {

@@ -276,43 +276,9 @@ class LogSpaceTest {
     assertThat(freeBytes.getAsLong()).isPositive();
   }
 
-  /** The log has 200 MiB in segments of 64 MiB, and {@code retainedLogBytes} is 512 MiB. */
-  @ParameterizedTest
-  @CsvSource({"40, false, 72", "40, true, 72", "600, true, 200"})
-  void retainedLogIsLimitedToTheFreeSpace(
-      long freeMebibytes, boolean hasStalledGroup, long expectedMebibytes) {
-    TestCluster cluster = new TestCluster(1, 3, 1);
-    cluster.settings = ReplicationSettings.DEFAULTS;
-    startTwoGroups(cluster);
-    TestNode survivor = cluster.getNode(1);
-    if (hasStalledGroup) {
-      cluster.getNode(2).crash();
-      cluster.getNode(3).crash();
-      cluster.runMillis(100);
-    }
-    cluster.proposing = false;
-    while (survivor.wal.getSizeBytes() < 200 << 20) {
-      for (int nodeId : SECOND_GROUP_VOTERS) {
-        TestNode node = cluster.getNode(nodeId);
-        node.loop.execute(() -> node.stateMachines.get(1).proposeIfLeading(1 << 20));
-      }
-      cluster.runMillis(50);
-    }
-
-    survivor.service.setFreeSpaceSource(
-        () -> true, callback -> callback.accept(freeMebibytes << 20));
-    cluster.runMillis(15_000);
-
-    assertThat(survivor.wal.getSizeBytes() >> 20).isEqualTo(expectedMebibytes);
-  }
-
   /** Group 0 is on the nodes 1 to 3, and group 1 on {@link #SECOND_GROUP_VOTERS}. */
   private static TestCluster startClusterWithTwoGroups() {
-    return startTwoGroups(new TestCluster(1, 3, 1));
-  }
-
-  private static TestCluster startTwoGroups(TestCluster cluster) {
-    cluster.start();
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
     cluster.addNode().boot();
     cluster.addNode().boot();
     SECOND_GROUP_VOTERS.forEach(id -> cluster.getNode(id).startGroup(1, SECOND_GROUP_VOTERS, true));

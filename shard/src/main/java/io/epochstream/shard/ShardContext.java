@@ -23,7 +23,6 @@ public final class ShardContext {
   private static final int DISK_POLL_TICKS = 5;
   private static final int RECLAIM_TICKS = 20;
   private static final int MAX_SPARE_OPERATIONS = 4096;
-  private static final long MIN_EARLY_FLUSH_BYTES = 1 << 20;
 
   final EventLoop loop;
   final BackgroundTaskQueue backgroundTasks;
@@ -183,24 +182,10 @@ public final class ShardContext {
     long unwrittenBytes = getUnwrittenBytes();
     readExecutor.submit(
         () -> {
-          flushIfSpaceIsLow();
           long pendingBytes = unwrittenBytes + store.getUnflushedBytes();
           return readFreeBytes() - pendingBytes;
         },
         callback::accept);
-  }
-
-  /**
-   * Replaces the estimate of the unflushed rows, which includes overwritten ones, with their size
-   * on disk, if the estimate fits but takes over half of the free space. Blocks.
-   */
-  private void flushIfSpaceIsLow() {
-    long unflushedBytes = store.getUnflushedBytes();
-    long freeBytes = readFreeBytes();
-    if (unflushedBytes > Math.max(MIN_EARLY_FLUSH_BYTES, freeBytes / 2)
-        && unflushedBytes + unflushedBytes / 8 < freeBytes) {
-      store.flush();
-    }
   }
 
   /** Blocks. The store may be on a file system of its own. */

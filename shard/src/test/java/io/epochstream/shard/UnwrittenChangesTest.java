@@ -78,36 +78,33 @@ class UnwrittenChangesTest {
         .isEqualTo(ErrorCode.STORAGE_FULL);
   }
 
-  /** The rows take 12 MiB in the memtable, and 1 MiB after a flush. */
+  /** The rows take 12 MiB in the memtable, and 1 MiB after a flush. The disk has 16 MiB free. */
   @Test
   void overwrittenRowsDoNotCountAsUsedDiskSpace(@TempDir Path directory) throws Exception {
+    ShuffledLoop loop = new ShuffledLoop(new Random(1), TestShard.START_MS);
     try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
       for (int i = 0; i < 12; i++) {
         store.write(List.of(new Mutation.Put(Table.STATE, new byte[1], new byte[1 << 20])));
       }
+      List<Long> measurements = new ArrayList<>();
 
-      long availableBytes = measureFreeBytes(store, directory, 10L << 20);
-      KnownIssues.expectFailure(
-          "An almost full node refuses a small backlog that fits",
-          () -> assertThat(availableBytes).isCloseTo(9L << 20, within(64L << 10)));
-      assertThat(measureFreeBytes(store, directory, 16L << 20))
-          .isCloseTo(15L << 20, within(64L << 10));
-    }
-  }
-
-  /** The rows take 12 MiB before and after a flush, which does not fit into 10 MiB. */
-  @ParameterizedTest
-  @CsvSource({"10, false", "16, true", "100, false"})
-  void rowsWithDistinctKeysCountAsUsedDiskSpace(
-      long freeMebibytes, boolean expectsFlush, @TempDir Path directory) {
-    try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
-      for (byte key = 0; key < 12; key++) {
-        store.write(List.of(new Mutation.Put(Table.STATE, new byte[] {key}, new byte[1 << 20])));
+      new ShardContext(
+              loop,
+              store,
+              loop.writeExecutor,
+              loop.readExecutor,
+              loop.readExecutor,
+              ReplicaSettings.DEFAULT,
+              () -> 16L << 20)
+          .measureFreeSpace(measurements::add);
+      while (measurements.isEmpty()) {
+        assertThat(loop.runStep()).isTrue();
       }
 
-      assertThat(measureFreeBytes(store, directory, freeMebibytes << 20))
-          .isCloseTo((freeMebibytes - 12) << 20, within(64L << 10));
-      assertThat(sumTableFileBytes(directory) > 0).isEqualTo(expectsFlush);
+      assertThat(measurements.get(0)).isBetween((4L << 20) - (64 << 10), 16L << 20);
+      KnownIssues.expectFailure(
+          "An almost full node refuses a small backlog that fits",
+          () -> assertThat(measurements.get(0)).isGreaterThan(14L << 20));
     }
   }
 
@@ -163,6 +160,38 @@ class UnwrittenChangesTest {
     }
   }
 
+  private static void writeRecords(TestShard shard, long totalBytes) {
+    for (int task = 1; task <= totalBytes / RECORD.length(); task++) {
+      shard.execute(new TestAttempt("chat", task, 1).writeAll(RECORD));
+    }
+  }
+
+  private static void deliverAcceptedEntries(TestShard shard, TestReplica node) {
+    ShardReplica replica = node.replica;
+    while (replica.getAppliedIndex() < shard.log.size()
+        && replica.getApplyBacklogBytes() <= MAX_BACKLOG_BYTES) {
+      long appliedIndex = replica.getAppliedIndex();
+      replica.apply(appliedIndex + 1, shard.log.get((int) appliedIndex));
+      shard.runUntilIdle();
+    }
+  }
+
+  /** The rows take 12 MiB before and after a flush, which does not fit into 10 MiB. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "16, true", "100, false"})
+  void rowsWithDistinctKeysCountAsUsedDiskSpace(
+      long freeMebibytes, boolean expectsFlush, @TempDir Path directory) {
+    try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
+      for (byte key = 0; key < 12; key++) {
+        store.write(List.of(new Mutation.Put(Table.STATE, new byte[] {key}, new byte[1 << 20])));
+      }
+
+      assertThat(measureFreeBytes(store, directory, freeMebibytes << 20))
+          .isCloseTo((freeMebibytes - 12) << 20, within(64L << 10));
+      assertThat(sumTableFileBytes(directory) > 0).isEqualTo(expectsFlush);
+    }
+  }
+
   /**
    * Measures a disk of {@code capacityBytes} that holds only the SST files in {@code directory}.
    */
@@ -187,21 +216,5 @@ class UnwrittenChangesTest {
   private static long sumTableFileBytes(Path directory) {
     File[] files = directory.toFile().listFiles((parent, name) -> name.endsWith(".sst"));
     return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
-  }
-
-  private static void writeRecords(TestShard shard, long totalBytes) {
-    for (int task = 1; task <= totalBytes / RECORD.length(); task++) {
-      shard.execute(new TestAttempt("chat", task, 1).writeAll(RECORD));
-    }
-  }
-
-  private static void deliverAcceptedEntries(TestShard shard, TestReplica node) {
-    ShardReplica replica = node.replica;
-    while (replica.getAppliedIndex() < shard.log.size()
-        && replica.getApplyBacklogBytes() <= MAX_BACKLOG_BYTES) {
-      long appliedIndex = replica.getAppliedIndex();
-      replica.apply(appliedIndex + 1, shard.log.get((int) appliedIndex));
-      shard.runUntilIdle();
-    }
   }
 }

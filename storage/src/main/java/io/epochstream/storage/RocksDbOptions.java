@@ -91,8 +91,6 @@ final class RocksDbOptions implements AutoCloseable {
     properties.setProperty("uncache_aggressiveness", "100000");
     return addNativeObject(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties))
         .setCompressionType(CompressionType.NO_COMPRESSION)
-        // CompactionSpaceMonitor enables them once its thread has started.
-        .setDisableAutoCompactions(true)
         .setWriteBufferSize(memtableBytes)
         .setMaxWriteBufferNumber(MEMTABLES_PER_TABLE)
         .setLevelCompactionDynamicLevelBytes(true);

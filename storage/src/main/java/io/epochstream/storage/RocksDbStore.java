@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -44,7 +43,6 @@ public final class RocksDbStore implements KeyValueStore {
   private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
   private final WriteOptions writeOptions;
   private final ReadOptions latestReadOptions;
-  private final CompactionSpaceMonitor spaceMonitor;
   private final Set<PinnedSnapshot> snapshots = ConcurrentHashMap.newKeySet();
 
   /** Shared by operations and exclusive for close: using a closed native handle crashes the JVM. */
@@ -67,8 +65,7 @@ public final class RocksDbStore implements KeyValueStore {
     }
   }
 
-  private RocksDbStore(Path directory, RocksDbOptions options, LongSupplier freeSpaceSource)
-      throws RocksDBException {
+  private RocksDbStore(Path directory, RocksDbOptions options) throws RocksDBException {
     this.directory = directory;
     this.options = options;
     List<ColumnFamilyHandle> handles = new ArrayList<>();
@@ -78,7 +75,6 @@ public final class RocksDbStore implements KeyValueStore {
     families.put(Table.CHUNKS, handles.get(1));
     writeOptions = options.addNativeObject(new WriteOptions()).setDisableWAL(true);
     latestReadOptions = options.addNativeObject(new ReadOptions());
-    spaceMonitor = new CompactionSpaceMonitor(database, handles, freeSpaceSource);
   }
 
   /**
@@ -87,11 +83,6 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
-    return open(directory, settings, new FileDisk(directory)::getFreeBytes);
-  }
-
-  /** {@code freeSpaceSource} supplies the free bytes of the file system of {@code directory}. */
-  static RocksDbStore open(Path directory, Settings settings, LongSupplier freeSpaceSource) {
     FileDisk disk = new FileDisk(directory);
     disk.syncParents();
     CorruptionMarker.checkAbsent(disk);
@@ -100,7 +91,7 @@ public final class RocksDbStore implements KeyValueStore {
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
-      return new RocksDbStore(directory, options, freeSpaceSource);
+      return new RocksDbStore(directory, options);
     } catch (RocksDBException e) {
       options.close();
       RuntimeException failure = translateException(directory, e);
@@ -229,7 +220,6 @@ public final class RocksDbStore implements KeyValueStore {
     try {
       if (!closed) {
         closed = true;
-        spaceMonitor.close();
         snapshots.forEach(PinnedSnapshot::close);
         database.close();
         options.close();

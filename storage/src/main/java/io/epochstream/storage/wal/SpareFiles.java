@@ -22,8 +22,6 @@ final class SpareFiles {
   /** A filled file only saves time, so it takes at most one part in this many of the free space. */
   private static final int MIN_FREE_SPACE_FACTOR = 16;
 
-  private static final long LOW_FREE_BYTES = 1L << 30;
-
   private static final String SUFFIX = ".spare";
   private static final int FILL_BYTES = 256 << 10;
 
@@ -74,26 +72,25 @@ final class SpareFiles {
 
   /**
    * Durably takes {@code segment} out of the log, then runs {@code callback}. Its file is kept if
-   * there are fewer than {@code maxCount} spare ones. With little free space, only one is kept.
+   * there are fewer than {@code maxCount} spare ones.
    */
   void recycleSegment(Segment segment, int maxCount, Runnable callback) {
-    int spareCount = names.size();
+    boolean isKept = names.size() < maxCount;
     String spareName = segment.basePosition + SUFFIX;
     executor.submit(
         () -> {
           segment.closeFiles();
-          boolean isKept = spareCount < (disk.getFreeBytes() < LOW_FREE_BYTES ? 1 : maxCount);
           if (isKept) {
             disk.renameFile(segment.getFileName(), spareName);
           } else {
             disk.deleteFile(segment.getFileName());
           }
           disk.syncDirectory();
-          return isKept;
+          return spareName;
         },
-        isKept -> {
-          if (isKept && !names.contains(spareName)) {
-            names.add(spareName);
+        name -> {
+          if (isKept && !names.contains(name)) {
+            names.add(name);
           }
           callback.run();
         });

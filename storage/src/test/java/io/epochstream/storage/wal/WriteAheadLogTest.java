@@ -320,20 +320,6 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void keepsOneSpareFileIfFreeSpaceIsLow() {
-    disk.setFreeBytes(100 << 20);
-    openLog(disk);
-    while (log.getSizeBytes() < 10 * SEGMENT_BYTES) {
-      appendDurably(1, 1);
-    }
-
-    releaseThrough(1, log.getLastIndex(1));
-    loop.runUntilIdle();
-
-    assertThat(SpareFiles.listFileNames(disk)).hasSize(1);
-  }
-
-  @Test
   void busyLogPacesItsSyncsAndIdleLogSyncsAtOnce() {
     openLog(disk);
     log.setDelayShareSource(() -> 1);
