@@ -59,7 +59,14 @@ final class SdkBoundaryInterceptor extends WorkerInterceptorBase {
     return isMoved ? next : new WorkflowObserver(next);
   }
 
-  private record CompositeInterceptor(WorkerInterceptor delegate) implements WorkerInterceptor {
+  /** Extends the base class so that it can be an element of a {@code WorkerInterceptorBase[]}. */
+  private static final class CompositeInterceptor extends WorkerInterceptorBase {
+    private final WorkerInterceptor delegate;
+
+    CompositeInterceptor(WorkerInterceptor delegate) {
+      this.delegate = delegate;
+    }
+
     @Override
     public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
       return new WorkflowObserver(delegate.interceptWorkflow(next));

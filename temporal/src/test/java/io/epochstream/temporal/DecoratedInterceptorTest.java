@@ -68,6 +68,8 @@ class DecoratedInterceptorTest extends TemporalTestBase {
     assertThat(items).doesNotContain("failed");
   }
 
+  private static class Decorator extends WorkerInterceptorBase {}
+
   private static final class DecoratingPlugin extends SimplePlugin {
     private final boolean usesSubtypeArray;
 
@@ -82,11 +84,11 @@ class DecoratedInterceptorTest extends TemporalTestBase {
           Arrays.stream(builder.build().getWorkerInterceptors())
               .map(DecoratingPlugin::decorateInterceptor)
               .<WorkerInterceptor>toArray(
-                  usesSubtypeArray ? WorkerInterceptorBase[]::new : WorkerInterceptor[]::new));
+                  usesSubtypeArray ? Decorator[]::new : WorkerInterceptor[]::new));
     }
 
     private static WorkerInterceptor decorateInterceptor(WorkerInterceptor delegate) {
-      return new WorkerInterceptorBase() {
+      return new Decorator() {
         @Override
         public WorkflowInboundCallsInterceptor interceptWorkflow(
             WorkflowInboundCallsInterceptor next) {

@@ -2,20 +2,26 @@ package io.epochstream.temporal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ObjectArrays;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.SimplePlugin;
+import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
+import io.temporal.common.interceptors.WorkerInterceptor;
 import io.temporal.common.interceptors.WorkerInterceptorBase;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
+import io.temporal.worker.WorkerFactoryOptions;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +56,65 @@ class DelayedLocalResultTest extends TemporalTestBase {
     assertThat(items).endsWith("workflow", "end:completed");
     assertThat(items.subList(0, items.size() - 2))
         .isEqualTo(repeatsCall ? List.of("local 1", "local 2") : List.of("local 1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {WorkerInterceptorBase.class, ForwardingInterceptor.class})
+  void recordsAreKeptWithAnInterceptorArrayOfASubtype(
+      Class<? extends WorkerInterceptor> elementType) throws Exception {
+    var plugin =
+        new SimplePlugin("subtype") {
+          @Override
+          public void configureWorkerFactory(WorkerFactoryOptions.Builder builder) {
+            builder.setWorkerInterceptors(
+                Stream.concat(
+                        Stream.of(builder.build().getWorkerInterceptors()),
+                        Stream.of(new DelayingInterceptor(/* repeatsCall= */ false)))
+                    .map(ForwardingInterceptor::new)
+                    .<WorkerInterceptor>toArray(
+                        length -> ObjectArrays.newArray(elementType, length)));
+          }
+        };
+    var clientOptions = WorkflowClientOptions.newBuilder().setPlugins(plugin).build();
+    worker.close();
+    worker =
+        new TestWorker(
+            servers.getTemporalTarget(), createPluginBuilder().build(), workflowId, clientOptions);
+    worker.addScript("local", () -> EpochStream.write("local"));
+
+    startWorkflow(
+        () -> {
+          TestWorker.runLocalActivity("local", Duration.ofMinutes(1));
+          EpochStream.write("workflow");
+        });
+
+    List<String> items = readStream();
+    assertThat(items).endsWith("workflow", "end:completed");
+    if (elementType == WorkerInterceptorBase.class) {
+      assertThat(items).containsExactly("local", "workflow", "end:completed");
+    } else {
+      KnownIssues.expectFailure(
+          "An interceptor array of a plugin's own class hides delayed outcomes",
+          () -> assertThat(items).contains("local"));
+    }
+  }
+
+  private static final class ForwardingInterceptor extends WorkerInterceptorBase {
+    private final WorkerInterceptor delegate;
+
+    ForwardingInterceptor(WorkerInterceptor delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
+      return delegate.interceptWorkflow(next);
+    }
+
+    @Override
+    public ActivityInboundCallsInterceptor interceptActivity(ActivityInboundCallsInterceptor next) {
+      return delegate.interceptActivity(next);
+    }
   }
 
   private static final class DelayingInterceptor extends WorkerInterceptorBase {
