@@ -15,5 +15,7 @@ with an explicit `offset` of `-1` or `now`.
 
 **Limit.** Descriptions, listings and reads with an offset token, with `last` or without `offset` still show the placeholder type. That client starts with
 `offset=-1` by default, so it sees the type only if its caller passes a token for the unconfigured stream. A 404 for a token would mean that the stream was deleted.
+A second independent model-run test showed that with a token from `?last=200`, which `ContentTypeChangeTest` has as an expected failure.
+A stream that is closed before any `open` also keeps the placeholder type.
 
 **Test.** `ContentTypeChangeTest.firstReadOfAnUnconfiguredStreamGets404`, `firstReadThatRacesTheOpenReturnsNoPlaceholderType` and `PlaceholderContentTypeTest`.

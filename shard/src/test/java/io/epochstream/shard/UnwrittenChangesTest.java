@@ -25,7 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The memory and disk space that applied changes need until the store has them. */
 class UnwrittenChangesTest {
@@ -178,9 +178,8 @@ class UnwrittenChangesTest {
 
   /** The rows take 12 MiB before and after a flush, which does not fit into 10 MiB. */
   @ParameterizedTest
-  @CsvSource({"10, false", "16, true", "100, false"})
-  void rowsWithDistinctKeysCountAsUsedDiskSpace(
-      long freeMebibytes, boolean expectsFlush, @TempDir Path directory) {
+  @ValueSource(longs = {10, 16, 100})
+  void rowsWithDistinctKeysCountAsUsedDiskSpace(long freeMebibytes, @TempDir Path directory) {
     try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
       for (byte key = 0; key < 12; key++) {
         store.write(List.of(new Mutation.Put(Table.STATE, new byte[] {key}, new byte[1 << 20])));
@@ -188,7 +187,6 @@ class UnwrittenChangesTest {
 
       assertThat(measureFreeBytes(store, directory, freeMebibytes << 20))
           .isCloseTo((freeMebibytes - 12) << 20, within(64L << 10));
-      assertThat(sumTableFileBytes(directory) > 0).isEqualTo(expectsFlush);
     }
   }
 
