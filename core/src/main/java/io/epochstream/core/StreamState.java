@@ -167,11 +167,6 @@ public final class StreamState {
     return header.contentKind;
   }
 
-  /** Returns whether an abort created the stream, and an open or create can still set its type. */
-  public boolean hasPlaceholderContentType() {
-    return exists() && !PlainWrites.isConfigured(this);
-  }
-
   public boolean isClosed() {
     return header.closure != null;
   }

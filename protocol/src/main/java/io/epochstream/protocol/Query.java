@@ -41,13 +41,6 @@ public sealed interface Query extends Request {
   }
 
   /**
-   * Like {@link Describe}, but refused with {@code STREAM_NOT_FOUND} while the content type can
-   * still change: an abort has created the stream, and no open, create or close has followed.
-   */
-  @InternalApi
-  record DescribeConfigured(String stream) implements StreamQuery {}
-
-  /**
    * Reads about {@code maxBytes} of committed records, at least one below the tail. Answered by
    * {@link Response.Records}. The leader restarts the stream's TTL before it reads, unless {@code
    * live} is set.

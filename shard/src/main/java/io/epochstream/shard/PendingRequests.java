@@ -45,7 +45,6 @@ final class PendingRequests {
       return request instanceof Command
               || request instanceof Query.Describe
               || request instanceof Query.DescribeAwaited
-              || request instanceof Query.DescribeConfigured
           ? "a majority to confirm the leadership"
           : "a read of the store, or a majority to confirm the leadership";
     }

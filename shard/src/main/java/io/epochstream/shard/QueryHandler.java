@@ -145,13 +145,6 @@ final class QueryHandler {
       queueStagedRead(read, () -> readStaged(read, stream, callback));
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
-    } else if (query instanceof Query.DescribeConfigured
-        && stream.getState().hasPlaceholderContentType()) {
-      callback.accept(
-          new Response.Refused(
-              ErrorCode.STREAM_NOT_FOUND,
-              "stream \"%s\" has no content type before its first open or create"
-                  .formatted(stream.name)));
     } else {
       Response refusal = checkIncarnation(stream.getState(), 0);
       callback.accept(

@@ -35,22 +35,21 @@ final class StreamReadEndpoint {
     exchange.forwardRequest(
         new Query.Describe(StreamHeaders.getStreamName(exchange)),
         Response.Described.class,
-        described ->
-            ContentTypeGuard.confirmContentType(
-                exchange, described.stream(), () -> sendDescription(exchange, described.stream())));
-  }
-
-  private static void sendDescription(HttpExchange exchange, StreamInfo stream) {
-    HttpHeaders headers = exchange.getResponseHeaders().set("Content-Type", stream.contentType());
-    StreamHeaders.setPosition(headers, stream, stream.nextOffset(), stream.hasEnded());
-    if (stream.expiry().ttlMs() != Expiry.UNSET) {
-      headers.set(StreamHeaders.TTL, stream.expiry().ttlMs() / 1000);
-    }
-    if (stream.expiry().expiresAtMs() != Expiry.UNSET) {
-      headers.set(
-          StreamHeaders.EXPIRES_AT, Instant.ofEpochMilli(stream.expiry().expiresAtMs()).toString());
-    }
-    exchange.sendEmpty(200);
+        described -> {
+          StreamInfo stream = described.stream();
+          HttpHeaders headers =
+              exchange.getResponseHeaders().set("Content-Type", stream.contentType());
+          StreamHeaders.setPosition(headers, stream, stream.nextOffset(), stream.hasEnded());
+          if (stream.expiry().ttlMs() != Expiry.UNSET) {
+            headers.set(StreamHeaders.TTL, stream.expiry().ttlMs() / 1000);
+          }
+          if (stream.expiry().expiresAtMs() != Expiry.UNSET) {
+            headers.set(
+                StreamHeaders.EXPIRES_AT,
+                Instant.ofEpochMilli(stream.expiry().expiresAtMs()).toString());
+          }
+          exchange.sendEmpty(200);
+        });
   }
 
   void readStream(HttpExchange exchange) {
@@ -82,20 +81,15 @@ final class StreamReadEndpoint {
         exchange,
         name,
         start,
-        page ->
-            ContentTypeGuard.confirmFirstRead(
-                exchange,
-                start,
-                page.stream(),
-                () -> {
-                  if (mode.isEmpty()) {
-                    sendPage(exchange, page, !start.isRelativeToTail());
-                  } else if (page.records().getRecordCount() > 0 || page.stream().hasEnded()) {
-                    sendLongPollPage(exchange, page);
-                  } else {
-                    new LongPoll(exchange, page.stream()).start(timeoutMs);
-                  }
-                }));
+        page -> {
+          if (mode.isEmpty()) {
+            sendPage(exchange, page, !start.isRelativeToTail());
+          } else if (page.records().getRecordCount() > 0 || page.stream().hasEnded()) {
+            sendLongPollPage(exchange, page);
+          } else {
+            new LongPoll(exchange, page.stream()).start(timeoutMs);
+          }
+        });
   }
 
   private static void readPage(

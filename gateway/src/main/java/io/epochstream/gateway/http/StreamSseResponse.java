@@ -30,7 +30,6 @@ final class StreamSseResponse implements TailListener {
   private @Nullable TailCursor cursor;
   private ContentKind kind = ContentKind.JSON;
   private TailPosition startPosition = TailPosition.START;
-  private boolean headersSent;
   private boolean upToDateSent;
 
   StreamSseResponse(HttpExchange exchange, SseContext sseContext) {
@@ -69,15 +68,13 @@ final class StreamSseResponse implements TailListener {
                 stream,
                 startPosition,
                 getCursor().getPosition().offset(),
-                () ->
-                    ContentTypeGuard.confirmFirstRead(
-                        exchange, startPosition, stream, this::sendHeaders)));
+                this::sendHeaders));
   }
 
   @Override
   public void onCreated(StreamInfo stream) {
     kind = ContentKind.of(stream.contentType());
-    if (kind == ContentKind.BINARY && headersSent) {
+    if (kind == ContentKind.BINARY) {
       // The headers did not announce base64, so the client must reconnect from its position.
       writeControlEvent();
       writer.finish();
@@ -85,7 +82,6 @@ final class StreamSseResponse implements TailListener {
   }
 
   private void sendHeaders() {
-    headersSent = true;
     if (kind == ContentKind.BINARY) {
       exchange.getResponseHeaders().set("Stream-SSE-Data-Encoding", "base64");
     }

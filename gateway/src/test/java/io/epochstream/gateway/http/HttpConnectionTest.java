@@ -35,8 +35,6 @@ class HttpConnectionTest extends HttpConnectionFixture {
         .isEmpty();
 
     cluster.sendResponse(new Response.Described(STREAM));
-    // HEAD of an empty JSON stream also sends Query.DescribeConfigured.
-    cluster.sendResponse(new Response.Described(STREAM));
 
     assertThat(readText())
         .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 404", "HTTP/1.1 413", "99999999999");

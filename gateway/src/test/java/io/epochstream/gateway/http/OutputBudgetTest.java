@@ -9,7 +9,6 @@ import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
-import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -170,10 +169,6 @@ class OutputBudgetTest {
       StreamInfo stream = createStreamInfo(nextOffset);
       cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
       cluster.sendResponse(new Response.Described(stream));
-      cluster.runUntilIdle();
-      if (cluster.requests.get(cluster.requests.size() - 1) instanceof Query.DescribeConfigured) {
-        cluster.sendResponse(new Response.Described(stream));
-      }
       assertThat(reader.readAllRecordBytes()).isZero();
     }
     return reader;

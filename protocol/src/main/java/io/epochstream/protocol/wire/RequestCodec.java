@@ -52,7 +52,6 @@ public final class RequestCodec {
   private static final int LIST_ATTEMPTS = 67;
   private static final int LIST_ATTEMPTS_BY_NAME = 70;
   private static final int DESCRIBE_AWAITED = 71;
-  private static final int DESCRIBE_CONFIGURED = 72;
   private static final int LIST_STREAMS = 68;
   private static final int LIST_TAILED = 69;
 
@@ -235,9 +234,6 @@ public final class RequestCodec {
       output.writeByte(DESCRIBE_AWAITED);
       writeString(output, describe.stream());
       writeVarLong(output, describe.maxDeletedIncarnation());
-    } else if (query instanceof Query.DescribeConfigured describe) {
-      output.writeByte(DESCRIBE_CONFIGURED);
-      writeString(output, describe.stream());
     } else if (query instanceof Query.Read read) {
       output.writeByte(READ);
       writeString(output, read.stream());
@@ -287,7 +283,6 @@ public final class RequestCodec {
     return switch (tag) {
       case DESCRIBE -> new Query.Describe(readString(input));
       case DESCRIBE_AWAITED -> new Query.DescribeAwaited(readString(input), readVarLong(input));
-      case DESCRIBE_CONFIGURED -> new Query.DescribeConfigured(readString(input));
       case READ ->
           new Query.Read(
               readString(input),
