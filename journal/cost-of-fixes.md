@@ -16,6 +16,6 @@ and had no violation. Latencies are p99 values in ms.
 | Provisional record | 100 | 102.9, 93.7, 94.7 | 155.6, 94.2, 231.4 |
 | Result | | Failed, passed, passed | Failed, passed, failed |
 
-The CPU per append is unchanged, and latencies are higher and vary more. The likely cause is the [second fsync](log-end.md) per group commit:
+The CPU per append is unchanged, and latencies are higher and vary more. The likely cause is the [second fsync](bugs/log-end.md) per group commit:
 the same comparison at `5ceab3fb`, before that fix, showed no difference. The workload does not run the Temporal plugins, so it
 does not show their added round trip.

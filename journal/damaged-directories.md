@@ -24,7 +24,7 @@ next start has replaced it.
 ## Truncation
 
 A log cannot prove its own length. A second fsync per commit would, and was rejected without a measurement because every commit
-would wait for it. `wal.end` is [written after each fsync](log-end.md), and never synced. It is always at or below the durable
+would wait for it. `wal.end` is [written after each fsync](bugs/log-end.md), and never synced. It is always at or below the durable
 position, so it raises no false alarm. It misses a loss that is confined to the writes after its last surviving update.
 
 RocksDB has the same gap: it accepts a truncated manifest, and deletes the tables that the rest does not name. `manifest.end` closes it.

@@ -120,7 +120,7 @@ name; the test fails if an SDK upgrade changes it.
 | The lock survives a collection, although nothing refers to its `FileLock` | A second process was refused after `GC.run` |
 | No thread that holds a channel is interrupted, which would close it | The server interrupts no thread |
 
-Two gaps remained, which [a later change](fsync-gaps.md) closed.
+Two gaps remained, which [a later change](bugs/fsync-gaps.md) closed.
 
 ## Sockets
 

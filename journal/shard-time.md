@@ -69,7 +69,7 @@ fixed expiry in 24 hours. The faults ran in this order, once for each version.
 
 If a majority restarts with clocks that are behind, the shard's wall clock lacks the downtime. A delete then does not fence an
 attempt that started within that time before it and has not opened. No source of the missing time exists, but such an
-attempt is [refused while its start time is in the future](future-start-after-delete.md).
+attempt is [refused while its start time is in the future](bugs/future-start-after-delete.md).
 
 ## Peers' clocks
 

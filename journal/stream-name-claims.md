@@ -36,4 +36,4 @@ once more at each attempt.
 
 ## What remains
 
-Eight deleted names in a row still hid a later one. [Stream ownership](stream-ownership.md) fixes that, and removes the cache of names.
+Eight deleted names in a row still hid a later one. [Stream ownership](bugs/stream-ownership.md) fixes that, and removes the cache of names.

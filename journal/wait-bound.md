@@ -14,7 +14,7 @@ The first definition of that quorum was too wide in two ways:
 
 - It knew only committed suspensions and memberships. A replica acts on both as soon as they are in its log.
 - It counted a client that reaches two followers but not their working leader. That client waited for as long as the link was cut, 3.0 s in
-  seed 2001384. The check excluded the case until [followers served such a client](unreachable-leader.md).
+  seed 2001384. The check excluded the case until [followers served such a client](bugs/unreachable-leader.md).
 
 ## The longest waits
 

@@ -1,8 +1,8 @@
 /**
- * Marks the assertion that shows an open bug under "Known issues" in the README, and requires it to throw an AssertionError.
+ * Marks the assertion that shows an open bug of docs/known-issues.md, and requires it to throw an AssertionError.
  * Any other error propagates. Keep the test's setup outside `assertion`, so that a broken setup fails the test.
  *
- * @param {string} issueTitle The bug's title in the README.
+ * @param {string} issueTitle The bug's title in that list.
  * @param {() => unknown} assertion An assertion of the promised behavior.
  */
 export async function expectFailure(issueTitle, assertion) {
@@ -13,6 +13,6 @@ export async function expectFailure(issueTitle, assertion) {
     throw error;
   }
   throw new Error(
-    `The known issue "${issueTitle}" did not occur. If it is fixed, unwrap the assertion and remove its README entry.`,
+    `The known issue "${issueTitle}" did not occur. If it is fixed, unwrap the assertion and remove its list entry.`,
   );
 }

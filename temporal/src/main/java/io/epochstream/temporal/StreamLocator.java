@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No name is cached. Each search runs after the {@code startedAtMs} of the {@code open} that it
  * serves, so the cluster refuses that {@code open} if the stream is deleted after the search. An
  * attempt thus reaches only the incarnation whose owner its search has checked. See
- * journal/stream-ownership.md.
+ * journal/bugs/stream-ownership.md.
  */
 final class StreamLocator {
   // Both are below the epoch of any real attempt, and a stream accepts each of them once.

@@ -1,6 +1,6 @@
 package io.epochstream.testsupport;
 
-/** Marks the assertion that shows an open bug under "Known issues" in the README. */
+/** Marks the assertion that shows an open bug of docs/known-issues.md. */
 public final class KnownIssues {
   private KnownIssues() {}
 
@@ -14,7 +14,7 @@ public final class KnownIssues {
    * Requires {@code assertion} to throw an {@link AssertionError}. Any other exception propagates.
    * Keep the test's setup outside {@code assertion}, so that a broken setup fails the test.
    *
-   * @param issueTitle the bug's title in the README
+   * @param issueTitle the bug's title in that list
    */
   public static void expectFailure(String issueTitle, Assertion assertion) throws Exception {
     try {
@@ -25,6 +25,6 @@ public final class KnownIssues {
     throw new AssertionError(
         "The known issue \""
             + issueTitle
-            + "\" did not occur. If it is fixed, unwrap the assertion and remove its README entry.");
+            + "\" did not occur. If it is fixed, unwrap the assertion and remove its list entry.");
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Connections without a valid credential have their own pool, so they cannot displace the
  * others. A full pool closes a connection that holds much more than the one that asks. The pool of
  * unauthenticated connections otherwise closes its oldest, because refusing the newest would keep
- * every client out. See journal/connection-memory.md.
+ * every client out. See journal/bugs/connection-memory.md.
  */
 public final class ConnectionBudget {
   /** Charges are rounded down to this size, so that an ordinary connection takes no lock. */

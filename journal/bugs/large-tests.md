@@ -8,7 +8,7 @@
 
 | Test | Cause | Change |
 | --- | --- | --- |
-| Two cases of `LogRetentionTest` | They paused the next node before the previous one's [suspension](voter-suspension.md) had ended, and no status showed that end | `settled` now covers it, and the test waits for `settled` |
+| Two cases of `LogRetentionTest` | They paused the next node before the previous one's [suspension](../voter-suspension.md) had ended, and no status showed that end | `settled` now covers it, and the test waits for `settled` |
 | `BoundedMemoryTest`: 5.5 MB of growth against a limit of 4.2 | It measured the slabs of unwritten records, not retained state | It measures the heap after 65 s instead of 10 s |
 | `RandomWorkflowTest`: 3 of 40 seeds hung on a busy machine | Temporal's Java SDK threw "Signal received after workflow is completed" in every retry of a task | The seeds that end as those did wait for a timer before they complete |
 | `SecuredFaultsTest`, on a busy machine | A reader's first subscription took over 5 s after the nodes' start, which the client reports by design | This test alone reopens a reader that has had no event, and starts its faults once each has one |

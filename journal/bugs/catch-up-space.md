@@ -1,6 +1,6 @@
 # A catch-up used the last free byte
 
-This was a documented limit of the [full-disk design](full-disk.md). A script filled one of three disks, wrote 700 MiB, and then killed a second
+This was a documented limit of the [full-disk design](../full-disk.md). A script filled one of three disks, wrote 700 MiB, and then killed a second
 node or restarted the full one. In both cases the full node exited with `No space left on device`.
 
 **Cause.** A full replica ignored only optional appends. Mandatory appends, a recovery's log copy and snapshot pages checked no space.

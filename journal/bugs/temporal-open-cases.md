@@ -4,7 +4,7 @@ Earlier audits and an independent model-run test of the Temporal plugins reporte
 
 | Case | Why it has no fix | Test |
 | --- | --- | --- |
-| An activity gets `LIMIT_EXCEEDED` after 512 worker deaths between `prepare` and the result | An [activity reset](activity-resets.md) can make any of their tokens valid. Aborting one can lose a completed attempt, and more producers would only move the limit | `PreparedFailuresTest` |
+| An activity gets `LIMIT_EXCEEDED` after 512 worker deaths between `prepare` and the result | An [activity reset](../activity-resets.md) can make any of their tokens valid. Aborting one can lose a completed attempt, and more producers would only move the limit | `PreparedFailuresTest` |
 | An attempt stays undecided once its history or stamp is gone | A completed attempt and a failed one leave the same evidence. The attempt counter cannot replace the stamp, because resets repeat it and a completion by id keeps it | `BlockedWorkflowTest`, `temporal-failures.test.js` |
 | A workflow cannot write while an administrator has closed its stream | Completing would lose its records. Another stream would split its output, change `getStreamName` and undo the close. A delete lets it continue | `BlockedWorkflowTest` |
 | A dead worker's prepared attempt blocks the successors of a canceled activity, or its root's end marker | Temporal can accept its completion until the activity closes. Naming a canceled activity as concurrent would let a live one stream on beside its successors. Closing it with `RespondActivityTaskCanceledById` would make the plugin add a history event, and cannot end an abandoned child's activity, which nobody canceled | `BlockedWorkflowTest` |

@@ -1,6 +1,6 @@
 # One empty and one restored disk lost writes silently
 
-A model-run audit reproduced the [documented case](lost-logs.md#what-cannot-be-detected) on real processes. A and B acknowledge a write
+A model-run audit reproduced the [documented case](../lost-logs.md#what-cannot-be-detected) on real processes. A and B acknowledge a write
 that C misses, A is erased, and B's directory is restored from a copy. All 24 streams answered without the write.
 
 **Cause.** Only empty and damaged logs counted as lost. The argument that B cannot know compares the contents of files, and holds for

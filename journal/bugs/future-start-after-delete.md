@@ -1,6 +1,6 @@
 # A zombie with a wrong clock entered a deleted name
 
-**Found by** reasoning about [shard time](shard-time.md).
+**Found by** reasoning about [shard time](../shard-time.md).
 
 **Symptom.** An attempt started before a delete and opened after it. It was accepted if its clock was ahead by under an hour, or if the
 nodes had restarted with clocks behind.

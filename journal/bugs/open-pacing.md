@@ -1,6 +1,6 @@
 # Refused opens that kept a client from catching up
 
-Found by a model-run review of the overload control, which looked for the cause of a [16 s stall](event-loops.md) and a [collapse](half-load-faults.md).
+Found by a model-run review of the overload control, which looked for the cause of a [16 s stall](../event-loops.md) and a [collapse](../half-load-faults.md).
 
 ## Symptom
 

@@ -1,7 +1,7 @@
 # Waits that a second review left in place
 
 A model-run audit stopped shards on real processes although two of three nodes ran. This review checked the
-[earlier argument](voter-suspension.md#the-cost-is-unavoidable-without-clocks) and looked for waits that it does not force. It found two,
+[earlier argument](../voter-suspension.md#the-cost-is-unavoidable-without-clocks) and looked for waits that it does not force. It found two,
 which are fixed: [dead non-voters](dead-non-voters.md), and a [reinstatement that only the failed leader had announced](premature-status.md).
 
 | Wait | Why it stays |
@@ -17,6 +17,6 @@ Two more limits were examined, and no fix was attempted:
 
 - **Rebuilding from a minority at new addresses without a stop** needs a forced change of the voters, which is a new command. On a node
   that is merely cut off it would create a second leader. `LostMajorityTest` checks the
-  [procedure that exists](../docs/operations.md#replace-a-lost-majority), and `LostMachineTest` has the expected failure.
+  [procedure that exists](../../docs/operations.md#replace-a-lost-majority), and `LostMachineTest` has the expected failure.
 - **A copy starts again after a restart.** The source's snapshot lives in its memory, and the receiver stores no position. Resuming needs
   durable snapshots. A shard that grows faster than it is copied needs a faster copy. `RebuildTest` has the expected failure.

@@ -9,7 +9,7 @@ its sender has closed the connection and gets no notice.
 
 **What remains.** Let C be cut off, take an image of B, and let A and B commit. B then resumes from the image, A fails, and C returns.
 B and C hold exactly the state of a run in which B only paused and nothing committed, and from which the shard
-[must continue](../docs/recovery.md#when-a-group-waits). No rule on those two nodes separates the runs.
+[must continue](../../docs/recovery.md#when-a-group-waits). No rule on those two nodes separates the runs.
 
 **A second model-run reading** agrees that no rule within the cluster fixes this fully. It corrected two points.
 

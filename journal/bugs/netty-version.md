@@ -6,6 +6,6 @@
 
 **Cause.** That parent selects Netty 4.1. `PacedIoEventLoop` and `NettyTransport` use the API of 4.2.
 
-**Open.** Shading Netty was not tried. Setting [`netty.version`](../docs/installation.md#java) works, and so does Spring Boot 4.2.0.
+**Open.** Shading Netty was not tried. Setting [`netty.version`](../../docs/installation.md#java) works, and so does Spring Boot 4.2.0.
 
 **Test.** `OlderNettyTest`, an expected failure, hides that class.

@@ -1,6 +1,6 @@
 # A returning replica could discard the last copy
 
-A model-run review of the [earlier rule](lost-logs.md) listed this. After a loss on a majority, the voter that a lost move had added
+A model-run review of the [earlier rule](../lost-logs.md) listed this. After a loss on a majority, the voter that a lost move had added
 returned with the only copy of acknowledged writes. It was deleted if the leader had released that part of the log, or if a crash had
 left it a commit index from before those writes. A restart also forgot the verdict.
 

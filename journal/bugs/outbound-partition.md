@@ -1,6 +1,6 @@
 # Readers of a node that cannot send
 
-Found by the benchmark's [random workloads](random-workloads.md).
+Found by the benchmark's [random workloads](../random-workloads.md).
 
 ## Symptom
 

@@ -1,6 +1,6 @@
 # A cold start waited for dead non-voters
 
-A model-run review of [the recovery rule](recovery-rule.md) listed this. If all voters restarted during a move whose learner was dead, or
+A model-run review of [the recovery rule](../recovery-rule.md) listed this. If all voters restarted during a move whose learner was dead, or
 just after the removal of a dead member, the group needed a forced recovery.
 
 **Cause.** Any learner might have received its promotion alone, and have campaigned. And only a checkpoint recorded that a removal had

@@ -1,6 +1,6 @@
 # A client that reached only followers was not served
 
-**Found by** the simulation's [wait bound](wait-bound.md), which then excluded the case.
+**Found by** the simulation's [wait bound](../wait-bound.md), which then excluded the case.
 
 **Symptom.** While only the link between a client and a leader was cut, its requests and tails waited until the link healed.
 

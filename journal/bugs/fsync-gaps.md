@@ -1,6 +1,6 @@
 # Two gaps in durability
 
-A model's review of the [file system calls](library-assumptions.md) found both. Neither was seen on a real disk.
+A model's review of the [file system calls](../library-assumptions.md) found both. Neither was seen on a real disk.
 
 **Cause.** Linux keeps the pages of a failed sync readable but marks them clean. Without direct I/O, a restarted node thus read a log
 block, synced nothing, and built on it. And the entry of the data directory was synced only if the node had created it.

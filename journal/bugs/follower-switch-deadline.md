@@ -9,7 +9,7 @@ failed.
 leaves a request that cannot be resent 500 ms, and resends a create, whose result is then ambiguous.
 
 **Fix.** Such a request keeps its deadline and its connection, in both directions of a switch. It gives up if the node is deposed, or the
-connection closes or is silent for 3 s. Waiting for the close after 4 s of silence would exceed the [wait bound](wait-bound.md).
+connection closes or is silent for 3 s. Waiting for the close after 4 s of silence would exceed the [wait bound](../wait-bound.md).
 
 **Cost.** After a real cut, that request and the later commands of its stream wait for 3 s instead of 2 s, and until the deadline if pushes
 still arrive.
