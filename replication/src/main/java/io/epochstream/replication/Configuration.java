@@ -17,6 +17,7 @@ import java.util.Set;
  * @param generation rises with each change of the set of voters; see {@link CommittedVoters}
  * @param restoreIds one random id for each recent possible restore, oldest first. A log that has
  *     the last id of another one was written after that restore
+ * @param planVersion the plan that later changes of {@code membership} follow
  */
 record Configuration(
     Membership membership,
@@ -24,7 +25,8 @@ record Configuration(
     long suspensionTerm,
     List<Integer> promotableIds,
     long generation,
-    List<Long> restoreIds) {
+    List<Long> restoreIds,
+    PlanVersion planVersion) {
   private static final int MAX_RESTORE_ID_COUNT = 8;
   private static final int RESTORE_ID_RANDOM_BITS = 40;
 
@@ -39,7 +41,7 @@ record Configuration(
 
   /** Creates a configuration of generation 0, in which every learner is promotable. */
   Configuration(Membership membership, List<Integer> suspendedIds, long suspensionTerm) {
-    this(membership, suspendedIds, suspensionTerm, membership.learners(), 0, List.of());
+    this(membership, suspendedIds, suspensionTerm, membership.learners(), 0, List.of(), PlanVersion.INITIAL);
   }
 
   Configuration(Membership membership) {
@@ -55,17 +57,23 @@ record Configuration(
         term,
         promotableIds,
         sameVoters ? generation : generation + 1,
-        restoreIds);
+        restoreIds,
+        planVersion);
   }
 
   Configuration withPromotableIds(List<Integer> nodeIds) {
     return new Configuration(
-        membership, suspendedIds, suspensionTerm, nodeIds, generation, restoreIds);
+        membership, suspendedIds, suspensionTerm, nodeIds, generation, restoreIds, planVersion);
+  }
+
+  Configuration withPlanVersion(PlanVersion version) {
+    return new Configuration(
+        membership, suspendedIds, suspensionTerm, promotableIds, generation, restoreIds, version);
   }
 
   Configuration withGeneration(long value) {
     return new Configuration(
-        membership, suspendedIds, suspensionTerm, promotableIds, value, restoreIds);
+        membership, suspendedIds, suspensionTerm, promotableIds, value, restoreIds, planVersion);
   }
 
   /** Adds {@code value} to {@code restoreIds}. */
@@ -80,7 +88,7 @@ record Configuration(
 
   Configuration withRestoreIds(List<Long> ids) {
     return new Configuration(
-        membership, suspendedIds, suspensionTerm, promotableIds, generation, List.copyOf(ids));
+        membership, suspendedIds, suspensionTerm, promotableIds, generation, List.copyOf(ids), planVersion);
   }
 
   /**
@@ -120,9 +128,17 @@ record Configuration(
     Fields.writeVarLong(output, generation);
     Fields.writeVarLong(output, restoreIds.size());
     restoreIds.forEach(id -> Fields.writeVarLong(output, id));
+    Fields.writeVarLong(output, planVersion.term());
+    Fields.writeVarLong(output, planVersion.sequence());
   }
 
   static Configuration read(ByteBuf input) {
+    return readWithoutPlanVersion(input)
+        .withPlanVersion(new PlanVersion(Fields.readVarLong(input), Fields.readVarLong(input)));
+  }
+
+  /** Reads the format of release 0.3.0. */
+  static Configuration readWithoutPlanVersion(ByteBuf input) {
     Configuration configuration =
         readWithoutGeneration(input)
             .withPromotableIds(Membership.readNodeIds(input))

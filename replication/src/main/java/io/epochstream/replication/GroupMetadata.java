@@ -27,7 +27,8 @@ record GroupMetadata(
     long backupRestoreId) {
   static final long NOT_RESTORED = -1;
 
-  private static final int FORMAT_VERSION = 5;
+  private static final int FORMAT_VERSION = 6;
+  private static final int VERSION_WITHOUT_PLAN = 5;
   private static final int VERSION_WITHOUT_GENERATION = 4;
   private static final int VERSION_WITHOUT_SUSPENSIONS = 3;
 
@@ -70,12 +71,13 @@ record GroupMetadata(
         switch (version) {
           case VERSION_WITHOUT_SUSPENSIONS -> new Configuration(Membership.read(input));
           case VERSION_WITHOUT_GENERATION -> Configuration.readWithoutGeneration(input);
+          case VERSION_WITHOUT_PLAN -> Configuration.readWithoutPlanVersion(input);
           default -> Configuration.read(input);
         },
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
-        version == FORMAT_VERSION ? Fields.readVarInt(input) : 0,
-        version == FORMAT_VERSION ? Fields.readVarLong(input) - 1 : NOT_RESTORED,
-        version == FORMAT_VERSION ? Fields.readVarLong(input) : 0);
+        version >= VERSION_WITHOUT_PLAN ? Fields.readVarInt(input) : 0,
+        version >= VERSION_WITHOUT_PLAN ? Fields.readVarLong(input) - 1 : NOT_RESTORED,
+        version >= VERSION_WITHOUT_PLAN ? Fields.readVarLong(input) : 0);
   }
 }

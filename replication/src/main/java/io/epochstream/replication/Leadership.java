@@ -410,6 +410,14 @@ final class Leadership {
     }
   }
 
+  ChangeResult changePlanVersion(PlanVersion version) {
+    if (!isConfigurationChangeable()) {
+      return ChangeResult.BUSY;
+    }
+    appendConfiguration(log.getConfiguration().withPlanVersion(version));
+    return ChangeResult.ACCEPTED;
+  }
+
   private void appendConfiguration(Configuration next) {
     appendEntry(ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(next));
   }

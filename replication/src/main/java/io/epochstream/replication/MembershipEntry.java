@@ -7,7 +7,8 @@ import io.netty.buffer.Unpooled;
 
 /** The payload format of a log entry that changes the {@link Configuration}. */
 final class MembershipEntry {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
+  private static final int VERSION_WITHOUT_PLAN = 6;
   private static final int VERSION_WITHOUT_GENERATION = 5;
   private static final int VERSION_WITHOUT_SUSPENSIONS = 4;
 
@@ -25,6 +26,8 @@ final class MembershipEntry {
       return new Configuration(Membership.read(input.skipBytes(1)));
     } else if (payload[0] == VERSION_WITHOUT_GENERATION) {
       return Configuration.readWithoutGeneration(input.skipBytes(1));
+    } else if (payload[0] == VERSION_WITHOUT_PLAN) {
+      return Configuration.readWithoutPlanVersion(input.skipBytes(1));
     }
     Fields.checkFormatVersion(input, "membership entry", FORMAT_VERSION);
     return Configuration.read(input);

@@ -52,7 +52,7 @@ import java.util.List;
 /** Encodes a {@link PeerMessage} as its type code, then its fields in declaration order. */
 final class MessageCodec {
   /** Exchanged in the handshake. Nodes with different versions refuse each other. */
-  static final int WIRE_VERSION = 12;
+  static final int WIRE_VERSION = 13;
 
   private static final int PROBE = 1;
   private static final int PROBE_REPLY = 2;

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -329,6 +330,17 @@ public final class ReplicationService {
   public ChangeResult changeMembership(int shardId, Membership target) {
     Leadership leadership = getLeadership(shardId);
     return leadership == null ? ChangeResult.NOT_LEADER : leadership.changeMembership(target);
+  }
+
+  /** On the leader, starts to commit {@code version}. The child of a split does not inherit it. */
+  public ChangeResult changePlanVersion(int shardId, PlanVersion version) {
+    Leadership leadership = getLeadership(shardId);
+    return leadership == null ? ChangeResult.NOT_LEADER : leadership.changePlanVersion(version);
+  }
+
+  /** Returns the plan version that the started replica of {@code shardId} knows as committed. */
+  public PlanVersion getPlanVersion(int shardId) {
+    return requireNonNull(replicas.get(shardId)).getLog().getCommittedConfiguration().planVersion();
   }
 
   /**

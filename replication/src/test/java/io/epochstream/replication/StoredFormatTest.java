@@ -21,14 +21,20 @@ class StoredFormatTest {
   void readsAMembershipEntryOfVersion5() {
     assertThat(MembershipEntry.decode(HexFormat.of().parseHex("05030301020104010206")))
         .isEqualTo(
-            new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of()));
+            new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of(), PlanVersion.INITIAL));
+  }
+
+  @Test
+  void readsAMembershipEntryOfVersion6() {
+    assertThat(MembershipEntry.decode(HexFormat.of().parseHex("0603030102010400000104" + "0500")))
+        .isEqualTo(CONFIGURATION.withGeneration(5));
   }
 
   @Test
   void readsGroupMetadataOfVersion4() {
     byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
     Configuration expected =
-        new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of());
+        new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of(), PlanVersion.INITIAL);
 
     assertThat(GroupMetadata.decode(encoded))
         .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));

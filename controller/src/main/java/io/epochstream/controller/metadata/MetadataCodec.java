@@ -23,7 +23,7 @@ import java.util.List;
  * components are part of the format.
  */
 public final class MetadataCodec {
-  private static final byte FORMAT_VERSION = 4;
+  private static final byte FORMAT_VERSION = 5;
   private static final byte VERSION_WITHOUT_GENERATION = 3;
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
@@ -81,7 +81,7 @@ public final class MetadataCodec {
   public static <T> T decodeValue(byte[] encoded, Class<T> type) {
     int bodyBytes = encoded.length - HEADER_BYTES;
     if (bodyBytes < 0
-        || (encoded[0] != FORMAT_VERSION && encoded[0] != VERSION_WITHOUT_GENERATION)) {
+        || encoded[0] > FORMAT_VERSION || encoded[0] < VERSION_WITHOUT_GENERATION) {
       throw new MalformedDataException(
           "cluster metadata of "
               + encoded.length

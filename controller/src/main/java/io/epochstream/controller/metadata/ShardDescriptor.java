@@ -1,5 +1,6 @@
 package io.epochstream.controller.metadata;
 
+import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.epochstream.protocol.ShardRoute;
@@ -16,6 +17,8 @@ import java.util.List;
  * @param generation that of the {@link CommittedVoters}. It orders descriptors before {@code
  *     version}, because voters that were restored from before a move can reach any term
  * @param recoveries the group's forced recoveries, oldest first
+ * @param planVersion the version of the {@link ShardPlan} that the group has committed. It executes
+ *     no earlier one
  */
 public record ShardDescriptor(
     Version version,
@@ -25,8 +28,13 @@ public record ShardDescriptor(
     long rangeIndex,
     Membership membership,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long generation,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ForcedRecovery> recoveries)
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ForcedRecovery> recoveries,
+    @JsonSetter(nulls = Nulls.SET) Version planVersion)
     implements MetadataRecord {
+  public ShardDescriptor {
+    planVersion = requireNonNullElse(planVersion, Version.INITIAL);
+  }
+
   /** Describes a shard without a forced recovery. */
   public ShardDescriptor(
       Version version,
@@ -36,7 +44,7 @@ public record ShardDescriptor(
       long rangeIndex,
       Membership membership,
       long generation) {
-    this(version, id, startHash, endHash, rangeIndex, membership, generation, List.of());
+    this(version, id, startHash, endHash, rangeIndex, membership, generation, List.of(), Version.INITIAL);
   }
 
   /** Describes a shard whose voters have never changed. */
@@ -65,7 +73,12 @@ public record ShardDescriptor(
 
   public ShardDescriptor withRecoveries(List<ForcedRecovery> values) {
     return new ShardDescriptor(
-        version, id, startHash, endHash, rangeIndex, membership, generation, List.copyOf(values));
+        version, id, startHash, endHash, rangeIndex, membership, generation, List.copyOf(values), planVersion);
+  }
+
+  public ShardDescriptor withPlanVersion(Version value) {
+    return new ShardDescriptor(
+        version, id, startHash, endHash, rangeIndex, membership, generation, recoveries, value);
   }
 
   /**

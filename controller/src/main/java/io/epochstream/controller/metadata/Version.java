@@ -1,5 +1,7 @@
 package io.epochstream.controller.metadata;
 
+import io.epochstream.replication.PlanVersion;
+
 /**
  * Orders the values of one {@link MetadataRecord} key. Only the leader of one Raft group writes a
  * key, so a version never has two values.
@@ -12,6 +14,14 @@ public record Version(long term, long sequence) {
 
   /** Exceeds any Raft term. */
   private static final long OFFLINE_TERM_STEP = 1L << 30;
+
+  public static Version from(PlanVersion version) {
+    return new Version(version.term(), version.sequence());
+  }
+
+  public PlanVersion toPlanVersion() {
+    return new PlanVersion(term, sequence);
+  }
 
   /** Returns the successor that the leader of {@code leaderTerm} writes. */
   public Version createSuccessor(long leaderTerm) {

@@ -1,5 +1,6 @@
 package io.epochstream.controller.placement;
 
+import static java.util.Objects.requireNonNull;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -97,6 +98,7 @@ public final class Planner {
     // A record of the forced term replaces every version that the recovery has lost.
     unissuedNodes.removeIf(node -> !predatesForcedRecovery(node.version));
     map.getShards().forEach(this::cancelLostRemovals);
+    map.getShards().forEach(this::reissueIfOutdated);
   }
 
   private boolean predatesForcedRecovery(Version version) {
@@ -275,7 +277,21 @@ public final class Planner {
     nodesChanged |= record instanceof NodeRecord;
     if (record instanceof ShardDescriptor group) {
       cancelLostRemovals(group);
+      reissueIfOutdated(group);
     }
+  }
+
+  /** A controller that has lost entries can have an older plan than the one that a group executes. */
+  private void reissueIfOutdated(ShardDescriptor group) {
+    PlacedShard shard = placement.shards.get(group.id());
+    if (shard != null && executesUnknownPlan(group)) {
+      placement.changedShards.add(shard);
+    }
+  }
+
+  private boolean executesUnknownPlan(ShardDescriptor group) {
+    ShardPlan plan = map.findPlan(group.id());
+    return plan != null && group.planVersion().isAfter(plan.version());
   }
 
   /** Runs up to {@code maxStepCount} searches, and returns whether more are due at once. */
@@ -322,6 +338,10 @@ public final class Planner {
     if (converged) {
       for (PlacedShard shard : placement.changedShards) {
         Version version = shard.issuedPlan == null ? Version.INITIAL : shard.issuedPlan.version();
+        ShardDescriptor group = map.findShard(shard.id);
+        if (group != null && executesUnknownPlan(group) && group.planVersion().isAfter(version)) {
+          version = group.planVersion();
+        }
         if (!shard.toPlan(version).equals(shard.issuedPlan)
             || ReplicationService.isForcedSince(version.term(), term)) {
           shard.issuedPlan = shard.toPlan(version.createSuccessor(term));
@@ -419,10 +439,22 @@ public final class Planner {
     preferredLeaderBalancer.enqueueNode(node);
   }
 
+  private boolean hasCommittedPlan(PlacedShard shard) {
+    ShardDescriptor group = map.findShard(shard.id);
+    return group != null && !requireNonNull(shard.issuedPlan).version().isAfter(group.planVersion());
+  }
+
+  /**
+   * A descriptor can be arbitrarily old. It proves that its group will never add a node only if it
+   * has the version of the current plan, because the group executes no earlier one after that.
+   */
   private void finishRemovals() {
     // A plan that is not issued yet may replace a committed one that still names the node.
     if (removingNodes.isEmpty() || !placement.changedShards.isEmpty()) {
       mapChanged = !removingNodes.isEmpty();
+      return;
+    }
+    if (!placement.shards.values().stream().allMatch(this::hasCommittedPlan)) {
       return;
     }
     Set<Integer> memberIds = new HashSet<>();

@@ -95,7 +95,7 @@ final class PlannerFixture {
             plan.startHash(),
             plan.endHash(),
             0,
-            new Membership(plan.voters(), List.of())));
+            new Membership(plan.voters(), List.of())).withPlanVersion(plan.version()));
   }
 
   List<NodeInfo> listVoters(ShardPlan plan) {

@@ -57,7 +57,15 @@ final class PlanExecutor {
       requireNonNull(replicas.findGroup(status.shardId())).supersedeLostMoves();
     }
     ShardPlan plan = context.map().findPlan(status.shardId());
-    if (plan == null || plan.isFulfilledBy(actual) || plan.endHash() > actual.endHash()) {
+    // The controller removes a node once no group can execute a plan that names it.
+    if (plan != null && plan.version().isAfter(actual.planVersion())) {
+      context.replication().changePlanVersion(status.shardId(), plan.version().toPlanVersion());
+      return true;
+    }
+    if (plan == null
+        || actual.planVersion().isAfter(plan.version())
+        || plan.isFulfilledBy(actual)
+        || plan.endHash() > actual.endHash()) {
       pacer.resetGroup(status.shardId());
       return false;
     }
@@ -159,9 +167,11 @@ final class PlanExecutor {
     Version version = known == null ? Version.INITIAL : known.version();
     long generation = context.replication().getCommittedVoters(status.shardId()).generation();
     List<ForcedRecovery> recoveries = known == null ? List.of() : known.recoveries();
+    Version planVersion = Version.from(context.replication().getPlanVersion(status.shardId()));
     ShardDescriptor actual =
         replicas
             .createDescriptor(version, status.shardId(), status.membership(), generation)
+            .withPlanVersion(planVersion)
             .withRecoveries(recoveries);
     boolean superseded =
         known != null
@@ -178,6 +188,7 @@ final class PlanExecutor {
                       status.shardId(),
                       status.membership(),
                       generation)
+                  .withPlanVersion(planVersion)
                   .withRecoveries(recoveries));
     }
     return actual;

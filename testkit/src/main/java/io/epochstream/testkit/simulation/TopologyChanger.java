@@ -1,5 +1,8 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.ClusterMap;
+import static com.google.common.base.Preconditions.checkState;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.List;
@@ -26,6 +29,21 @@ final class TopologyChanger {
   TopologyChanger(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
+    cluster.placement.map.addListener(record -> checkRemovedNodes());
+  }
+
+  private void checkRemovedNodes() {
+    ClusterMap map = cluster.placement.map;
+    for (ShardDescriptor shard : map.getShards()) {
+      for (int nodeId : shard.membership().getMembers()) {
+        NodeRecord node = map.findNode(nodeId);
+        checkState(
+            node == null || node.state() != NodeRecord.State.REMOVED,
+            "violation: node %s is REMOVED, and a member of %s",
+            nodeId,
+            shard);
+      }
+    }
   }
 
   /** Makes a change now, and further ones until {@link #stopChanges}. */
