@@ -25,6 +25,8 @@ sequentially to their own stream for 6 s. An `LD_PRELOAD` library delayed each s
 
 Single runs without a delay ranged from 2,846 to 5,945 appends. Where syncs dominate, the second one doubles the latency.
 
-**Limits.** If `wal.end` is damaged or deleted together with the last block, that block still passes as a torn tail.
+**Damage to `wal.end` itself.** An invalid file was ignored, because earlier logs have none, so a damaged last block beside it still passed as a torn tail.
+Segment version 5 now states that the file is durable. It is one sector, so no crash explains an invalid one, and that is corruption. The cost is that damage to this
+file alone makes a node recover from its peers, as damage to any other byte of the log does.
 
-**Test.** `LogDamageTest`, with simulated power loss. The limit is an expected failure there.
+**Test.** `LogDamageTest`, with simulated power loss.

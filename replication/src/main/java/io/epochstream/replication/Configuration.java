@@ -41,7 +41,14 @@ record Configuration(
 
   /** Creates a configuration of generation 0, in which every learner is promotable. */
   Configuration(Membership membership, List<Integer> suspendedIds, long suspensionTerm) {
-    this(membership, suspendedIds, suspensionTerm, membership.learners(), 0, List.of(), PlanVersion.INITIAL);
+    this(
+        membership,
+        suspendedIds,
+        suspensionTerm,
+        membership.learners(),
+        0,
+        List.of(),
+        PlanVersion.INITIAL);
   }
 
   Configuration(Membership membership) {
@@ -88,7 +95,13 @@ record Configuration(
 
   Configuration withRestoreIds(List<Long> ids) {
     return new Configuration(
-        membership, suspendedIds, suspensionTerm, promotableIds, generation, List.copyOf(ids), planVersion);
+        membership,
+        suspendedIds,
+        suspensionTerm,
+        promotableIds,
+        generation,
+        List.copyOf(ids),
+        planVersion);
   }
 
   /**

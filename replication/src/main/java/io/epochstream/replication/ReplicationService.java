@@ -1,8 +1,8 @@
 package io.epochstream.replication;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.ShardLeader;

@@ -21,7 +21,14 @@ class StoredFormatTest {
   void readsAMembershipEntryOfVersion5() {
     assertThat(MembershipEntry.decode(HexFormat.of().parseHex("05030301020104010206")))
         .isEqualTo(
-            new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of(), PlanVersion.INITIAL));
+            new Configuration(
+                CONFIGURATION.membership(),
+                List.of(2),
+                6,
+                List.of(4),
+                0,
+                List.of(),
+                PlanVersion.INITIAL));
   }
 
   @Test
@@ -34,7 +41,14 @@ class StoredFormatTest {
   void readsGroupMetadataOfVersion4() {
     byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
     Configuration expected =
-        new Configuration(CONFIGURATION.membership(), List.of(2), 6, List.of(4), 0, List.of(), PlanVersion.INITIAL);
+        new Configuration(
+            CONFIGURATION.membership(),
+            List.of(2),
+            6,
+            List.of(4),
+            0,
+            List.of(),
+            PlanVersion.INITIAL);
 
     assertThat(GroupMetadata.decode(encoded))
         .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));

@@ -80,8 +80,7 @@ public final class MetadataCodec {
   /** Throws {@link MalformedDataException} unless {@code encoded} holds a value of {@code type}. */
   public static <T> T decodeValue(byte[] encoded, Class<T> type) {
     int bodyBytes = encoded.length - HEADER_BYTES;
-    if (bodyBytes < 0
-        || encoded[0] > FORMAT_VERSION || encoded[0] < VERSION_WITHOUT_GENERATION) {
+    if (bodyBytes < 0 || encoded[0] > FORMAT_VERSION || encoded[0] < VERSION_WITHOUT_GENERATION) {
       throw new MalformedDataException(
           "cluster metadata of "
               + encoded.length

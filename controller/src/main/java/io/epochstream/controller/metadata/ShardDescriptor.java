@@ -1,6 +1,7 @@
 package io.epochstream.controller.metadata;
 
 import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.epochstream.protocol.ShardRoute;
@@ -44,7 +45,16 @@ public record ShardDescriptor(
       long rangeIndex,
       Membership membership,
       long generation) {
-    this(version, id, startHash, endHash, rangeIndex, membership, generation, List.of(), Version.INITIAL);
+    this(
+        version,
+        id,
+        startHash,
+        endHash,
+        rangeIndex,
+        membership,
+        generation,
+        List.of(),
+        Version.INITIAL);
   }
 
   /** Describes a shard whose voters have never changed. */
@@ -73,7 +83,15 @@ public record ShardDescriptor(
 
   public ShardDescriptor withRecoveries(List<ForcedRecovery> values) {
     return new ShardDescriptor(
-        version, id, startHash, endHash, rangeIndex, membership, generation, List.copyOf(values), planVersion);
+        version,
+        id,
+        startHash,
+        endHash,
+        rangeIndex,
+        membership,
+        generation,
+        List.copyOf(values),
+        planVersion);
   }
 
   public ShardDescriptor withPlanVersion(Version value) {

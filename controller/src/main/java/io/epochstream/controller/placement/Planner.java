@@ -1,6 +1,7 @@
 package io.epochstream.controller.placement;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -281,7 +282,9 @@ public final class Planner {
     }
   }
 
-  /** A controller that has lost entries can have an older plan than the one that a group executes. */
+  /**
+   * A controller that has lost entries can have an older plan than the one that a group executes.
+   */
   private void reissueIfOutdated(ShardDescriptor group) {
     PlacedShard shard = placement.shards.get(group.id());
     if (shard != null && executesUnknownPlan(group)) {
@@ -441,7 +444,8 @@ public final class Planner {
 
   private boolean hasCommittedPlan(PlacedShard shard) {
     ShardDescriptor group = map.findShard(shard.id);
-    return group != null && !requireNonNull(shard.issuedPlan).version().isAfter(group.planVersion());
+    return group != null
+        && !requireNonNull(shard.issuedPlan).version().isAfter(group.planVersion());
   }
 
   /**

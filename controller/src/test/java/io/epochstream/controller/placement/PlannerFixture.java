@@ -90,12 +90,13 @@ final class PlannerFixture {
     }
     map.mergeRecord(
         new ShardDescriptor(
-            plan.version(),
-            plan.id(),
-            plan.startHash(),
-            plan.endHash(),
-            0,
-            new Membership(plan.voters(), List.of())).withPlanVersion(plan.version()));
+                plan.version(),
+                plan.id(),
+                plan.startHash(),
+                plan.endHash(),
+                0,
+                new Membership(plan.voters(), List.of()))
+            .withPlanVersion(plan.version()));
   }
 
   List<NodeInfo> listVoters(ShardPlan plan) {

@@ -11,13 +11,15 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class StartFailureTest {
   @ParameterizedTest
-  @ValueSource(strings = {"wal.end", "lock"})
-  void diskErrorHasExitCode70(String fileName, @TempDir Path directory) throws IOException {
+  @CsvSource({"lock, cannot open, 70", "wal.end, wal.end is missing or damaged, 1"})
+  void unusableFileIsNamed(
+      String fileName, String expectedError, int expectedExitCode, @TempDir Path directory)
+      throws IOException {
     int port;
     try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--io-threads=1")) {
       port = cluster.getUrls().get(0).getPort();
@@ -35,7 +37,7 @@ class StartFailureTest {
                 "--port=" + port,
                 "--machine=" + NodeIdentity.readFrom(new FileDisk(node)).node().machine());
 
-    assertThat(errors.toString()).startsWith("error: cannot open").contains(fileName);
-    assertThat(exitCode).isEqualTo(70);
+    assertThat(errors.toString()).startsWith("error: " + expectedError).contains(fileName);
+    assertThat(exitCode).isEqualTo(expectedExitCode);
   }
 }

@@ -12,7 +12,8 @@ import java.nio.ByteBuffer;
  *
  * <p>The file is written and synced after the log's fsync, so it never fails an intact log, and
  * before the block is reported durable, so it covers every acknowledged block. It is within one
- * sector, so a power loss cannot tear it.
+ * sector, so a power loss cannot tear it, and it is durable before the first segment exists. So a
+ * missing or invalid file beside a segment that {@link Segment#requiresEndFile} is corruption.
  *
  * <pre>
  * ownerStamp:8 position:8 crc32c:4
@@ -33,25 +34,22 @@ final class LogEndFile {
         disk.listFiles().contains(FILE_NAME)
             ? disk.openFile(FILE_NAME)
             : disk.createFile(FILE_NAME);
-    // In an empty log, the first block syncs the directory.
-    if (durablePosition > 0) {
-      writePosition(durablePosition);
-      disk.syncDirectory();
-    }
+    writePosition(durablePosition);
+    disk.syncDirectory();
   }
 
-  /** Returns a position that the log of {@code owner} has reached, or 0 if none is known. */
+  /** Returns a position that the log of {@code owner} has reached, or -1 if none is known. */
   static long readPosition(Disk disk, StorageOwner owner) {
     byte[] contents = disk.readFile(FILE_NAME);
     if (contents == null || contents.length < CHECKED_BYTES) {
-      return 0;
+      return -1;
     }
     ByteBuffer input = ByteBuffer.wrap(contents);
     long stamp = input.getLong(0);
     long position = input.getLong(Long.BYTES);
     return owner.acceptsStamp(stamp) && input.equals(encodeContents(stamp, position))
         ? position
-        : 0;
+        : -1;
   }
 
   /** Returns {@code durablePosition}. Blocks. */

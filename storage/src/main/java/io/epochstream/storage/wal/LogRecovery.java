@@ -48,6 +48,11 @@ final class LogRecovery {
     try {
       Segment.listFileNames(disk).forEach(recovery::replaySegment);
       long expectedEndPosition = LogEndFile.readPosition(disk, owner);
+      if (expectedEndPosition < 0
+          && recovery.segments.values().stream().anyMatch(Segment::requiresEndFile)) {
+        throw new CorruptStorageException(
+            LogEndFile.FILE_NAME + " is missing or damaged, so the log may have lost its end");
+      }
       if (recovery.endPosition < expectedEndPosition) {
         throw new CorruptStorageException(
             "the log is truncated or damaged at position "
@@ -123,7 +128,9 @@ final class LogRecovery {
         segment.readBytes(lastBlockOffset, Math.toIntExact(offset - lastBlockOffset)));
     file.sync();
     segments.values().forEach(stored -> stored.saveOwnerStamp(owner.stamp()));
-    if (offset <= MAX_RESUMED_BYTES && offset % disk.getBlockBytes() == 0) {
+    if (segment.requiresEndFile()
+        && offset <= MAX_RESUMED_BYTES
+        && offset % disk.getBlockBytes() == 0) {
       segment.resumeWriting(disk);
     }
   }

@@ -34,7 +34,7 @@ public final class ScannedLog implements Closeable {
   public ScannedLog(Disk disk, StorageOwner owner) {
     try {
       List<String> names = Segment.listFileNames(disk);
-      long durablePosition = LogEndFile.readPosition(disk, owner);
+      long durablePosition = Math.max(0, LogEndFile.readPosition(disk, owner));
       isAbsent = names.isEmpty() && durablePosition == 0;
       for (int i = 0; i < names.size(); i++) {
         scanSegment(

@@ -33,7 +33,10 @@ final class Segment {
   static final int HEADER_BYTES = 28;
   static final int BLOCK_HEADER_BYTES = 20;
   private static final int MAGIC = 0x4553574c; // "ESWL"
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
+
+  /** Has the same contents, but its log may lack a {@link LogEndFile}. */
+  private static final int VERSION_WITH_OPTIONAL_END_FILE = 4;
 
   /** Has the same header, and predates {@link LogRecord.Type#ENTRY_COPY}. */
   private static final int VERSION_WITHOUT_COPIES = 3;
@@ -49,6 +52,7 @@ final class Segment {
   final long basePosition;
   final long salt;
   private long ownerStamp;
+  private int formatVersion = FORMAT_VERSION;
 
   /** The name of the recycled file that this segment overwrites, or null for a new file. */
   private final @Nullable String spareFileName;
@@ -98,6 +102,7 @@ final class Segment {
             header.getLong(),
             version == UNSTAMPED_FORMAT_VERSION ? StorageOwner.NO_STAMP : storedStamp,
             null);
+    segment.formatVersion = Math.max(version, VERSION_WITH_OPTIONAL_END_FILE);
     segment.cachedFile = file;
     return segment;
   }
@@ -125,6 +130,7 @@ final class Segment {
       int checksum = header.getInt(HEADER_BYTES - Integer.BYTES);
       if (storedStamp == stamp
           || computeChecksum(segment.encodeHeader()) == checksum
+          || computeChecksum(segment.encodeHeader(VERSION_WITH_OPTIONAL_END_FILE)) == checksum
           || computeChecksum(segment.encodeHeader(VERSION_WITHOUT_COPIES)) == checksum) {
         segment.cachedFile = file;
         return segment;
@@ -171,6 +177,10 @@ final class Segment {
 
   static long parseBasePosition(String fileName) {
     return Long.parseLong(fileName.substring(0, POSITION_DIGITS));
+  }
+
+  boolean requiresEndFile() {
+    return formatVersion > VERSION_WITH_OPTIONAL_END_FILE;
   }
 
   long getOwnerStamp() {
@@ -237,7 +247,7 @@ final class Segment {
   }
 
   byte[] encodeHeader() {
-    return encodeHeader(FORMAT_VERSION);
+    return encodeHeader(formatVersion);
   }
 
   private byte[] encodeHeader(int version) {

@@ -8,8 +8,8 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -99,7 +99,7 @@ class LogDamageTest {
       log.appendEntry(1, createEntry(index));
       loop.runUntilIdle();
     }
-    disk.deleteFile(LogEndFile.FILE_NAME);
+    new LogEndFile(disk, OWNER.stamp(), 0).close();
     for (int seed = 0; seed < 50; seed++) {
       MemoryDisk crashed = disk.copy();
       long endPosition = openLog(crashed).getDurablePosition();
@@ -126,10 +126,15 @@ class LogDamageTest {
     MemoryDisk crashed = damageAcknowledgedBlock();
     crashed.deleteFile(LogEndFile.FILE_NAME);
 
-    KnownIssues.expectFailure(
-        "Damage to both `wal.end` and the last log block passes as a torn tail",
-        () ->
-            assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
+    assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void damagedLastBlockWithADamagedEndFileIsCorruption() {
+    MemoryDisk crashed = damageAcknowledgedBlock();
+    crashed.openFile(LogEndFile.FILE_NAME).write(0, ByteBuffer.allocate(16));
+
+    assertThatThrownBy(() -> openLog(crashed)).hasMessageContaining("wal.end");
   }
 
   /** Returns the files as of the acknowledgement of a second block, which is damaged in them. */

@@ -268,7 +268,7 @@ class WriteAheadLogTest {
     long endPosition = log.getAppendedPosition();
     assertThat(Segment.listFileNames(disk)).hasSize(2);
     // As after a power loss, only the segments show the damage.
-    disk.replaceFile(LogEndFile.FILE_NAME, new byte[0]);
+    new LogEndFile(disk, OWNER.stamp(), 0).close();
     long position = 0;
     for (String name : Segment.listFileNames(disk)) {
       for (int offset = 0; offset < disk.readFile(name).length; offset++, position++) {

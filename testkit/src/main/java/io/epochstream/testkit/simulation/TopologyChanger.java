@@ -1,9 +1,10 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.controller.metadata.ClusterMap;
 import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.List;
 import java.util.random.RandomGenerator;
