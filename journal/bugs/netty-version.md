@@ -1,11 +1,7 @@
-# The Java client does not start with Netty 4.1
+**Fix.** With Netty 4.1, `NettyEventLoop` uses Netty's standard epoll or NIO loop. It then lacks pacing, direct reads and the busy time, which only a loaded
+node needs. The TLS name check is set on the `SSLEngine`, because 4.1 does not enable it by default. Compiling against 4.1 found one more call, `ByteBuf.readString`.
 
-**Found by** an independent model-run test of the clients and connectors.
+**Rejected.** Relocating Netty in the client's jar. `RecordBatch` has `ByteBuf` in its signatures, and the server's modules share the client's classes, so an
+application that also uses `EmbeddedCluster` would load two incompatible copies. A relocated Netty would also miss the application's security updates.
 
-**Symptom.** With `spring-boot-starter-parent` 3.5.16, `build()` throws `NoClassDefFoundError` for `SingleThreadIoEventLoop`. Release 0.2.0 has this bug.
-
-**Cause.** That parent selects Netty 4.1. `PacedIoEventLoop` and `NettyTransport` use the API of 4.2.
-
-**Open.** Shading Netty was not tried. Setting [`netty.version`](../../docs/installation.md#java) works, and so does Spring Boot 4.2.0.
-
-**Test.** `OlderNettyTest`, an expected failure, hides that class.
+**Test.** `OlderNettyTest` runs the client and an embedded cluster with the jars of 4.1.135: plain, and with TLS on epoll and on NIO.

@@ -144,7 +144,7 @@ public final class Fields {
   public static String readString(ByteBuf input) {
     int length = readLength(input);
     int start = input.readerIndex();
-    String value = length == 0 ? "" : input.readString(length, UTF_8);
+    String value = length == 0 ? "" : input.readCharSequence(length, UTF_8).toString();
     if (value.indexOf(REPLACEMENT_CHARACTER) >= 0
         && !Utf8.isWellFormed(ByteBufUtil.getBytes(input, start, length))) {
       throw new MalformedDataException("the string at byte " + start + " is not valid UTF-8");

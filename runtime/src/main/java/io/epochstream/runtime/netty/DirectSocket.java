@@ -33,7 +33,7 @@ public final class DirectSocket {
   public static void setReader(NettyEventLoop loop, Channel channel, Consumer<ByteBuf> reader) {
     Socket socket = findSocket(channel);
     if (socket != null) {
-      loop.getDirectReadHandler().setReader(channel, socket, reader::accept);
+      loop.setDirectReader(channel, socket, reader::accept);
     }
   }
 

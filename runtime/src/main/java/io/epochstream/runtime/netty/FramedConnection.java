@@ -83,7 +83,7 @@ public final class FramedConnection implements Connection {
     socket = DirectSocket.findSocket(connectedChannel);
     connectedChannel.pipeline().addLast(decoder, new FailureHandler());
     if (socket != null) {
-      loop.getDirectReadHandler().setReader(connectedChannel, socket, decoder);
+      loop.setDirectReader(connectedChannel, socket, decoder);
     }
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {

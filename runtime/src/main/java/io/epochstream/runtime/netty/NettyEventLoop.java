@@ -4,6 +4,8 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.unix.Socket;
 import io.netty.util.ReferenceCountUtil;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
@@ -16,13 +18,22 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An {@link EventLoop} on a daemon thread of its own, which also serves Netty channels. */
+/**
+ * An {@link EventLoop} on a daemon thread of its own, which also serves Netty channels.
+ *
+ * <p>An application that embeds the client chooses Netty's version. Pacing, direct reads and the
+ * busy time need the API of 4.2, so with 4.1 this is Netty's standard loop.
+ */
 public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 5;
   private static final int MAX_SPARE_BUFFER_BYTES = 2 << 10;
 
-  private final PacedIoEventLoop delegate;
+  private final io.netty.channel.EventLoop delegate;
+
+  /** The same object as {@link #delegate}, or null with Netty 4.1. */
+  private final @Nullable PacedIoEventLoop pacedLoop;
+
   private final Consumer<Throwable> failureHandler;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private @Nullable ByteBuf spareBuffer;
@@ -35,7 +46,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Creates a loop that passes the exceptions of its tasks to {@code failureHandler}. */
   public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
-    delegate = new PacedIoEventLoop(threadName);
+    if (NettyTransport.hasIoHandlerApi()) {
+      pacedLoop = new PacedIoEventLoop(threadName);
+      delegate = pacedLoop;
+    } else {
+      pacedLoop = null;
+      delegate = NettyTransport.createStandardLoop(threadName);
+    }
     delegate.terminationFuture().addListener(terminated -> ReferenceCountUtil.release(spareBuffer));
   }
 
@@ -44,8 +61,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return delegate;
   }
 
-  DirectReadHandler getDirectReadHandler() {
-    return delegate.getDirectReadHandler();
+  /** See {@link DirectReadHandler#setReader}. Otherwise the input passes through the pipeline. */
+  void setDirectReader(Channel channel, Socket socket, DirectReadHandler.Reader reader) {
+    if (pacedLoop != null) {
+      pacedLoop.getDirectReadHandler().setReader(channel, socket, reader);
+    }
   }
 
   /**
@@ -85,7 +105,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void executeWithin(long maxDelayNanos, Runnable task) {
     try {
-      delegate.executeWithin(maxDelayNanos, () -> runGuarded(task));
+      if (pacedLoop != null) {
+        pacedLoop.executeWithin(maxDelayNanos, () -> runGuarded(task));
+      } else {
+        delegate.execute(() -> runGuarded(task));
+      }
     } catch (RejectedExecutionException e) {
       LOG.trace("Dropped a task that was submitted after termination", e);
     }
@@ -99,12 +123,16 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public void setMinPollInterval(long nanos) {
-    delegate.setMinPollInterval(nanos);
+    if (pacedLoop != null) {
+      pacedLoop.setMinPollInterval(nanos);
+    }
   }
 
   /** Lets {@link #setMinPollInterval} also delay timers. Must be called on the loop. */
   public void delayTimersUntilPoll() {
-    delegate.delayTimersUntilPoll();
+    if (pacedLoop != null) {
+      pacedLoop.delayTimersUntilPoll();
+    }
   }
 
   private void runGuarded(Runnable task) {
@@ -117,7 +145,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
 
   @Override
   public long getBusyNanos() {
-    return delegate.getBusyNanos();
+    return pacedLoop != null ? pacedLoop.getBusyNanos() : 0;
   }
 
   @Override

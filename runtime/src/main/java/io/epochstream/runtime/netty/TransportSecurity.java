@@ -4,11 +4,13 @@ import com.google.common.net.HostAndPort;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +33,7 @@ public record TransportSecurity(
   public static TransportSecurity createTlsClient(@Nullable Path caFile) {
     try {
       // BoringSSL refuses a server's P-521 key, and does not say why a certificate is invalid.
-      SslContextBuilder builder =
-          SslContextBuilder.forClient()
-              .sslProvider(SslProvider.JDK)
-              .endpointIdentificationAlgorithm("HTTPS");
+      SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
       if (caFile != null) {
         builder.trustManager(caFile.toFile());
       }
@@ -47,9 +46,13 @@ public record TransportSecurity(
   /** Prepends a TLS handler to a channel that connects to {@code server}, if TLS is configured. */
   public void addClientTls(Channel channel, HostAndPort server) {
     if (clientTls != null) {
-      channel
-          .pipeline()
-          .addFirst(clientTls.newHandler(channel.alloc(), server.getHost(), server.getPort()));
+      SslHandler handler =
+          clientTls.newHandler(channel.alloc(), server.getHost(), server.getPort());
+      // Netty 4.1 does not check the name by default, and early versions have no option for it.
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("HTTPS");
+      handler.engine().setSSLParameters(parameters);
+      channel.pipeline().addFirst(handler);
     }
   }
 }
