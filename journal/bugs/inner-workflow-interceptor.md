@@ -27,8 +27,8 @@ The TypeScript plugin reads outcomes from raw activation jobs.
 hid the outcome, and a replaced cancellation still fenced an abandoned activity. It also failed with a [decorator](decorated-interceptor-commits-failed-activity.md),
 a [deferred call](collected-header-loses-local-records.md) and an [early result](early-result-fences-running-activity.md).
 
-**Limit.** If the SDK lacks the field, or a later plugin sets an array of its own interceptor class, the plugin logs a warning and observes from its own position.
-It then misses a delayed or replaced outcome, which `DelayedLocalResultTest` has as an expected failure. An independent model-run review found that a
+**Unsupported setups.** If the SDK lacks the field, or a later plugin sets an array of its own interceptor class, the factory's start throws.
+Release 0.3.0 only logged a warning, and then lost the records of a delayed local activity. An independent model-run review found that a
 `WorkerInterceptorBase[]` had the same effect, so the composite interceptor extends that class.
 
 **Cost.** One more dependency on the SDK's internals.

@@ -89,7 +89,8 @@ class RequestValidatorTest {
         Arguments.of("stream has 18 bytes", new Query.Describe("é".repeat(9))),
         Arguments.of("reason has 17 bytes", new Command.Close(STREAM, 0, "r".repeat(17))),
         Arguments.of(
-            "reference has 65 bytes", new Command.Open(ID, 1, List.of(), 0, JSON, "r".repeat(65))),
+            "reference has 65537 bytes, above the limit of 65536",
+            new Command.Open(ID, 1, List.of(), 0, JSON, "r".repeat(65_537))),
         Arguments.of("concurrentTasks has 3 elements", createOpen(ID, 1, 1, 2, 3)),
         Arguments.of(
             "a record has 5 bytes", new Command.Append(ID, 0, RecordBatch.ofStrings("1", "12345"))),

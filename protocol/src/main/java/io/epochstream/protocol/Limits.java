@@ -13,10 +13,10 @@ public record Limits(
   public static final Limits DEFAULT =
       new Limits(1024, 4 << 20, 16 << 20, 1L << 30, 4096, 512, 65_536, 100);
 
-  /**
-   * A reference holds several of an engine's identifiers, each of which can be as long as a name.
-   */
+  private static final long MIN_REFERENCE_LIMIT_BYTES = 64 << 10;
+
+  /** A reference holds several of an engine's identifiers, which can be longer than a name. */
   public long getMaxReferenceBytes() {
-    return 4L * maxNameBytes;
+    return Math.max(MIN_REFERENCE_LIMIT_BYTES, 4L * maxNameBytes);
   }
 }

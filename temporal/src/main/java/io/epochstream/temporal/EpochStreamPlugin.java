@@ -99,6 +99,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
    * @throws io.grpc.StatusRuntimeException with {@code NOT_FOUND} if Temporal has no such run
    */
   public String getStreamName(WorkflowClient workflowClient, WorkflowExecution execution) {
+    bindService(workflowClient);
     return streams.getStreamName(
         new RunReference(workflowClient.getOptions().getNamespace(), execution));
   }
@@ -114,6 +115,16 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
             + " addGrpcClientInterceptor instead of setGrpcClientInterceptors");
   }
 
+  /** Stubs are bound at their first use, because the SDK keeps none whose connection failed. */
+  private synchronized void bindService(WorkflowClient workflowClient) {
+    if (service == null) {
+      service = workflowClient.getWorkflowServiceStubs();
+    }
+    checkState(
+        service == workflowClient.getWorkflowServiceStubs(),
+        "each WorkflowServiceStubs needs its own EpochStreamPlugin");
+  }
+
   private WorkflowServiceStubs getService() {
     return requireNonNull(service, "the plugin is not registered on any WorkflowServiceStubs");
   }
@@ -121,14 +132,6 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   @Override
   public void configureServiceStubs(WorkflowServiceStubsOptions.Builder builder) {
     builder.addGrpcClientInterceptor(completions);
-  }
-
-  @Override
-  public WorkflowServiceStubs connectServiceClient(
-      WorkflowServiceStubsOptions options, Supplier<WorkflowServiceStubs> next) {
-    checkState(service == null, "each WorkflowServiceStubs needs its own EpochStreamPlugin");
-    service = next.get();
-    return getService();
   }
 
   @Override
@@ -150,6 +153,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     checkState(
         started.compareAndSet(false, true),
         "each WorkerFactory needs its own EpochStreamPlugin and WorkflowServiceStubs");
+    bindService(factory.getWorkflowClient());
     boundaryInterceptor.moveToLastIndex(factory);
     if (runResolver) {
       String namespace = factory.getWorkflowClient().getOptions().getNamespace();

@@ -9,6 +9,7 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 /** Gives each workflow instance and each activity attempt its writer. */
 final class OutputInterceptor extends WorkerInterceptorBase {
   private final EarlyResumption earlyResumption;
+  private final WorkflowThreads threads = new WorkflowThreads();
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
   private final PreparedActivities activities;
@@ -34,7 +35,7 @@ final class OutputInterceptor extends WorkerInterceptorBase {
 
   @Override
   public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
-    return new WorkflowInterceptor(next, earlyResumption, outputs, this::serializeRecord);
+    return new WorkflowInterceptor(next, earlyResumption, threads, outputs, this::serializeRecord);
   }
 
   @Override

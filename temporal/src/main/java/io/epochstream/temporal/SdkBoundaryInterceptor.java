@@ -13,15 +13,12 @@ import io.temporal.worker.WorkerFactory;
 import io.temporal.worker.WorkerFactoryOptions;
 import java.lang.reflect.Field;
 import java.lang.reflect.InaccessibleObjectException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Intercepts the calls of activities and local activities next to the SDK, where no other
  * interceptor can change their outcomes or headers.
  */
 final class SdkBoundaryInterceptor extends WorkerInterceptorBase {
-  private static final Logger LOG = LoggerFactory.getLogger(SdkBoundaryInterceptor.class);
 
   /**
    * Disables this interceptor at its registered index, where a later plugin may have wrapped it.
@@ -45,11 +42,15 @@ final class SdkBoundaryInterceptor extends WorkerInterceptorBase {
         interceptors[lastIndex] = new CompositeInterceptor(interceptors[lastIndex]);
         isMoved = true;
       }
-    } catch (ReflectiveOperationException | InaccessibleObjectException | ArrayStoreException e) {
-      LOG.warn(
-          "Cannot modify the interceptors in WorkerFactory.factoryOptions, so a later plugin's"
-              + " workflow interceptor must not delay or replace the outcome of an activity"
-              + " that writes",
+    } catch (ArrayStoreException e) {
+      throw new IllegalStateException(
+          "a later plugin passed an array of its own interceptor class to setWorkerInterceptors;"
+              + " EpochStreamPlugin needs a WorkerInterceptor[] or WorkerInterceptorBase[]",
+          e);
+    } catch (ReflectiveOperationException | InaccessibleObjectException e) {
+      throw new IllegalStateException(
+          "EpochStreamPlugin cannot access WorkerFactory.factoryOptions in this version of the"
+              + " Temporal SDK. Use io.temporal:temporal-sdk:1.42.0",
           e);
     }
   }

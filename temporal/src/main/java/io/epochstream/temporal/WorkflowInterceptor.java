@@ -16,8 +16,6 @@ import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor.LocalAct
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptorBase;
 import io.temporal.failure.ActivityFailure;
 import io.temporal.failure.CanceledFailure;
-import io.temporal.internal.sync.DestroyWorkflowThreadError;
-import io.temporal.internal.sync.ReadOnlyException;
 import io.temporal.workflow.CancellationScope;
 import io.temporal.workflow.ChildWorkflowCancellationType;
 import io.temporal.workflow.Promise;
@@ -47,6 +45,7 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private static final WorkflowLocal<WorkflowInterceptor> CURRENT_INSTANCE = new WorkflowLocal<>();
 
   private final EarlyResumption earlyResumption;
+  private final WorkflowThreads threads;
   private final OutputRegistry outputs;
   private final Function<Object, byte[]> serializer;
   private final long instanceNumber;
@@ -82,10 +81,12 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
       EarlyResumption earlyResumption,
+      WorkflowThreads threads,
       OutputRegistry outputs,
       Function<Object, byte[]> serializer) {
     super(next);
     this.earlyResumption = earlyResumption;
+    this.threads = threads;
     this.outputs = outputs;
     this.serializer = serializer;
     this.instanceNumber = outputs.allocateInstanceNumber();
@@ -141,24 +142,8 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
   private void writeRecord(Object record) {
     // Replay serializes too, so that an unserializable record throws deterministically.
     byte[] bytes = serializer.apply(record);
-    if (!isThreadDestroyed()) {
+    if (!threads.isCurrentThreadDestroyed()) {
       updateTaskOutput(output -> output.addRecord(bytes));
-    }
-  }
-
-  /**
-   * Returns whether the SDK is unwinding this thread, which runs its {@code finally} blocks. An
-   * eviction can do that before the current task's completion call, and a later instance runs those
-   * blocks again.
-   */
-  private static boolean isThreadDestroyed() {
-    try {
-      Workflow.await(() -> true); // Does not yield.
-      return false;
-    } catch (DestroyWorkflowThreadError e) {
-      return true;
-    } catch (CanceledFailure | ReadOnlyException e) {
-      return false;
     }
   }
 

@@ -1,19 +1,15 @@
 package io.epochstream.temporal;
 
-import static io.epochstream.testsupport.KnownIssues.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.FieldMask;
 import com.google.protobuf.util.Durations;
 import io.epochstream.client.EpochStreamClient;
-import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
-import io.epochstream.protocol.ErrorCode;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.Activity;
@@ -182,7 +178,7 @@ class AttemptLimitsTest extends TemporalTestBase {
   }
 
   @Test
-  void workflowIdAboveTheReferenceLimitHasAStream(@TempDir Path directory) throws Exception {
+  void workflowIdOf5000BytesHasAStream(@TempDir Path directory) throws Exception {
     try (var server =
             TemporalDevServer.start(directory.resolve("temporal.log"), "limit.maxIDLength=8000");
         var longIdWorker =
@@ -195,16 +191,11 @@ class AttemptLimitsTest extends TemporalTestBase {
           longIdWorker.getClient().newUntypedWorkflowStub("ScriptedWorkflow", options.build());
       WorkflowExecution execution = workflow.start("main");
 
-      EpochStreamException refusal =
-          catchThrowableOfType(
-              EpochStreamException.class, () -> longIdWorker.getStreamName(execution));
+      longIdWorker.addScript("main", () -> EpochStream.write("record"));
+      longIdWorker.start();
 
-      assertThat(refusal == null || refusal.getCode() == ErrorCode.LIMIT_EXCEEDED)
-          .as("%s", refusal)
-          .isTrue();
-      expectFailure(
-          "A workflow id of about 4,000 bytes or more has no stream",
-          () -> assertThat(refusal).isNull());
+      assertThat(readStream(longIdWorker.getStreamName(execution)))
+          .containsExactly("record", "end:completed");
     }
   }
 

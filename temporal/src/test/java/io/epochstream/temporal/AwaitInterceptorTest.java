@@ -3,7 +3,6 @@ package io.epochstream.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.SimplePlugin;
@@ -37,11 +36,7 @@ class AwaitInterceptorTest extends TemporalTestBase {
     assertThat(readStream()).containsExactly("workflow", "end:completed");
     var events = worker.getClient().fetchHistory(workflowId).getEvents();
 
-    KnownIssues.expectFailure(
-        "A workflow's write calls the interceptors of Workflow.await",
-        () ->
-            assertThat(events)
-                .noneMatch(HistoryEvent::hasWorkflowPropertiesModifiedEventAttributes));
+    assertThat(events).noneMatch(HistoryEvent::hasWorkflowPropertiesModifiedEventAttributes);
   }
 
   private static final class MemoInterceptor extends WorkerInterceptorBase {

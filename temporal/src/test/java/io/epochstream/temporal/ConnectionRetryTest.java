@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.grpc.Metadata;
 import io.grpc.Status;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -40,9 +39,7 @@ class ConnectionRetryTest extends TemporalTestBase {
       assertThatThrownBy(() -> checkConnection(options)).hasMessageContaining("injected failure");
       rejectsCalls.set(false);
 
-      KnownIssues.expectFailure(
-          "The Java plugin cannot be reused after a failed connection to Temporal",
-          () -> assertThatCode(() -> checkConnection(options)).doesNotThrowAnyException());
+      assertThatCode(() -> checkConnection(options)).doesNotThrowAnyException();
     }
   }
 

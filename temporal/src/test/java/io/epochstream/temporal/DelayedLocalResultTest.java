@@ -1,10 +1,10 @@
 package io.epochstream.temporal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ObjectArrays;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.common.SimplePlugin;
 import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,10 +59,28 @@ class DelayedLocalResultTest extends TemporalTestBase {
         .isEqualTo(repeatsCall ? List.of("local 1", "local 2") : List.of("local 1"));
   }
 
-  @ParameterizedTest
-  @ValueSource(classes = {WorkerInterceptorBase.class, ForwardingInterceptor.class})
-  void recordsAreKeptWithAnInterceptorArrayOfASubtype(
-      Class<? extends WorkerInterceptor> elementType) throws Exception {
+  @Test
+  void recordsAreKeptWithAnInterceptorArrayOfTheBaseClass() {
+    replaceWorkerWithInterceptorArray(WorkerInterceptorBase.class);
+
+    startWorkflow(
+        () -> {
+          TestWorker.runLocalActivity("local", Duration.ofMinutes(1));
+          EpochStream.write("workflow");
+        });
+
+    assertThat(readStream()).containsExactly("local", "workflow", "end:completed");
+  }
+
+  @Test
+  void factoryDoesNotStartWithAnInterceptorArrayOfAnotherClass() {
+    replaceWorkerWithInterceptorArray(ForwardingInterceptor.class);
+
+    assertThatThrownBy(worker::start)
+        .hasStackTraceContaining("needs a WorkerInterceptor[] or WorkerInterceptorBase[]");
+  }
+
+  private void replaceWorkerWithInterceptorArray(Class<? extends WorkerInterceptor> elementType) {
     var plugin =
         new SimplePlugin("subtype") {
           @Override
@@ -81,22 +100,6 @@ class DelayedLocalResultTest extends TemporalTestBase {
         new TestWorker(
             servers.getTemporalTarget(), createPluginBuilder().build(), workflowId, clientOptions);
     worker.addScript("local", () -> EpochStream.write("local"));
-
-    startWorkflow(
-        () -> {
-          TestWorker.runLocalActivity("local", Duration.ofMinutes(1));
-          EpochStream.write("workflow");
-        });
-
-    List<String> items = readStream();
-    assertThat(items).endsWith("workflow", "end:completed");
-    if (elementType == WorkerInterceptorBase.class) {
-      assertThat(items).containsExactly("local", "workflow", "end:completed");
-    } else {
-      KnownIssues.expectFailure(
-          "An interceptor array of a plugin's own class hides delayed outcomes",
-          () -> assertThat(items).contains("local"));
-    }
   }
 
   private static final class ForwardingInterceptor extends WorkerInterceptorBase {

@@ -12,9 +12,7 @@ import picocli.CommandLine.Option;
 
 /** The limits and timeouts of streams. A shard follows those of its current leader. */
 final class StreamOptions {
-  @Option(
-      names = "--max-name-bytes",
-      description = "Limit on a stream or producer name. A reference may be 4 times as long.")
+  @Option(names = "--max-name-bytes", description = "Limit on a stream or producer name.")
   int maxNameBytes = Limits.DEFAULT.maxNameBytes();
 
   @Option(names = "--max-record-bytes", description = "Limit on a record.")
