@@ -35,8 +35,11 @@ public final class RowCodec {
   /** The first version that has {@link StartThreshold#fencedStartsMs}. */
   static final int FENCED_STARTS_VERSION = 6;
 
+  /** The first version that has a shard's {@link DataLoss} and a stream's visible incarnation. */
+  static final int DATA_LOSS_VERSION = 7;
+
   private static final int OLDEST_ROW_VERSION = 3;
-  private static final int ROW_VERSION = 6;
+  private static final int ROW_VERSION = 7;
   private static final int LOWEST_OFFSET_VERSION = 5;
   private static final int UNCONFIRMED_OFFSET_VERSION = 6;
   private static final int OLDEST_SETTINGS_VERSION = 3;
@@ -89,6 +92,7 @@ public final class RowCodec {
     output.writeLong(wallClock.candidateSinceMs());
     output.writeLong(wallClock.lowestOffsetMs());
     output.writeLong(wallClock.unconfirmedOffsetMs());
+    shard.getDataLoss().writeTo(output);
   }
 
   public static ShardState decodeShard(byte[] row) {
@@ -96,14 +100,19 @@ public final class RowCodec {
   }
 
   private static ShardState readShard(ByteBuf input, int version) {
-    return new ShardState(
-        readSettings(input),
-        readVarLong(input),
-        readVarLong(input),
-        readVarLong(input),
-        StreamRowFormat.readThreshold(input, version),
-        readVarLong(input),
-        version < WALL_CLOCK_VERSION ? WallClockEstimate.NONE : readWallClock(input, version));
+    ShardState shard =
+        new ShardState(
+            readSettings(input),
+            readVarLong(input),
+            readVarLong(input),
+            readVarLong(input),
+            StreamRowFormat.readThreshold(input, version),
+            readVarLong(input),
+            version < WALL_CLOCK_VERSION ? WallClockEstimate.NONE : readWallClock(input, version));
+    if (version >= DATA_LOSS_VERSION) {
+      shard.setDataLoss(DataLoss.readFrom(input));
+    }
+    return shard;
   }
 
   private static WallClockEstimate readWallClock(ByteBuf input, int version) {

@@ -1,7 +1,15 @@
 package io.epochstream.core;
 
+import io.epochstream.protocol.ReservedNames;
+import java.util.random.RandomGenerator;
+
 /** The replicated state that the streams of one shard share. Owned by the shard loop. */
 public final class ShardState {
+  // The skip is random, so that two restores of one backup issue different incarnations. An offset
+  // token has room for 2^53, which is over 8,000 skips.
+  private static final long MIN_SKIPPED_INCARNATIONS = 1L << 32;
+  private static final long MAX_SKIPPED_INCARNATIONS = 1L << 40;
+
   private ShardSettings settings;
   private long timeMs;
   private long lastIncarnation;
@@ -9,6 +17,7 @@ public final class ShardState {
   private StartThreshold purgeHorizon;
   private long purgedIncarnation;
   private WallClockEstimate wallClock;
+  private DataLoss dataLoss = DataLoss.NONE;
 
   /** Set by each log entry, so it is neither stored nor copied. */
   private boolean legacyEntry;
@@ -37,14 +46,59 @@ public final class ShardState {
 
   /** Returns an independent copy, for the leader's speculative execution or for a split. */
   public ShardState copy() {
-    return new ShardState(
-        settings,
-        timeMs,
-        lastIncarnation,
-        lastAttemptNumber,
-        purgeHorizon,
-        purgedIncarnation,
-        wallClock);
+    ShardState copy =
+        new ShardState(
+            settings,
+            timeMs,
+            lastIncarnation,
+            lastAttemptNumber,
+            purgeHorizon,
+            purgedIncarnation,
+            wallClock);
+    copy.dataLoss = dataLoss;
+    return copy;
+  }
+
+  public DataLoss getDataLoss() {
+    return dataLoss;
+  }
+
+  public void setDataLoss(DataLoss loss) {
+    dataLoss = loss;
+    lastIncarnation = Math.max(lastIncarnation, loss.lastSkippedIncarnation());
+  }
+
+  /**
+   * Records that a lost history may have continued from this state. It takes constant time: each
+   * stream for which {@link #mayLackCommits} then holds changes in its next maintenance.
+   */
+  public void recordDataLoss(RandomGenerator random, long wallClockMs) {
+    long skippedCount = random.nextLong(MIN_SKIPPED_INCARNATIONS, MAX_SKIPPED_INCARNATIONS);
+    setDataLoss(
+        new DataLoss(
+            dataLoss.restoreId(),
+            lastIncarnation,
+            lastIncarnation + skippedCount,
+            wallClockMs,
+            /* sweptHash= */ 0));
+  }
+
+  /** Returns whether only a lost history can have issued {@code incarnation}. */
+  public boolean isLostIncarnation(long incarnation) {
+    return !dataLoss.equals(DataLoss.NONE)
+        && incarnation > dataLoss.lastKeptIncarnation()
+        && (incarnation <= dataLoss.lastSkippedIncarnation() || incarnation > lastIncarnation);
+  }
+
+  /**
+   * Returns whether a lost history may have added records to {@code stream}, and the stream does
+   * not show that yet. Its maintenance must then precede any command or answer.
+   */
+  public boolean mayLackCommits(StreamState stream) {
+    return stream.getIncarnation() <= dataLoss.lastKeptIncarnation()
+        && stream.exists()
+        && !stream.hasEnded()
+        && !stream.getName().startsWith(ReservedNames.PREFIX);
   }
 
   /**

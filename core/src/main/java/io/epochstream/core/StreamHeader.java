@@ -29,8 +29,11 @@ final class StreamHeader {
     }
   }
 
-  /** 0 if the stream does not exist. */
+  /** The incarnation in the stream's storage keys. 0 if the stream does not exist. */
   final long incarnation;
+
+  /** The incarnation that clients see. Only a {@link DataLoss} raises it. */
+  long visibleIncarnation;
 
   /** Fences the attempts of earlier incarnations. For an absent stream, it is the tombstone. */
   StartThreshold startThreshold;
@@ -79,6 +82,7 @@ final class StreamHeader {
 
   StreamHeader(long incarnation, StartThreshold startThreshold) {
     this.incarnation = incarnation;
+    visibleIncarnation = incarnation;
     this.startThreshold = startThreshold;
   }
 
@@ -89,6 +93,7 @@ final class StreamHeader {
 
   StreamHeader copy() {
     StreamHeader copy = new StreamHeader(incarnation, startThreshold);
+    copy.visibleIncarnation = visibleIncarnation;
     copy.deletedIncarnation = deletedIncarnation;
     copy.replacesTombstone = replacesTombstone;
     copy.writeMode = writeMode;

@@ -10,6 +10,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.StreamInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,7 +246,7 @@ final class StreamLifecycle {
     StreamHeader deleted = stream.header;
     StartThreshold threshold = deleted.startThreshold.mergeWith(computeDeleteThreshold(deleted));
     stream.header = new StreamHeader(0, threshold);
-    stream.header.deletedIncarnation = deleted.incarnation;
+    stream.header.deletedIncarnation = deleted.visibleIncarnation;
     stream.header.retentionDeadlineMs =
         LongMath.saturatedAdd(
             toEarliestShardTimeMs(threshold.toWallClockMs(shard.getWallClock())),
@@ -300,6 +301,22 @@ final class StreamLifecycle {
       stream.markChanged();
     }
     return StreamStateMachine.DONE;
+  }
+
+  /**
+   * Closes a stream that {@linkplain ShardState#mayLackCommits may lack commits}, so that no record
+   * follows the gap. A stream that was closed already keeps its reason: no attempt could prepare
+   * since then, so the outcomes of its prepared attempts complete it.
+   */
+  void applyDataLoss(StreamState stream) {
+    stream.markChanged();
+    if (!stream.isClosed()) {
+      closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
+    }
+    if (!stream.hasEnded()) {
+      // The lost history may have other records at the offsets that the prepared attempts will get.
+      stream.header.visibleIncarnation = shard.allocateIncarnation();
+    }
   }
 
   /** Takes every step that is due, so that the next deadline is in the future. */

@@ -36,6 +36,7 @@ final class StreamRowFormat {
       writeVarLong(output, header.deletedIncarnation);
       return;
     }
+    writeVarLong(output, header.visibleIncarnation - header.incarnation);
     output.writeBoolean(header.replacesTombstone);
     if (header.replacesTombstone) {
       writeVarLong(output, header.deletedIncarnation);
@@ -86,6 +87,9 @@ final class StreamRowFormat {
     if (!stream.exists()) {
       header.deletedIncarnation = readVarLong(input);
       return stream;
+    }
+    if (version >= RowCodec.DATA_LOSS_VERSION) {
+      header.visibleIncarnation += readVarLong(input);
     }
     header.replacesTombstone = readBoolean(input);
     if (header.replacesTombstone && version >= RowCodec.PREDECESSOR_VERSION) {

@@ -143,6 +143,11 @@ public final class StreamState {
 
   /** Returns the incarnation, or 0 if the stream does not exist. */
   public long getIncarnation() {
+    return header.visibleIncarnation;
+  }
+
+  /** Returns the incarnation with which the stream was created, which its storage keys have. */
+  public long getStorageIncarnation() {
     return header.incarnation;
   }
 
@@ -269,7 +274,7 @@ public final class StreamState {
     StreamHeader.Closure closure = header.closure;
     return new StreamInfo(
         name,
-        header.incarnation,
+        header.visibleIncarnation,
         header.contentType,
         header.firstOffset,
         header.nextOffset,

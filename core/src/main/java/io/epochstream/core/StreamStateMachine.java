@@ -128,13 +128,23 @@ public final class StreamStateMachine {
     attemptWrites.recordStagedText(attempt, records);
   }
 
+  /** See {@link ShardState#mayLackCommits}. */
+  public boolean mayLackCommits(StreamState stream) {
+    return shard.mayLackCommits(stream);
+  }
+
   /**
    * Applies the deadlines that have passed: attempt timeouts, expiry, retention after close, and
    * the folding of a tombstone. Changes the state exactly if {@link StreamState#getNextDeadlineMs}
-   * has passed, and leaves that in the future.
+   * has passed, and leaves that in the future. For a stream that {@linkplain
+   * ShardState#mayLackCommits may lack commits}, it instead applies only that loss.
    */
   public void runMaintenance(StreamState stream, long nowMs) {
     shard.advanceTime(nowMs);
-    lifecycle.runMaintenance(stream);
+    if (shard.mayLackCommits(stream)) {
+      lifecycle.applyDataLoss(stream);
+    } else {
+      lifecycle.runMaintenance(stream);
+    }
   }
 }

@@ -72,8 +72,8 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 7;
+    newerRow[0] = 8;
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 7, expected 3 to 6");
+        .hasMessageEndingWith("format version is 8, expected 3 to 7");
   }
 }

@@ -25,7 +25,18 @@ public record StreamInfo(
     String reference,
     int undecidedAttemptCount,
     long idleMs) {
+  /** The end marker's reason of a stream that may lack commits after a restore or a rebuild. */
+  public static final String REASON_DATA_LOST = "data-lost";
+
   public boolean hasEnded() {
     return endReason != null;
+  }
+
+  /** Returns the refusal of an offset beyond {@link #nextOffset}, which a loss can have caused. */
+  @InternalApi
+  public ErrorCode getCodeBeyondTail() {
+    return REASON_DATA_LOST.equals(endReason)
+        ? ErrorCode.STREAM_REPLACED
+        : ErrorCode.INVALID_REQUEST;
   }
 }

@@ -97,7 +97,7 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   }
 
   StreamId getId() {
-    return new StreamId(getHash(), getState().getIncarnation());
+    return new StreamId(getHash(), getState().getStorageIncarnation());
   }
 
   void addActiveProducerRow(String producer) {

@@ -91,7 +91,8 @@ final class FollowerReads {
 
   boolean acceptsRequests() {
     return waitingReads.size() + runningReads.size() + coldReadCallbacks.size() < MAX_REQUEST_COUNT
-        && group.isCurrentFollower();
+        && group.isCurrentFollower()
+        && !state.context.precedesRestore(state.shard);
   }
 
   void submitQuery(Query.StreamQuery query, Consumer<Response> callback) {
@@ -215,8 +216,9 @@ final class FollowerReads {
     StreamState stream = read.stream.state;
     if (stream == null) {
       readsByLoadingStream.put(read.stream, read);
-    } else if (stream.getNextDeadlineMs() <= state.clock.getTimeMs()) {
-      // Only the leader can run the expiry or timeout that is due.
+    } else if (stream.getNextDeadlineMs() <= state.clock.getTimeMs()
+        || state.shard.mayLackCommits(stream)) {
+      // Only the leader can run the maintenance that is due.
       read.refuse();
     } else {
       waitingReads.remove(read);

@@ -63,6 +63,7 @@ final class Leader {
   private @Nullable StreamStateMachine machine;
 
   private @Nullable WallClockRecorder wallClockRecorder;
+  private @Nullable DataLossRecorder dataLossRecorder;
   private boolean closed;
 
   /**
@@ -101,6 +102,10 @@ final class Leader {
       speculativeShard.setSettings(settings);
       proposer.changeSettings(settings);
     }
+    dataLossRecorder =
+        new DataLossRecorder(
+            state, proposer, speculativeShard, bulkReadExecutor, this::maintainStream);
+    dataLossRecorder.recordRestore();
     wallClockRecorder = new WallClockRecorder(state.clock, group, proposer, speculativeShard);
     wallClockRecorder.recordIfDue();
     machine = new StreamStateMachine(speculativeShard, StreamEffects.NONE);
@@ -123,6 +128,7 @@ final class Leader {
     delayMonitor.runTick(context.loop.nanoTime(), /* serving= */ machine != null);
     if (machine != null) {
       requireNonNull(wallClockRecorder).recordIfDue();
+      requireNonNull(dataLossRecorder).runTick();
       deadlineScanner.runTick();
       overdueScanner.runTick();
       if (deadlineScanner.hasDeadlineBefore(
@@ -339,6 +345,11 @@ final class Leader {
     StreamState speculative = stream.getSpeculativeState();
     // executeCommand reuses nowMs, so that no deadline passes between the two.
     long nowMs = proposer.refreshOperationTimeMs();
+    if (machine.mayLackCommits(speculative)) {
+      machine.runMaintenance(speculative, nowMs);
+      proposeOperation(
+          new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
+    }
     if (speculative.getNextDeadlineMs() <= nowMs && !tryPostponeExpiry(stream, nowMs)) {
       machine.runMaintenance(speculative, nowMs);
       proposeOperation(

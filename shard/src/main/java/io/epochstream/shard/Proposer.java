@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicaGroup;
@@ -106,11 +107,22 @@ final class Proposer {
     return entry;
   }
 
+  /** Adds an entry without operations that sets the shard's {@link DataLoss}. */
+  void addDataLossEntry(DataLoss dataLoss) {
+    sealOpenEntry();
+    openEntry = startEntry(new ShardEntry(timeMs, dataLoss));
+    sealOpenEntry();
+  }
+
   private ShardEntry startEntry(long wallClockMs) {
     ShardEntry entry = new ShardEntry(timeMs, wallClockMs, unloggedSettings, new ArrayList<>());
+    unloggedSettings = null;
+    return startEntry(entry);
+  }
+
+  private ShardEntry startEntry(ShardEntry entry) {
     entry.writeHeader(openBuffer);
     encodedTimeMs = timeMs;
-    unloggedSettings = null;
     openedCount++;
     queueFlush();
     return entry;

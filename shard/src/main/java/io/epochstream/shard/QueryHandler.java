@@ -154,6 +154,12 @@ final class QueryHandler {
 
   private Response describeAwaited(Query.DescribeAwaited query, StreamState stream) {
     long deletedIncarnation = stream.getDeletedIncarnation();
+    if (stream.exists()
+        && query.maxDeletedIncarnation() != Query.DescribeAwaited.ANY
+        && stream.getStorageIncarnation() <= query.maxDeletedIncarnation()) {
+      return refuseRead(
+          stream, ErrorCode.STREAM_REPLACED, "was deleted, but a restore has undone that");
+    }
     if (deletedIncarnation <= query.maxDeletedIncarnation()) {
       return stream.exists()
           ? new Response.Described(getInfo(stream))
@@ -393,13 +399,18 @@ final class QueryHandler {
         ? null
         : refuseRead(
             stream,
-            ErrorCode.INVALID_REQUEST,
+            getInfo(stream).getCodeBeyondTail(),
             "ends at offset %d, before offset %d".formatted(stream.getNextOffset(), offset));
   }
 
   private @Nullable Response checkIncarnation(StreamState stream, long incarnation) {
     if (!stream.exists()) {
-      return refuseNotFound(stream);
+      return state.shard.isLostIncarnation(incarnation)
+          ? new Response.Refused(
+              ErrorCode.STREAM_REPLACED,
+              "stream \"%s\" had incarnation %d, which a restore or a rebuild has lost"
+                  .formatted(stream.getName(), incarnation))
+          : refuseNotFound(stream);
     }
     return incarnation == 0 || incarnation == stream.getIncarnation()
         ? null

@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import io.epochstream.core.DataLoss;
+import io.epochstream.core.ShardState;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
@@ -75,6 +77,7 @@ public final class ShardContext {
   private volatile double delayShare;
   private boolean pollingDisk;
   private long spareDiskBytes = Long.MAX_VALUE;
+  private long restoreId;
 
   /**
    * Creates the context, on any thread.
@@ -118,6 +121,23 @@ public final class ShardContext {
 
   public void setUndelayedOperationRate(int operationsPerSecond) {
     operations.setUndelayedRate(operationsPerSecond);
+  }
+
+  /**
+   * Declares the cluster's latest restore, before any replica is attached. Each shard logs a {@link
+   * DataLoss} with {@code id} before it answers a request.
+   */
+  public void setRestoreId(long id) {
+    restoreId = id;
+  }
+
+  long getRestoreId() {
+    return restoreId;
+  }
+
+  /** Returns whether {@code shard} has yet to log the cluster's latest restore. */
+  boolean precedesRestore(ShardState shard) {
+    return restoreId != 0 && shard.getDataLoss().restoreId() != restoreId;
   }
 
   public ShardCounters getCounters() {

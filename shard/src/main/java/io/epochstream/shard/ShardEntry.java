@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.core.DataLoss;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
@@ -19,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  * @param timeMs the shard time of the operations before the first {@link Operation#newTimeMs}
  * @param wallClockMs the wall clock of a majority at {@code timeMs}, or {@link #NO_WALL_CLOCK}
  * @param settings the settings that take effect with this entry, or null if they are unchanged
+ * @param dataLoss the shard's new {@link DataLoss}, or null if it is unchanged
  */
 record ShardEntry(
     int version,
     long timeMs,
     long wallClockMs,
     @Nullable ShardSettings settings,
+    @Nullable DataLoss dataLoss,
     List<Operation> operations) {
   static final long NO_WALL_CLOCK = 0;
 
@@ -34,9 +37,10 @@ record ShardEntry(
   /** The last version for which {@link ShardState#isLegacyEntry} holds. */
   private static final int LAST_LEGACY_VERSION = 6;
 
-  private static final int VERSION = 7;
+  private static final int VERSION = 8;
   private static final int SETTINGS_FLAG = 1;
   private static final int WALL_CLOCK_FLAG = 2;
+  private static final int DATA_LOSS_FLAG = 4;
 
   /** Shares its number space with the tags of the operations. */
   private static final int TIME_TAG = 7;
@@ -47,19 +51,29 @@ record ShardEntry(
 
   ShardEntry(
       long timeMs, long wallClockMs, @Nullable ShardSettings settings, List<Operation> operations) {
-    this(VERSION, timeMs, wallClockMs, settings, operations);
+    this(VERSION, timeMs, wallClockMs, settings, null, operations);
+  }
+
+  ShardEntry(long timeMs, DataLoss dataLoss) {
+    this(VERSION, timeMs, NO_WALL_CLOCK, null, dataLoss, List.of());
   }
 
   void writeHeader(ByteBuf output) {
     output.writeByte(version);
     Fields.writeVarLong(output, timeMs);
     boolean hasWallClock = wallClockMs != NO_WALL_CLOCK;
-    output.writeByte((hasWallClock ? WALL_CLOCK_FLAG : 0) | (settings != null ? SETTINGS_FLAG : 0));
+    output.writeByte(
+        (hasWallClock ? WALL_CLOCK_FLAG : 0)
+            | (settings != null ? SETTINGS_FLAG : 0)
+            | (dataLoss != null ? DATA_LOSS_FLAG : 0));
     if (hasWallClock) {
       Fields.writeVarLong(output, wallClockMs);
     }
     if (settings != null) {
       RowCodec.writeSettings(output, settings);
+    }
+    if (dataLoss != null) {
+      dataLoss.writeTo(output);
     }
   }
 
@@ -79,6 +93,9 @@ record ShardEntry(
     }
     if (settings != null) {
       shard.setSettings(settings);
+    }
+    if (dataLoss != null) {
+      shard.setDataLoss(dataLoss);
     }
   }
 
@@ -101,6 +118,7 @@ record ShardEntry(
     int flags = input.readByte();
     long wallClockMs = (flags & WALL_CLOCK_FLAG) != 0 ? Fields.readVarLong(input) : NO_WALL_CLOCK;
     ShardSettings settings = (flags & SETTINGS_FLAG) != 0 ? RowCodec.readSettings(input) : null;
+    DataLoss dataLoss = (flags & DATA_LOSS_FLAG) != 0 ? DataLoss.readFrom(input) : null;
     List<Operation> operations =
         new ArrayList<>(
             Math.min(MAX_INITIAL_OPERATIONS, encoded.length / USUAL_OPERATION_BYTES + 1));
@@ -120,6 +138,6 @@ record ShardEntry(
       operation.newTimeMs = newTimeMs;
       operations.add(operation);
     }
-    return new ShardEntry(version, timeMs, wallClockMs, settings, operations);
+    return new ShardEntry(version, timeMs, wallClockMs, settings, dataLoss, operations);
   }
 }

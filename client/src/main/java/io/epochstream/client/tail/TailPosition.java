@@ -72,7 +72,7 @@ public record TailPosition(long incarnation, long offset) {
       detail =
           "offset %d is trimmed; the earliest offset is %d".formatted(offset, stream.firstOffset());
     } else if (resolvedOffset > stream.nextOffset()) {
-      code = ErrorCode.INVALID_REQUEST;
+      code = stream.getCodeBeyondTail();
       detail = "offset %d is beyond the tail offset %d".formatted(offset, stream.nextOffset());
     } else {
       return null;

@@ -51,7 +51,7 @@ public final class Listings {
       }
       for (Attempt attempt : stream.listAttempts()) {
         if (matchesQuery(attempt, query, nowMs)) {
-          StreamId id = new StreamId(hash, stream.getIncarnation());
+          StreamId id = new StreamId(hash, stream.getStorageIncarnation());
           addAttempt(
               id.getProducerKey(getRowKind(), attempt.getProducer()),
               stream.getName(),

@@ -31,7 +31,7 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
       @Nullable Command firstCommand,
       long maxBytes) {
     StreamState state = readStreamRow(reader, name, hash);
-    StreamId id = new StreamId(hash, state.getIncarnation());
+    StreamId id = new StreamId(hash, state.getStorageIncarnation());
     List<String> activeProducers = new ArrayList<>();
     int activeCount = state.getActiveProducerCount();
     if (activeCount > 0) {
@@ -107,7 +107,7 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
     return readNames(reader, hash).stream()
         .filter(
             name ->
-                read(reader, name, hash, null).state().getIncarnation()
+                read(reader, name, hash, null).state().getStorageIncarnation()
                     == RowKind.getNumber(key, 0))
         .findFirst();
   }

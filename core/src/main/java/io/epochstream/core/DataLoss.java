@@ -1,0 +1,54 @@
+package io.epochstream.core;
+
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeVarLong;
+
+import io.epochstream.protocol.StreamHash;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * A shard's latest restore or lossy rebuild. Clients may have seen a <em>lost history</em>, which
+ * continued from the shard's state with commits that the shard no longer has.
+ *
+ * @param restoreId identifies the latest restore of the whole cluster that the shard has logged, or
+ *     is 0. A rebuild leaves it unchanged
+ * @param lastKeptIncarnation the last incarnation that the shard had issued before the loss
+ * @param lastSkippedIncarnation the end of the range that is reserved for the lost history
+ * @param wallClockMs when the shard resumed. The lost history ended earlier
+ * @param sweptHash no stream with a lower hash {@linkplain ShardState#mayLackCommits may lack
+ *     commits} without having been closed
+ */
+public record DataLoss(
+    long restoreId,
+    long lastKeptIncarnation,
+    long lastSkippedIncarnation,
+    long wallClockMs,
+    long sweptHash) {
+  public static final DataLoss NONE = new DataLoss(0, 0, 0, 0, StreamHash.END);
+
+  public DataLoss withRestoreId(long id) {
+    return new DataLoss(id, lastKeptIncarnation, lastSkippedIncarnation, wallClockMs, sweptHash);
+  }
+
+  public DataLoss withSweptHash(long hash) {
+    return new DataLoss(restoreId, lastKeptIncarnation, lastSkippedIncarnation, wallClockMs, hash);
+  }
+
+  /** Writes the value for a log entry or a row. */
+  public void writeTo(ByteBuf output) {
+    output.writeLong(restoreId);
+    writeVarLong(output, lastKeptIncarnation);
+    writeVarLong(output, lastSkippedIncarnation);
+    writeVarLong(output, wallClockMs);
+    writeVarLong(output, sweptHash);
+  }
+
+  public static DataLoss readFrom(ByteBuf input) {
+    return new DataLoss(
+        input.readLong(),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input));
+  }
+}
