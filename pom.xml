@@ -25,6 +25,7 @@
     <module>replication</module>
     <module>controller</module>
     <module>client</module>
+    <module>resolver/core</module>
     <module>shard</module>
     <module>gateway</module>
     <module>server</module>
@@ -32,8 +33,9 @@
     <module>bench</module>
     <module>cli</module>
     <module>tools</module>
+    <module>resolver/temporal</module>
     <module>temporal</module>
-    <module>resolver</module>
+    <module>resolver/service</module>
     <module>examples/temporal-agent</module>
   </modules>
 
@@ -140,6 +142,16 @@
       <dependency>
         <groupId>io.epochstream</groupId>
         <artifactId>epochstream-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-resolver</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.epochstream</groupId>
+        <artifactId>epochstream-resolver-temporal</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,6 +16,10 @@
       <artifactId>epochstream-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-resolver-temporal</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.temporal</groupId>
       <artifactId>temporal-sdk</artifactId>
     </dependency>

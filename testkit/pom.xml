@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>
+      <artifactId>epochstream-resolver</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochstream</groupId>
       <artifactId>epochstream-server</artifactId>
     </dependency>
     <dependency>

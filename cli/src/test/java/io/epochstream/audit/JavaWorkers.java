@@ -2,7 +2,8 @@ package io.epochstream.audit;
 
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.Outcome;
-import io.epochstream.client.ResolverOptions;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.ResolverOptions;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ final class JavaWorkers implements AutoCloseable {
           attempt -> outcomesByWriter.getOrDefault(attempt.id().writer(), Outcome.RUNNING));
       clients.add(builder.build());
     }
-    clients.get(0).startResolver(ResolverOptions.DEFAULT);
+    Resolver.start(clients.get(0), ResolverOptions.DEFAULT);
   }
 
   EpochStreamClient chooseClient(Random random) {

@@ -17,6 +17,7 @@ class ArchitectureTest {
           "runtime",
           "protocol",
           "client",
+          "resolver",
           "core",
           "storage",
           "replication",

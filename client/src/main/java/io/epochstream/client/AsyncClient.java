@@ -9,6 +9,7 @@ import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
@@ -125,7 +126,8 @@ public final class AsyncClient implements AutoCloseable {
     };
   }
 
-  boolean isClosed() {
+  @InternalApi
+  public boolean isClosed() {
     return closed;
   }
 
@@ -133,15 +135,18 @@ public final class AsyncClient implements AutoCloseable {
     return admin;
   }
 
-  ClusterChannel getChannel() {
+  @InternalApi
+  public ClusterChannel getChannel() {
     return channel;
   }
 
-  EventLoop getLoop() {
+  @InternalApi
+  public EventLoop getLoop() {
     return loop;
   }
 
-  OutcomeDelivery getOutcomeDelivery() {
+  @InternalApi
+  public OutcomeDelivery getOutcomeDelivery() {
     return outcomeDelivery;
   }
 

@@ -15,6 +15,7 @@ import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.TransportSecurity;
@@ -141,14 +142,10 @@ public final class EpochStreamClient implements AutoCloseable {
     return admin;
   }
 
-  /** Starts a resolver, which runs until it or this client is closed. */
-  public Resolver startResolver(ResolverOptions options) {
-    return Resolver.start(delegate, options);
-  }
-
-  /** Starts a resolver that divides the work with the others of the group of {@code source}. */
-  public Resolver startResolver(ResolverOptions options, ResolverSource source) {
-    return Resolver.start(delegate, options, source);
+  /** Returns the client that runs on this one's event loop, for a resolver. */
+  @InternalApi
+  public AsyncClient getAsyncClient() {
+    return delegate;
   }
 
   /** Stops all threads. Unfinished and later operations fail with {@link UnavailableException}. */

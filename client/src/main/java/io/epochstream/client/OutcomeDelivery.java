@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
@@ -21,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * Delivers an engine's outcomes to the cluster, for writers and the resolver alike. Futures
  * complete on the event loop.
  */
-final class OutcomeDelivery {
+@InternalApi
+public final class OutcomeDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(OutcomeDelivery.class);
   private static final Duration SLOW_QUERY_THRESHOLD = Duration.ofSeconds(1);
 
@@ -31,7 +33,7 @@ final class OutcomeDelivery {
   private final Executor sourceExecutor;
   private final SourceCallLimiter limiter;
 
-  OutcomeDelivery(
+  public OutcomeDelivery(
       EventLoop loop,
       StreamAdmin admin,
       OutcomeSource source,
@@ -44,25 +46,25 @@ final class OutcomeDelivery {
     this.sourceExecutor = sourceExecutor;
   }
 
-  OutcomeSource getSource() {
+  public OutcomeSource getSource() {
     return source;
   }
 
-  Executor getSourceExecutor() {
+  public Executor getSourceExecutor() {
     return sourceExecutor;
   }
 
-  SourceCallLimiter getLimiter() {
+  public SourceCallLimiter getLimiter() {
     return limiter;
   }
 
-  static boolean isRetryableRefusal(Throwable error) {
+  public static boolean isRetryableRefusal(Throwable error) {
     return unwrapFailure(error) instanceof EpochStreamException refusal
         && refusal.getCode().isRetryable();
   }
 
   /** Returns the exception that a dependent stage wrapped in {@code error}. */
-  static Throwable unwrapFailure(Throwable error) {
+  public static Throwable unwrapFailure(Throwable error) {
     return error instanceof CompletionException && error.getCause() != null
         ? error.getCause()
         : error;
@@ -72,7 +74,7 @@ final class OutcomeDelivery {
    * Commits or aborts {@code attempt} if the engine has decided it, and returns the engine's
    * answer. The future fails if the engine or the cluster could not be reached.
    */
-  CompletableFuture<Outcome> settleAttempt(AttemptInfo attempt) {
+  public CompletableFuture<Outcome> settleAttempt(AttemptInfo attempt) {
     return deliverOutcome(attempt, querySource(() -> source.getOutcome(attempt)));
   }
 
@@ -128,14 +130,14 @@ final class OutcomeDelivery {
     return call.whenCompleteAsync((answer, error) -> timer.cancel(), loop);
   }
 
-  static boolean isDecided(Outcome outcome) {
+  public static boolean isDecided(Outcome outcome) {
     return outcome == Outcome.COMPLETED || outcome == Outcome.FAILED;
   }
 
   /**
    * Closes this incarnation of {@code stream} if its workflow has ended; returns whether it did.
    */
-  CompletableFuture<Boolean> closeIfWorkflowEnded(StreamInfo stream) {
+  public CompletableFuture<Boolean> closeIfWorkflowEnded(StreamInfo stream) {
     if (stream.closed()) {
       return CompletableFuture.completedFuture(false);
     }
@@ -173,7 +175,7 @@ final class OutcomeDelivery {
   }
 
   /** Runs {@code query} on the source's executor, and returns to the loop even if it fails. */
-  <T> CompletableFuture<T> querySource(Supplier<T> query) {
+  public <T> CompletableFuture<T> querySource(Supplier<T> query) {
     return startCall(query).whenCompleteAsync((answer, error) -> {}, loop);
   }
 

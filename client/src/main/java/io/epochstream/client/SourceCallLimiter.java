@@ -2,6 +2,7 @@ package io.epochstream.client;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import io.epochstream.protocol.InternalApi;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Bounds the time for which a call to an {@link OutcomeSource} occupies the calling thread. The
  * call runs on a separate thread, because a blocked socket read ignores interrupts. Thread-safe.
  */
-final class SourceCallLimiter implements AutoCloseable {
+@InternalApi
+public final class SourceCallLimiter implements AutoCloseable {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
 
   /** Runs each call on the calling thread, for a client that owns no threads. */

@@ -9,6 +9,7 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -39,7 +40,8 @@ public final class StreamAdmin {
   private final Executor loop;
   private final ClusterChannel channel;
 
-  StreamAdmin(Executor loop, ClusterChannel channel) {
+  @InternalApi
+  public StreamAdmin(Executor loop, ClusterChannel channel) {
     this.loop = loop;
     this.channel = channel;
   }
@@ -50,7 +52,8 @@ public final class StreamAdmin {
   }
 
   /** Like {@link #describeStream}, but the result is empty if the stream does not exist. */
-  CompletableFuture<Optional<StreamInfo>> findStream(String stream) {
+  @InternalApi
+  public CompletableFuture<Optional<StreamInfo>> findStream(String stream) {
     return describeStream(stream)
         .thenApply(Optional::of)
         .exceptionallyCompose(

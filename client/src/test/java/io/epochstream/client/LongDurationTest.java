@@ -19,10 +19,6 @@ class LongDurationTest {
   @EnumSource(names = {"CENTURIES", "FOREVER"})
   void derivedTimersDoNotOverflow(ChronoUnit unit) {
     Duration duration = unit.getDuration();
-    ResolverOptions options = new ResolverOptions(duration, duration, duration, 1);
-
-    assertThat(options.pollInterval().multipliedBy(10).plusSeconds(1).toNanos()).isPositive();
-    assertThat(options.idleThreshold().multipliedBy(5).toMillis()).isPositive();
     assertThat(ChannelOptions.DEFAULT.withRequestTimeout(duration).requestTimeout().toNanos())
         .isPositive();
   }

@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.client.EpochStreamClient;
-import io.epochstream.client.ResolverOptions;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.ResolverOptions;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.client.WorkflowClient;
 import io.temporal.common.SimplePlugin;
@@ -157,7 +158,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     boundaryInterceptor.moveToLastIndex(factory);
     if (runResolver) {
       String namespace = factory.getWorkflowClient().getOptions().getNamespace();
-      client.startResolver(
+      Resolver.start(
+          client,
           resolverOptions,
           new TemporalResolverSource(client, getService(), namespace, streamNamer));
     }

@@ -43,7 +43,6 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class WorkflowStreams implements AutoCloseable {
-  static final String ACTIVITY_PRODUCER_PREFIX = "activity/";
 
   private static final Logger LOG = LoggerFactory.getLogger(WorkflowStreams.class);
   private static final int BACKGROUND_THREAD_COUNT = 4;
@@ -176,7 +175,7 @@ final class WorkflowStreams implements AutoCloseable {
     if (position == null) {
       long eventId = history.getScheduledEventId(run, activity.getActivityId());
       position = new TaskPosition(eventId, ImmutableRangeSet.of());
-      producer = ACTIVITY_PRODUCER_PREFIX + run.runId() + "/" + eventId;
+      producer = OutcomeReader.ACTIVITY_PRODUCER_PREFIX + run.runId() + "/" + eventId;
     }
     return openAttempt(
         locator,

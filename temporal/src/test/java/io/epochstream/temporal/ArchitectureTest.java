@@ -23,6 +23,7 @@ class ArchitectureTest {
                     resideOutsideOfPackages(
                         "io.epochstream.temporal",
                         "io.epochstream.client",
+                        "io.epochstream.resolver..",
                         "io.epochstream.protocol")))
         .check(
             new ClassFileImporter()

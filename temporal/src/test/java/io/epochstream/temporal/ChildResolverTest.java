@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochstream.client.Outcome;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.resolver.Resolver;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.workflow.ChildWorkflowOptions;
@@ -54,7 +55,7 @@ class ChildResolverTest extends TemporalTestBase {
         .until(() -> source.getOutcome(attempt) == Outcome.COMPLETED);
     Outcome foreignOutcome = createSource(id -> "other/" + id).getOutcome(attempt);
 
-    client.startResolver(TestWorker.FAST_RESOLVER, source);
+    Resolver.start(client, TestWorker.FAST_RESOLVER, source);
 
     await()
         .atMost(Duration.ofSeconds(45))

@@ -5,7 +5,6 @@ import static io.epochstream.temporal.TestWorker.runChild;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
-import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.client.tail.TailPosition;
@@ -14,6 +13,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.resolver.ResolverOptions;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ResetReapplyExcludeType;
 import io.temporal.api.history.v1.HistoryEvent;

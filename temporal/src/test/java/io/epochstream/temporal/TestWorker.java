@@ -2,7 +2,7 @@ package io.epochstream.temporal;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.client.ResolverOptions;
+import io.epochstream.resolver.ResolverOptions;
 import io.grpc.ClientInterceptor;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityInterface;

@@ -15,7 +15,7 @@ import io.epochstream.bench.schedule.Producers;
 import io.epochstream.bench.workload.EngineParameters;
 import io.epochstream.bench.workload.TimedEvent;
 import io.epochstream.bench.workload.Workload;
-import io.epochstream.client.ResolverOptions;
+import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.testkit.engine.AttemptSchedule;

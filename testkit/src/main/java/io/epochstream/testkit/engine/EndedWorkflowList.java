@@ -1,7 +1,7 @@
 package io.epochstream.testkit.engine;
 
-import io.epochstream.client.EndedWorkflow;
-import io.epochstream.client.ResolverSource.EndedWorkflowPage;
+import io.epochstream.resolver.EndedWorkflow;
+import io.epochstream.resolver.ResolverSource.EndedWorkflowPage;
 import java.util.List;
 import java.util.TreeMap;
 

@@ -2,7 +2,7 @@ package io.epochstream.testkit.engine;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.client.ResolverOptions;
+import io.epochstream.resolver.ResolverOptions;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -2,8 +2,8 @@ package io.epochstream.testkit.engine;
 
 import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
-import io.epochstream.client.ResolverSource;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.resolver.ResolverSource;
 import java.util.Optional;
 import java.util.Set;
 

@@ -1,7 +1,7 @@
 package io.epochstream.testkit.engine;
 
 import io.epochstream.client.AsyncClient;
-import io.epochstream.client.Resolver;
+import io.epochstream.resolver.Resolver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

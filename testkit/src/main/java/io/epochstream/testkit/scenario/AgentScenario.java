@@ -3,11 +3,11 @@ package io.epochstream.testkit.scenario;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
+import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.testkit.engine.EngineCounters;
 import io.epochstream.testkit.engine.EngineListener;

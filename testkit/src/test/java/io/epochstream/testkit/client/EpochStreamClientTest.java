@@ -12,7 +12,6 @@ import io.epochstream.client.FencedException;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.RecordPage;
-import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamClosedException;
 import io.epochstream.client.StreamNotFoundException;
@@ -29,6 +28,8 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -143,7 +144,7 @@ class EpochStreamClientTest {
     }
     assertThat(client.getAdmin().describeStream("lost").join().nextOffset()).isEqualTo(1);
     endReasons.put("lost", "completed");
-    client.startResolver(ResolverOptions.DEFAULT.withIdleThreshold(Duration.ofMillis(100)));
+    Resolver.start(client, ResolverOptions.DEFAULT.withIdleThreshold(Duration.ofMillis(100)));
     assertThat(readToEnd(client.openReader("lost"))).containsExactly("1", "2");
   }
 
@@ -151,7 +152,7 @@ class EpochStreamClientTest {
   void sweepClosesTheIdleStreamOfAnEndedWorkflow() {
     commitAttempt(writeRecords("idle", 1, 1, "1"));
     endReasons.put("idle", "terminated");
-    client.startResolver(ResolverOptions.DEFAULT.withSweep(Duration.ofMillis(100), 100_000));
+    Resolver.start(client, ResolverOptions.DEFAULT.withSweep(Duration.ofMillis(100), 100_000));
     assertThat(readToEnd(client.openReader("idle"))).containsExactly("1");
     assertThat(client.getAdmin().describeStream("idle").join().endReason()).isEqualTo("terminated");
   }

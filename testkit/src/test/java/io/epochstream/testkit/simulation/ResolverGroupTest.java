@@ -4,11 +4,11 @@ import static io.epochstream.testkit.simulation.ResolverGroupFixture.createNames
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.Outcome;
-import io.epochstream.client.ResolverOptions;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.testkit.engine.EndedWorkflowList;
 import io.epochstream.testkit.simulation.ResolverGroupFixture.ResolverProcess;
 import java.time.Duration;

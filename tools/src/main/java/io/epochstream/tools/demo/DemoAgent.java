@@ -1,6 +1,5 @@
 package io.epochstream.tools.demo;
 
-import io.epochstream.client.ResolverOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
@@ -8,6 +7,7 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Response;
+import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.testkit.engine.EngineListener;
 import io.epochstream.testkit.engine.EngineOptions;
