@@ -24,11 +24,16 @@ export function startProcess(command, args, stdio = ["ignore", "inherit", "inher
 }
 
 /** Runs `epochstream dev` on free ports and a temporary directory. `nodes` is that of cluster.json. */
-export async function startLocalCluster({ nodeCount = 3, serverOptions = [] } = {}) {
+export async function startLocalCluster({
+  nodeCount = 3,
+  serverOptions = [],
+  launcherPath = LAUNCHER,
+  stdio,
+} = {}) {
   const dataDirectory = await mkdtemp(join(tmpdir(), "epochstream-npm-"));
   const clusterFile = join(dataDirectory, "cluster.json");
   const options = ["--nodes", String(nodeCount), "--port", "0", "--data-dir", dataDirectory];
-  const launcher = startProcess(LAUNCHER, ["dev", ...options, "--", ...serverOptions]);
+  const launcher = startProcess(launcherPath, ["dev", ...options, "--", ...serverOptions], stdio);
   const processes = [launcher];
   const stop = async () => {
     await Promise.all(processes.map((child) => child.stop()));

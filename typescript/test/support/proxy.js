@@ -1,10 +1,10 @@
-import { randomInt } from "node:crypto";
-import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import { pipeline } from "node:stream";
 import { setImmediate } from "node:timers/promises";
 import { onTestFinished } from "vitest";
+
+export { findFreePort } from "../../../conformance/free-port.js";
 
 /** Starts a TCP proxy to `nodeUrl` whose responses pass through the async generator `transformResponses`. */
 export async function startProxy(nodeUrl, transformResponses) {
@@ -31,29 +31,6 @@ export async function* splitBytes(chunks) {
     for (const byte of chunk) {
       yield Buffer.of(byte);
       await setImmediate();
-    }
-  }
-}
-
-/**
- * Returns a port below the ephemeral range, which no outgoing connection takes. As in the Java class `LoopbackPorts`,
- * a UDP socket with the same number reserves it against other tests until this process exits.
- */
-export async function findFreePort() {
-  for (;;) {
-    const port = randomInt(12_000, 32_000);
-    const reservation = createSocket("udp4").unref();
-    const server = createServer();
-    try {
-      await once(reservation.bind(port, "127.0.0.1"), "listening");
-      await once(server.listen(port, "127.0.0.1"), "listening");
-      await once(server.close(), "close");
-      return port;
-    } catch (error) {
-      reservation.close();
-      if (error.code !== "EADDRINUSE") {
-        throw error;
-      }
     }
   }
 }
