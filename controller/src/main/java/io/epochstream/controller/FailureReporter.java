@@ -60,6 +60,10 @@ public final class FailureReporter {
   private void runTick() {
     timer = context.loop().schedule(context.settings().reportInterval().toNanos(), this::runTick);
     tickCount++;
+    // An idle log would hide a stalled disk, while every request waits for a read of the store.
+    if (!context.replication().isDiskStalled()) {
+      context.replication().probeDisk(() -> {});
+    }
     int extraTickCount = context.map().getNodes().size() / NODES_PER_EXTRA_TICK;
     Set<Integer> suspectIds = listSuspects();
     boolean starting = tickCount <= 2 * extraTickCount;
@@ -144,7 +148,9 @@ public final class FailureReporter {
   }
 
   private boolean isAlive(int nodeId) {
-    return nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId);
+    return nodeId == context.nodeId()
+        ? !context.replication().isDiskStalled()
+        : context.replication().isPeerAlive(nodeId);
   }
 
   private void reportNode(int nodeId) {

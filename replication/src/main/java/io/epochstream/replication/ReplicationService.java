@@ -194,6 +194,18 @@ public final class ReplicationService {
     gracePeriods.setFastHeartbeatCondition(condition);
   }
 
+  /**
+   * Returns whether one fsync of the log has run for {@link ReplicationSettings#diskStallTimeout}.
+   */
+  public boolean isDiskStalled() {
+    return node.isDiskStalled();
+  }
+
+  /** Runs {@code callback} when the log's next fsync completes, also if the log is idle. */
+  public void probeDisk(Runnable callback) {
+    node.wal().probeDisk(callback);
+  }
+
   /** Returns the longest peer stall with which a session has ended since the previous call. */
   public long pollEndedSessionStallNanos() {
     return node.transport().pollEndedSessionStallNanos();

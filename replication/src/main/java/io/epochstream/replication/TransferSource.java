@@ -89,7 +89,10 @@ final class TransferSource {
         // A peer sends no probe during a transfer, so it has restarted or abandoned this one.
         closeSnapshot(peerId);
       }
-      send(peerId, answerProbe(node, probe, log, driver.hasState(), leading));
+      // A learner copies from the first peer that answers, and a stalled disk serves no page.
+      if (!node.isDiskStalled() || log.getMembership().voters().contains(peerId)) {
+        send(peerId, answerProbe(node, probe, log, driver.hasState(), leading));
+      }
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {

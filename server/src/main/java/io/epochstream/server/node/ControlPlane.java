@@ -239,6 +239,24 @@ public final class ControlPlane {
     mapFile.saveChanges(callback);
   }
 
+  /** A node that cannot sync its log counts in no quorum, so it must not pass as up. */
+  private void answerPing(Consumer<ControlMessage> callback) {
+    if (context.replication().isDiskStalled()) {
+      callback.accept(new Unavailable("the disk of node " + context.nodeId() + " has stalled"));
+      return;
+    }
+    context
+        .replication()
+        .probeDisk(
+            () ->
+                callback.accept(
+                    new ControlMessage.Pong(
+                        context.hasRecoveringVoter(),
+                        getDiskState(),
+                        listLedGroupIds(),
+                        context.listSuspendedNodeIds())));
+  }
+
   private List<Integer> listLedGroupIds() {
     return context.replication().getGroupStatuses().stream()
         .filter(status -> status.leaderId() == context.nodeId())
@@ -278,12 +296,7 @@ public final class ControlPlane {
               ? new Accepted()
               : new Refused("node " + context.nodeId() + " has --machine=" + configuredMachine));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
-      callback.accept(
-          new ControlMessage.Pong(
-              context.hasRecoveringVoter(),
-              getDiskState(),
-              listLedGroupIds(),
-              context.listSuspendedNodeIds()));
+      answerPing(callback);
     } else if (request instanceof ControlMessage.ConfirmLearner learner
         && learner.nodeId() == context.nodeId()) {
       NodeRecord leader = context.map().findNode(learner.leaderId());

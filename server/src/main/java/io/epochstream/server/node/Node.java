@@ -218,14 +218,17 @@ public final class Node {
   }
 
   /**
-   * Returns whether the node is a member, each of its voting replicas has recovered and counts in
-   * its leader's quorums, and its wall clock agrees with its peers'.
+   * Returns whether the node is a member, its disk responds, each of its voting replicas has
+   * recovered and counts in its leader's quorums, and its wall clock agrees with its peers'.
    */
   public boolean isReady() {
     return findReadinessProblem() == null;
   }
 
   @Nullable String findReadinessProblem() {
+    if (replication.isDiskStalled()) {
+      return "an fsync of the log has stalled";
+    }
     String clockProblem = clockMonitor.findProblem();
     return clockProblem != null || controlPlane.isReady()
         ? clockProblem

@@ -8,16 +8,19 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final BlockWriter writer;
   private final SpareFiles spareFiles;
   private final LogEndFile endFile;
+  private final Queue<Runnable> diskProbes = new ArrayDeque<>();
   private final long ownerStamp;
   private final CommitPacer pacer;
   private final SegmentList segments;
@@ -303,6 +307,15 @@ public final class WriteAheadLog implements AutoCloseable {
     return writing ? loop.nanoTime() - writeStartNanos : 0;
   }
 
+  /** Runs {@code callback} when the next fsync completes. An idle log starts one for that. */
+  public void probeDisk(Runnable callback) {
+    diskProbes.add(callback);
+    if (!writing && openBlock == null) {
+      long position = durablePosition;
+      submitWrite(() -> position, /* startsSegment= */ false);
+    }
+  }
+
   /**
    * Runs {@code callback} once {@code position} is durable, and never inline. Waiting callbacks run
    * in order of position, then of registration.
@@ -496,18 +509,26 @@ public final class WriteAheadLog implements AutoCloseable {
       return;
     }
     openBlock = null;
+    submitWrite(() -> writer.writeBlock(block), block.isFirstInSegment());
+  }
+
+  /** Runs {@code write}, and then records the end position that it returns. */
+  private void submitWrite(LongSupplier write, boolean startsSegment) {
     writing = true;
     writeStartNanos = loop.nanoTime();
     writeExecutor.submit(
-        () -> endFile.writePosition(writer.writeBlock(block)),
+        () -> endFile.writePosition(write.getAsLong()),
         endPosition -> {
           writing = false;
           durablePosition = endPosition;
           if (writeOverdue) {
             startWrite();
           }
-          if (block.isFirstInSegment()) {
+          if (startsSegment) {
             segments.deleteUnusedSegments();
+          }
+          for (int remaining = diskProbes.size(); remaining > 0; remaining--) {
+            diskProbes.remove().run();
           }
           notifyWaiters();
         });

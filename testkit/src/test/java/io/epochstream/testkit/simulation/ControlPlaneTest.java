@@ -249,7 +249,8 @@ final class ControlPlaneTest {
     emptied.replaceStorage(NodeStorage.createEmpty());
     emptied.start();
     cluster.awaitCondition("the rebuild", () -> emptied.hasRole(GroupStatus.Role.RECOVERING));
-    emptied.getProcess().setDiskStalled(true);
+    // Its recovery needs a reply from each of the other voters.
+    ClusterFixture.setDisconnected(cluster, emptied, cluster.getNode(2).getHost(), true);
     cluster.runFor(Duration.ofSeconds(4));
 
     ClusterStatus status = cluster.fetchStatus();
@@ -261,7 +262,7 @@ final class ControlPlaneTest {
         .map(ClusterStatus.NodeStatus::recovering)
         .containsExactly(false, false, true);
 
-    emptied.getProcess().setDiskStalled(false);
+    ClusterFixture.setDisconnected(cluster, emptied, cluster.getNode(2).getHost(), false);
     cluster.runFor(Duration.ofSeconds(4));
     assertThat(emptied.isReady()).isTrue();
     assertThat(cluster.fetchStatus().settled()).isTrue();

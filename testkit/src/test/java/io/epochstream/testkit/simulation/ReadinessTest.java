@@ -2,6 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.controller.ClusterHealth.NodeHealth;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.ControlClient;
@@ -11,6 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operator's next step is safe from the first moment at which a check passes. */
 class ReadinessTest {
@@ -52,6 +54,43 @@ class ReadinessTest {
       cluster.runFor(Duration.ofSeconds(2));
       assertThat(cluster.fetchStatus().unavailableShardCount()).isZero();
       client.commitRecord(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void idleNodeWithAStalledDiskIsNeitherReadyNorSettled(int nodeId) {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      cluster.runFor(Duration.ofSeconds(30));
+      assertThat(cluster.fetchStatus().settled()).isTrue();
+      SimulatedNode stalledNode = cluster.getNode(nodeId);
+
+      stalledNode.getProcess().setDiskStalled(true);
+
+      assertThat(cluster.fetchStatus().settled()).isFalse();
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(stalledNode.isReady()).isFalse();
+      ClusterStatus status = cluster.fetchStatus();
+      assertThat(status.nodes().get(nodeId - 1).health()).isEqualTo(NodeHealth.DOWN);
+      assertThat(status.underReplicatedShardCount()).isEqualTo(7);
+
+      stalledNode.getProcess().setDiskStalled(false);
+      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(stalledNode.isReady()).isTrue();
+      assertThat(cluster.fetchStatus().settled()).isTrue();
+    }
+  }
+
+  @Test
+  void replicasLeaveANodeWithAStalledDisk() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      cluster.pollCondition("the placement", cluster.placement::isSettled);
+      cluster.getNode(2).getProcess().setDiskStalled(true);
+      new ScriptedClient(cluster).commitRecord(1);
+
+      cluster.runFor(Duration.ofMinutes(2));
+
+      assertThat(cluster.fetchStatus().shards()).noneMatch(shard -> shard.voters().contains(2));
     }
   }
 
