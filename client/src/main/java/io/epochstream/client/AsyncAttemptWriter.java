@@ -172,7 +172,8 @@ public final class AsyncAttemptWriter {
     if (preparation != null) {
       failAttempt(new Response.Refused(ErrorCode.FENCED, id + " was aborted by its writer"));
     }
-    return sendOutcome(new Command.Abort(id, open.startedAtMs()), Response.Done.class)
+    return sendOutcome(
+            new Command.Abort(id, open.startedAtMs(), open.contentType()), Response.Done.class)
         .thenAccept(done -> {});
   }
 

@@ -7,6 +7,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.SeedPolicy;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -29,8 +30,11 @@ public record AttemptSpec(
     Duration timeout,
     String contentType,
     String reference,
-    boolean singleProducer) {
+    boolean singleProducer,
+    SeedPolicy seed,
+    long chainStartedAtMs) {
   public AttemptSpec {
+    requireNonNull(seed, "seed");
     requireNonNull(stream, "stream");
     requireNonNull(epoch, "epoch");
     requireNonNull(producer, "producer");
@@ -53,7 +57,9 @@ public record AttemptSpec(
         concurrentTasks,
         TimeUnit.MILLISECONDS.convert(timeout),
         contentType,
-        reference);
+        reference,
+        seed,
+        chainStartedAtMs);
   }
 
   /** Sets the optional parameters. */
@@ -68,6 +74,8 @@ public record AttemptSpec(
     private String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
     private String reference = "";
     private boolean singleProducer;
+    private SeedPolicy seed = SeedPolicy.NONE;
+    private long chainStartedAtMs;
 
     private Builder(String stream, Epoch epoch, long startedAtMs) {
       this.stream = stream;
@@ -122,6 +130,18 @@ public record AttemptSpec(
       return this;
     }
 
+    /** Sets whether the open must wait until the resolver has seeded the generation. */
+    public Builder seed(SeedPolicy seed) {
+      this.seed = seed;
+      return this;
+    }
+
+    /** Sets the start time of the generation's first run, according to the engine. */
+    public Builder chainStartedAtMs(long chainStartedAtMs) {
+      this.chainStartedAtMs = chainStartedAtMs;
+      return this;
+    }
+
     public AttemptSpec build() {
       return new AttemptSpec(
           stream,
@@ -133,7 +153,9 @@ public record AttemptSpec(
           timeout,
           contentType,
           reference,
-          singleProducer);
+          singleProducer,
+          seed,
+          chainStartedAtMs);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
@@ -77,6 +78,33 @@ public final class StreamAdmin {
   /** Deletes a stream, including its prepared attempts. */
   public CompletableFuture<Void> deleteStream(String stream, long incarnation) {
     return requestDone(new Command.Delete(stream, incarnation));
+  }
+
+  /**
+   * Closes {@code stream} in favor of the generation {@code next}. See {@link Command.Supersede}.
+   */
+  public CompletableFuture<Response.Superseded> supersedeStream(String stream, String next) {
+    return sendRequest(new Command.Supersede(stream, next), Response.Superseded.class);
+  }
+
+  /** Creates a generation from the commits of its predecessors. Repeat it after a timeout. */
+  public CompletableFuture<Void> seedStream(Command.Seed seed) {
+    return requestDone(seed);
+  }
+
+  /**
+   * Makes the absent generation {@code stream} continue {@code next}. See {@link Command.Redirect}.
+   */
+  public CompletableFuture<Void> redirectStream(
+      String stream, String next, Redirection redirection) {
+    return requestDone(new Command.Redirect(stream, next, redirection));
+  }
+
+  /** Returns one page of the retained commits from {@code offset} on, without their records. */
+  public CompletableFuture<Response.CommitPage> listCommits(
+      String stream, long incarnation, long offset) {
+    return sendRequest(
+        new Query.ListCommits(stream, incarnation, offset), Response.CommitPage.class);
   }
 
   CompletableFuture<RecordPage> readRecords(String stream, TailPosition start, int limit) {

@@ -15,7 +15,10 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamNames;
 import java.util.IntSummaryStatistics;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class RequestValidator {
   /** Content types are sent back in an HTTP header, so they are limited to printable ASCII. */
   private static final CharMatcher PRINTABLE_ASCII = CharMatcher.inRange(' ', '~');
+
+  /** Bounds the row of a generation, which keeps its seed's prefixes. */
+  private static final int MAX_SEED_ELEMENTS = 65_536;
 
   /** Carries the first violation out of the nested checks. It never leaves this class. */
   private static final class ViolationException extends Exception {
@@ -71,7 +77,7 @@ public final class RequestValidator {
   /** Returns the refusal of a stream name, or null if it is valid. */
   public @Nullable Refused validateStreamName(String name) {
     try {
-      checkName("stream", name);
+      checkReadableName(name);
       return null;
     } catch (ViolationException violation) {
       return violation.toRefusal();
@@ -104,7 +110,7 @@ public final class RequestValidator {
       checkAttemptCommand(attemptCommand);
       return;
     }
-    checkName("stream", command.stream());
+    checkStreamName("stream", command.stream());
     if (command instanceof Command.IncarnationCommand fenced) {
       checkAtLeast("incarnation", fenced.incarnation(), 0);
     }
@@ -118,11 +124,18 @@ public final class RequestValidator {
       checkText("reason", close.reason());
     } else if (command instanceof Command.Trim trim) {
       checkAtLeast("offset", trim.offset(), 0);
+    } else if (command instanceof Command.Supersede supersede) {
+      checkGenerationName("next", supersede.next());
+      checkRelatedName("next", supersede.next(), supersede.stream());
+    } else if (command instanceof Command.Seed seed) {
+      checkSeed(seed);
+    } else if (command instanceof Command.Redirect redirect) {
+      checkRedirect(redirect);
     }
   }
 
   private void checkAttemptId(AttemptId attempt) throws ViolationException {
-    checkName("stream", attempt.stream());
+    checkStreamName("stream", attempt.stream());
     checkName("producer", attempt.producer());
     checkName("writer", attempt.writer());
   }
@@ -137,12 +150,17 @@ public final class RequestValidator {
       checkAtLeast("recordCount", prepare.recordCount(), 0);
     } else if (command instanceof Command.Abort abort) {
       checkAtLeast("startedAtMs", abort.startedAtMs(), 0);
+      checkContentType(abort.contentType());
     }
   }
 
   private void checkOpen(Command.Open open) throws ViolationException {
     checkAtLeast("startedAtMs", open.startedAtMs(), 1);
     checkAtLeast("timeoutMs", open.timeoutMs(), 0);
+    checkAtLeast("chainStartedAtMs", open.chainStartedAtMs(), 0);
+    if (open.seed() != SeedPolicy.NONE) {
+      checkGenerationName("the stream of an open with a seed policy", open.stream());
+    }
     checkContentType(open.contentType());
     checkText("reference", open.reference(), limits.getMaxReferenceBytes());
     checkLimit(
@@ -157,6 +175,80 @@ public final class RequestValidator {
                 + ownTask);
       }
     }
+  }
+
+  private void checkSeed(Command.Seed seed) throws ViolationException {
+    checkGenerationName("stream", seed.stream());
+    if (!seed.predecessor().isEmpty()) {
+      checkRelatedName("predecessor", seed.predecessor(), seed.stream());
+    }
+    checkLimit("ranges", seed.ranges().size(), MAX_SEED_ELEMENTS, "elements");
+    for (SeedRange range : seed.ranges()) {
+      checkRelatedName("the stream of a range", range.stream(), seed.stream());
+      checkAtLeast("the incarnation of a range", range.incarnation(), 1);
+      checkAtLeast("fromOffset", range.fromOffset(), 0);
+      checkAtLeast("toOffset", range.toOffset(), range.fromOffset());
+    }
+    checkLimit("producerPrefixes", seed.producerPrefixes().size(), MAX_SEED_ELEMENTS, "elements");
+    for (String prefix : seed.producerPrefixes()) {
+      checkName("an element of producerPrefixes", prefix);
+    }
+    checkContentType(seed.contentType());
+    checkText("reference", seed.reference(), limits.getMaxReferenceBytes());
+    checkAtLeast("startedAtMs", seed.startedAtMs(), 0);
+  }
+
+  private void checkRedirect(Command.Redirect redirect) throws ViolationException {
+    checkGenerationName("stream", redirect.stream());
+    checkStreamName("next", redirect.next());
+    if (redirect.next().equals(redirect.stream())) {
+      throw new ViolationException("next must differ from stream");
+    }
+    checkName("ownerProducer", redirect.redirection().ownerProducer());
+    if (!redirect.redirection().producerPrefix().isEmpty()) {
+      checkName("producerPrefix", redirect.redirection().producerPrefix());
+    }
+    checkSafeInteger("runOffset", redirect.redirection().runOffset());
+  }
+
+  /** Checks that {@code name} is another stream with the plain name of {@code stream}. */
+  private void checkRelatedName(String field, String name, String stream)
+      throws ViolationException {
+    checkStreamName(field, name);
+    if (name.equals(stream)
+        || !StreamNames.getPlainName(name).equals(StreamNames.getPlainName(stream))) {
+      throw new ViolationException(
+          "%s is '%s', expected another stream with the plain name of '%s'"
+              .formatted(field, name, stream));
+    }
+  }
+
+  private void checkGenerationName(String field, String name) throws ViolationException {
+    checkStreamName(field, name);
+    if (StreamNames.isPlain(name)) {
+      throw new ViolationException(
+          "%s is '%s', expected a name, U+001F and a generation".formatted(field, name));
+    }
+  }
+
+  /** Also accepts the name of a conversation. */
+  private void checkReadableName(String name) throws ViolationException {
+    if (StreamNames.isConversation(name)) {
+      checkName("stream", name.substring(0, name.length() - 1));
+    } else {
+      checkStreamName("stream", name);
+    }
+  }
+
+  private void checkStreamName(String field, String name) throws ViolationException {
+    int index = name.indexOf(StreamNames.SEPARATOR);
+    if (index < 0) {
+      checkName(field, name);
+      return;
+    }
+    checkName(field, name.substring(0, index));
+    checkName("the generation of " + field, name.substring(index + 1));
+    checkText(field, name);
   }
 
   private void checkPlainAppend(Command.PlainAppend append) throws ViolationException {
@@ -196,7 +288,7 @@ public final class RequestValidator {
 
   private void checkQuery(Query query) throws ViolationException {
     if (query instanceof Query.StreamQuery streamQuery) {
-      checkName("stream", streamQuery.stream());
+      checkReadableName(streamQuery.stream());
     } else if (query.getRoutingHash() < 0 || query.getRoutingHash() >= StreamHash.END) {
       throw new ViolationException(
           "cursor hash is " + query.getRoutingHash() + ", expected 0 to " + (StreamHash.END - 1));
@@ -205,6 +297,12 @@ public final class RequestValidator {
       checkAtLeast("incarnation", read.incarnation(), 0);
       checkAtLeast("offset", read.offset(), 0);
       checkAtLeast("maxBytes", read.maxBytes(), 0);
+    } else if (query instanceof Query.Describe describe) {
+      checkAtLeast("incarnation", describe.incarnation(), 0);
+    } else if (query instanceof Query.ListCommits list) {
+      checkStreamName("stream", list.stream());
+      checkAtLeast("incarnation", list.incarnation(), 0);
+      checkAtLeast("offset", list.offset(), 0);
     } else if (query instanceof Query.ReadStaged read) {
       checkName("producer", read.producer());
       checkAtLeast("incarnation", read.incarnation(), 0);

@@ -1,7 +1,5 @@
 package io.epochstream.core;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
@@ -71,9 +69,11 @@ public final class StreamStateMachine {
     } else if (command instanceof Command.Trim trim) {
       return lifecycle.executeTrim(trim, stream);
     }
-    checkArgument(
-        command instanceof Command.RenewTtl, "unknown command type %s", command.getClass());
-    return lifecycle.executeRenewTtl(stream);
+    return command instanceof Command.RenewTtl
+        ? lifecycle.executeRenewTtl(stream)
+        : new Response.Refused(
+            ErrorCode.INVALID_REQUEST,
+            "this node cannot execute " + command.getClass().getSimpleName());
   }
 
   /**

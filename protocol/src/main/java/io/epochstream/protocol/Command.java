@@ -44,6 +44,7 @@ public sealed interface Command extends Request {
    * Starts an attempt and fences its predecessors. Answered by {@link Response.Opened}.
    *
    * @param timeoutMs how long the attempt may stay unprepared, or 0 for the server's default
+   * @param chainStartedAtMs the start time of the generation's first run, or 0 if unknown
    */
   record Open(
       AttemptId attempt,
@@ -51,8 +52,28 @@ public sealed interface Command extends Request {
       List<Long> concurrentTasks,
       long timeoutMs,
       String contentType,
-      String reference)
-      implements AttemptCommand {}
+      String reference,
+      SeedPolicy seed,
+      long chainStartedAtMs)
+      implements AttemptCommand {
+    public Open(
+        AttemptId attempt,
+        long startedAtMs,
+        List<Long> concurrentTasks,
+        long timeoutMs,
+        String contentType,
+        String reference) {
+      this(
+          attempt,
+          startedAtMs,
+          concurrentTasks,
+          timeoutMs,
+          contentType,
+          reference,
+          SeedPolicy.NONE,
+          0);
+    }
+  }
 
   /** Stages records from {@code sequence} on. Answered by {@link Response.Appended}. */
   record Append(AttemptId attempt, long sequence, RecordBatch records) implements AttemptCommand {}
@@ -68,8 +89,51 @@ public sealed interface Command extends Request {
    *
    * @param startedAtMs the attempt's start time, or 0 if unknown; needed to fence in an absent
    *     stream
+   * @param contentType the content type of the stream, if the abort creates it
    */
-  record Abort(AttemptId attempt, long startedAtMs) implements AttemptCommand {}
+  record Abort(AttemptId attempt, long startedAtMs, String contentType) implements AttemptCommand {
+    public Abort(AttemptId attempt, long startedAtMs) {
+      this(attempt, startedAtMs, ContentKind.DEFAULT_CONTENT_TYPE);
+    }
+  }
+
+  /**
+   * Closes {@code stream} in favor of {@code next}, a generation of the same name. An absent
+   * generation is created empty. The first {@code next} of a stream is final. Answered by {@link
+   * Response.Superseded}.
+   */
+  record Supersede(String stream, String next) implements Command {}
+
+  /**
+   * Creates the generation {@code stream} with copies of {@code ranges}, in their order. It changes
+   * nothing if the generation exists or was deleted, except that it finishes an interrupted seed.
+   * Answered by {@link Response.Done}.
+   *
+   * @param predecessor the stream that was superseded for this fork, or empty. Its chain of
+   *     successors leads to {@code stream}
+   * @param ranges whole commits of streams with the same plain name. Trimmed and deleted records
+   *     are left out
+   * @param producerPrefixes the producers of the predecessors that continue in {@code stream}
+   * @param contentType the content type if neither the predecessor nor a source exists
+   * @param startedAtMs the start time of the generation's first run, or 0 if it must not become the
+   *     alias
+   */
+  record Seed(
+      String stream,
+      String predecessor,
+      List<SeedRange> ranges,
+      List<String> producerPrefixes,
+      String contentType,
+      String reference,
+      long startedAtMs)
+      implements Command {}
+
+  /**
+   * Sends the writers and readers of the absent generation {@code stream} to {@code next}, which
+   * may have any name. It changes nothing if the generation exists or was deleted. Answered by
+   * {@link Response.Done}.
+   */
+  record Redirect(String stream, String next, Redirection redirection) implements Command {}
 
   /**
    * Closes a stream. Answered by {@link Response.Described}.

@@ -25,7 +25,11 @@ public enum ErrorCode {
   STREAM_REPLACED(18, 410),
   OVERLOADED(19, 429),
   UNAVAILABLE(20, 503),
-  STORAGE_FULL(21, 507);
+  STORAGE_FULL(21, 507),
+  /** The generation waits for the resolver. The writer resends its open. */
+  NOT_SEEDED(22, 409),
+  /** Another stream continues this one. The refusal of an open names the attempt to open there. */
+  SUPERSEDED(23, 409);
 
   private final int wireId;
   private final int httpStatus;

@@ -24,8 +24,23 @@ public sealed interface Query extends Request {
     }
   }
 
-  /** Answered by {@link Response.Described}. */
-  record Describe(String stream) implements StreamQuery {}
+  /**
+   * Answered by {@link Response.Described}.
+   *
+   * @param incarnation selects a generation of a plain name, in place of the alias. It is no
+   *     precondition
+   */
+  record Describe(String stream, long incarnation) implements StreamQuery {
+    public Describe(String stream) {
+      this(stream, 0);
+    }
+  }
+
+  /**
+   * Lists commits from {@code offset} or from the trim point, whichever is later, and at least one
+   * below the tail. A commit that starts earlier is cut. Answered by {@link Response.CommitPage}.
+   */
+  record ListCommits(String stream, long incarnation, long offset) implements StreamQuery {}
 
   /**
    * Like {@link Describe}, for a reader that waits for the stream's creation. An absent stream is
@@ -90,14 +105,25 @@ public sealed interface Query extends Request {
 
     @InternalApi
     public boolean matchesStream(String stream) {
-      return isPrefix ? stream.startsWith(name) : stream.equals(name);
+      return isPrefix
+          ? stream.startsWith(name)
+          : stream.equals(name) || StreamNames.getPlainName(stream).equals(name);
     }
   }
 
-  /** Lists streams in hash order. Answered by {@link Response.StreamPage}. */
+  /**
+   * Lists streams in hash order. Answered by {@link Response.StreamPage}. A {@code prefix} that
+   * contains a whole plain name and its separator visits only that name's shard.
+   */
   record ListStreams(
       ScanCursor cursor, String prefix, boolean includeClosed, long minIdleMs, int limit)
-      implements ScanQuery {}
+      implements ScanQuery {
+    @Override
+    @InternalApi
+    public long getRoutingHash() {
+      return StreamNames.isPlain(prefix) ? cursor.hash() : StreamHash.hashName(prefix);
+    }
+  }
 
   /**
    * Lists what readers are waiting for, so that a resolver can prefer it. An item may be out of

@@ -40,6 +40,17 @@ public sealed interface Response {
 
   record StagedRecords(RecordBatch records) implements Response {}
 
+  /** Consecutive commits. The listing is complete once they reach the tail of {@code stream}. */
+  record CommitPage(StreamInfo stream, List<CommitInfo> commits) implements Response {}
+
+  /**
+   * The result of a {@link Command.Supersede}.
+   *
+   * @param next the stream's successor, which differs from the command's if it had one already
+   * @param stream null if the stream is deleted
+   */
+  record Superseded(String next, @Nullable StreamInfo stream) implements Response {}
+
   /** A page of attempts. {@code next} is null after the last page of the last shard. */
   record AttemptPage(List<AttemptInfo> attempts, @Nullable ScanCursor next) implements Response {}
 
@@ -64,18 +75,29 @@ public sealed interface Response {
    *     {@code STREAM_REPLACED}
    * @param producer a plain producer's highest accepted position (sequence -1 if none), with {@code
    *     FENCED} and {@code SEQUENCE_GAP}
+   * @param next the attempt to open instead, if an open gets {@code SUPERSEDED}
    */
   record Refused(
       ErrorCode code,
       String detail,
       List<AttemptInfo> prepared,
       @Nullable StreamInfo stream,
-      @Nullable PlainProducer producer)
+      @Nullable PlainProducer producer,
+      @Nullable AttemptId next)
       implements Response {
     /**
      * Starts the {@code detail} of an {@code OVERLOADED} that the shard's other streams do not get.
      */
     @InternalApi public static final String STREAM_OVERLOAD_PREFIX = "undecided attempts ";
+
+    public Refused(
+        ErrorCode code,
+        String detail,
+        List<AttemptInfo> prepared,
+        @Nullable StreamInfo stream,
+        @Nullable PlainProducer producer) {
+      this(code, detail, prepared, stream, producer, null);
+    }
 
     public Refused(ErrorCode code, String detail) {
       this(code, detail, List.of(), null, null);

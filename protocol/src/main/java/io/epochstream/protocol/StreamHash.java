@@ -14,8 +14,9 @@ public final class StreamHash {
 
   private StreamHash() {}
 
+  /** Ignores the generation, so that all generations of a name are on one shard. */
   public static long hashName(String name) {
-    return Integer.toUnsignedLong(
-        Hashing.murmur3_32_fixed().hashBytes(name.getBytes(UTF_8)).asInt());
+    byte[] plainName = StreamNames.getPlainName(name).getBytes(UTF_8);
+    return Integer.toUnsignedLong(Hashing.murmur3_32_fixed().hashBytes(plainName).asInt());
   }
 }

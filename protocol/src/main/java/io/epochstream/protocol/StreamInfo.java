@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param endReason the end marker's reason, or null while records may still commit
  * @param reference the latest reference of the owning producer, or empty
  * @param idleMs the time since the last accepted write
+ * @param next the stream that continues this one, or null
+ * @param redirection how attempts map into {@code next}, if a {@link Command.Redirect} created the
+ *     stream
  */
 public record StreamInfo(
     String name,
@@ -24,9 +27,51 @@ public record StreamInfo(
     Expiry expiry,
     String reference,
     int undecidedAttemptCount,
-    long idleMs) {
+    long idleMs,
+    @Nullable String next,
+    @Nullable Redirection redirection) {
   /** The end marker's reason of a stream that may lack commits after a restore or a rebuild. */
   public static final String REASON_DATA_LOST = "data-lost";
+
+  /** The end marker's reason of a stream whose readers continue with {@link #next}. */
+  public static final String REASON_SUPERSEDED = "superseded";
+
+  /** The end marker's reason of a stream that has dropped an attempt whose outcome is unknown. */
+  public static final String REASON_OUTCOME_LOST = "outcome-lost";
+
+  /** Describes a stream without a successor. */
+  public StreamInfo(
+      String name,
+      long incarnation,
+      String contentType,
+      long firstOffset,
+      long nextOffset,
+      boolean closed,
+      @Nullable String endReason,
+      Expiry expiry,
+      String reference,
+      int undecidedAttemptCount,
+      long idleMs) {
+    this(
+        name,
+        incarnation,
+        contentType,
+        firstOffset,
+        nextOffset,
+        closed,
+        endReason,
+        expiry,
+        reference,
+        undecidedAttemptCount,
+        idleMs,
+        null,
+        null);
+  }
+
+  /** Returns the id of the generation, or an empty string for a stream under a plain name. */
+  public String getGeneration() {
+    return StreamNames.getGeneration(name);
+  }
 
   public boolean hasEnded() {
     return endReason != null;

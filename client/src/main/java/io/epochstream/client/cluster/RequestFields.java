@@ -8,6 +8,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedRange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +50,9 @@ final class RequestFields {
       open.concurrentTasks().forEach(task -> checkPresent("an element of concurrentTasks", task));
       checkText("contentType", open.contentType());
       checkText("reference", open.reference());
+      checkPresent("seed", open.seed());
+    } else if (command instanceof Command.Abort abort) {
+      checkText("contentType", abort.contentType());
     }
   }
 
@@ -71,7 +75,29 @@ final class RequestFields {
       checkPresent("records", create.records());
     } else if (command instanceof Command.Close close) {
       checkText("reason", close.reason());
+    } else if (command instanceof Command.Supersede supersede) {
+      checkText("next", supersede.next());
+    } else if (command instanceof Command.Redirect redirect) {
+      checkText("next", redirect.next());
+      checkPresent("redirection", redirect.redirection());
+      checkText("ownerProducer", redirect.redirection().ownerProducer());
+      checkText("producerPrefix", redirect.redirection().producerPrefix());
+    } else if (command instanceof Command.Seed seed) {
+      checkSeed(seed);
     }
+  }
+
+  private static void checkSeed(Command.Seed seed) {
+    checkText("predecessor", seed.predecessor());
+    checkPresent("ranges", seed.ranges());
+    for (SeedRange range : seed.ranges()) {
+      checkPresent("an element of ranges", range);
+      checkText("the stream of a range", range.stream());
+    }
+    checkPresent("producerPrefixes", seed.producerPrefixes());
+    seed.producerPrefixes().forEach(prefix -> checkText("an element of producerPrefixes", prefix));
+    checkText("contentType", seed.contentType());
+    checkText("reference", seed.reference());
   }
 
   private static void checkQuery(Query query) {

@@ -3,6 +3,7 @@ package io.epochstream.client.token;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.InternalApi;
+import io.epochstream.protocol.StreamNames;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -42,8 +43,16 @@ public record Grant(Action action, String name, boolean isPrefix) {
 
   /** Returns whether this grant allows everything that {@code other} allows. */
   public boolean includes(Grant other) {
-    return action.compareTo(other.action) >= 0
-        && (isPrefix ? other.name.startsWith(name) : !other.isPrefix && other.name.equals(name));
+    if (action.compareTo(other.action) < 0) {
+      return false;
+    }
+    if (isPrefix) {
+      return other.name.startsWith(name);
+    }
+    // A grant on a plain name covers its generations.
+    return (StreamNames.isPlain(other.name) || !StreamNames.isPlain(name))
+        ? !other.isPrefix && other.name.equals(name)
+        : StreamNames.getPlainName(other.name).equals(name);
   }
 
   Map<String, String> toClaim() {

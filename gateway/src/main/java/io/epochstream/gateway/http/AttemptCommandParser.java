@@ -10,6 +10,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.SeedPolicy;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -37,6 +38,8 @@ final class AttemptCommandParser {
           "timeoutMs",
           "contentType",
           "reference",
+          "seed",
+          "chainStartedAtMs",
           "recordCount",
           "close",
           "operations");
@@ -64,13 +67,19 @@ final class AttemptCommandParser {
                   : List.of(),
               fields.getInteger("timeoutMs", 0),
               fields.getString("contentType", ContentKind.DEFAULT_CONTENT_TYPE),
-              fields.getString("reference", ""));
+              fields.getString("reference", ""),
+              parseSeedPolicy(fields),
+              fields.getInteger("chainStartedAtMs", 0));
       case "append" ->
           new Command.Append(attempt, fields.getInteger("sequence"), fields.getRecords());
       case "prepare" ->
           new Command.Prepare(attempt, fields.getInteger("recordCount"), fields.getFlag("close"));
       case "commit" -> new Command.Commit(attempt);
-      case "abort" -> new Command.Abort(attempt, fields.getInteger("startedAtMs", 0));
+      case "abort" ->
+          new Command.Abort(
+              attempt,
+              fields.getInteger("startedAtMs", 0),
+              fields.getString("contentType", ContentKind.DEFAULT_CONTENT_TYPE));
       default ->
           throw RefusalException.invalidRequest(
               "op is \"%s\", expected one of %s", operation, OPERATION_NAMES);
@@ -87,6 +96,18 @@ final class AttemptCommandParser {
       throw RefusalException.invalidRequest(
           "close is valid only in prepare, but op is \"%s\"", operation);
     }
+  }
+
+  static SeedPolicy parseSeedPolicy(JsonFields fields) {
+    String value = fields.getString("seed", "none");
+    return switch (value) {
+      case "none" -> SeedPolicy.NONE;
+      case "required" -> SeedPolicy.REQUIRED;
+      case "if-plain" -> SeedPolicy.IF_PLAIN;
+      default ->
+          throw RefusalException.invalidRequest(
+              "seed is \"%s\", expected none, required or if-plain", value);
+    };
   }
 
   private static Epoch parseEpoch(JsonFields fields) {

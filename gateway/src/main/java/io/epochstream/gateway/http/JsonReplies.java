@@ -44,6 +44,13 @@ final class JsonReplies {
     if (refusal.code() == ErrorCode.IN_DOUBT) {
       problem.set("prepared", describeAttempts(refusal.prepared()));
     }
+    AttemptId next = refusal.next();
+    if (next != null) {
+      problem
+          .put("next", next.stream())
+          .put("producer", next.producer())
+          .put("run", next.epoch().run());
+    }
     StreamInfo stream = refusal.stream();
     if (stream != null) {
       problem.put("stream", stream.name());
@@ -83,6 +90,12 @@ final class JsonReplies {
             .put("reference", stream.reference())
             .put("undecidedAttemptCount", stream.undecidedAttemptCount())
             .put("idleMs", stream.idleMs());
+    if (!stream.getGeneration().isEmpty()) {
+      node.put("generation", stream.getGeneration());
+    }
+    if (stream.next() != null) {
+      node.put("next", stream.next());
+    }
     if (stream.expiry().ttlMs() != Expiry.UNSET) {
       node.put("ttlMs", stream.expiry().ttlMs());
     }

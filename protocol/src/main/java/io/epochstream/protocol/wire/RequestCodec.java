@@ -9,6 +9,7 @@ import static io.epochstream.protocol.Fields.writeEpoch;
 import static io.epochstream.protocol.Fields.writeString;
 import static io.epochstream.protocol.Fields.writeVarLong;
 import static io.epochstream.protocol.wire.ValueCodec.readExpiry;
+import static io.epochstream.protocol.wire.ValueCodec.readList;
 import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.readScanCursor;
 import static io.epochstream.protocol.wire.ValueCodec.writeExpiry;
@@ -24,6 +25,7 @@ import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.SeedPolicy;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,11 @@ public final class RequestCodec {
   private static final int CREATE = 10;
   private static final int PLAIN_APPEND = 11;
 
+  private static final int OPEN_WITH_OPTIONS = 20;
+  private static final int ABORT_WITH_TYPE = 21;
+  private static final int SUPERSEDE = 22;
+  private static final int SEED = 23;
+  private static final int REDIRECT = 24;
   private static final int DESCRIBE = 64;
   private static final int READ = 65;
   private static final int READ_STAGED = 66;
@@ -54,6 +61,9 @@ public final class RequestCodec {
   private static final int DESCRIBE_AWAITED = 71;
   private static final int LIST_STREAMS = 68;
   private static final int LIST_TAILED = 69;
+  private static final int LIST_COMMITS = 80;
+
+  private static final List<SeedPolicy> SEED_POLICIES = List.of(SeedPolicy.values());
 
   /** A kind is encoded as its index. */
   private static final List<Query.ListTailed.Kind> TAILED_KINDS =
@@ -112,13 +122,18 @@ public final class RequestCodec {
       writeVarLong(output, append.sequence());
       append.records().writeTo(output);
     } else if (command instanceof Command.Open open) {
-      output.writeByte(OPEN);
+      boolean hasOptions = open.seed() != SeedPolicy.NONE || open.chainStartedAtMs() != 0;
+      output.writeByte(hasOptions ? OPEN_WITH_OPTIONS : OPEN);
       attemptWriter.accept(output, open.attempt());
       writeVarLong(output, open.startedAtMs());
       writeList(output, open.concurrentTasks(), Fields::writeVarLong);
       writeVarLong(output, open.timeoutMs());
       writeString(output, open.contentType());
       writeString(output, open.reference());
+      if (hasOptions) {
+        writeVarLong(output, SEED_POLICIES.indexOf(open.seed()));
+        writeVarLong(output, open.chainStartedAtMs());
+      }
     } else if (command instanceof Command.Prepare prepare) {
       output.writeByte(PREPARE);
       attemptWriter.accept(output, prepare.attempt());
@@ -128,9 +143,31 @@ public final class RequestCodec {
       output.writeByte(COMMIT);
       attemptWriter.accept(output, commit.attempt());
     } else if (command instanceof Command.Abort abort) {
-      output.writeByte(ABORT);
+      boolean hasType = !abort.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE);
+      output.writeByte(hasType ? ABORT_WITH_TYPE : ABORT);
       attemptWriter.accept(output, abort.attempt());
       writeVarLong(output, abort.startedAtMs());
+      if (hasType) {
+        writeString(output, abort.contentType());
+      }
+    } else if (command instanceof Command.Supersede supersede) {
+      output.writeByte(SUPERSEDE);
+      writeString(output, supersede.stream());
+      writeString(output, supersede.next());
+    } else if (command instanceof Command.Seed seed) {
+      output.writeByte(SEED);
+      writeString(output, seed.stream());
+      writeString(output, seed.predecessor());
+      writeList(output, seed.ranges(), ValueCodec::writeSeedRange);
+      writeList(output, seed.producerPrefixes(), Fields::writeString);
+      writeString(output, seed.contentType());
+      writeString(output, seed.reference());
+      writeVarLong(output, seed.startedAtMs());
+    } else if (command instanceof Command.Redirect redirect) {
+      output.writeByte(REDIRECT);
+      writeString(output, redirect.stream());
+      writeString(output, redirect.next());
+      ValueCodec.writeRedirection(output, redirect.redirection());
     } else if (command instanceof Command.Close close) {
       output.writeByte(CLOSE);
       writeString(output, close.stream());
@@ -188,19 +225,37 @@ public final class RequestCodec {
       case APPEND ->
           new Command.Append(
               attemptReader.readAttempt(input), readVarLong(input), RecordBatch.readFrom(input));
-      case OPEN ->
+      case OPEN, OPEN_WITH_OPTIONS ->
           new Command.Open(
               attemptReader.readAttempt(input),
               readVarLong(input),
               readTasks(input, maxTaskCount),
               readVarLong(input),
               readString(input, ContentKind.DEFAULT_CONTENT_TYPE),
-              readString(input));
+              readString(input),
+              tag == OPEN ? SeedPolicy.NONE : readSeedPolicy(input),
+              tag == OPEN ? 0 : readVarLong(input));
       case PREPARE ->
           new Command.Prepare(
               attemptReader.readAttempt(input), readVarLong(input), readBoolean(input));
       case COMMIT -> new Command.Commit(attemptReader.readAttempt(input));
       case ABORT -> new Command.Abort(attemptReader.readAttempt(input), readVarLong(input));
+      case ABORT_WITH_TYPE ->
+          new Command.Abort(
+              attemptReader.readAttempt(input), readVarLong(input), readString(input));
+      case SUPERSEDE -> new Command.Supersede(readString(input), readString(input));
+      case SEED ->
+          new Command.Seed(
+              readString(input),
+              readString(input),
+              readList(input, ValueCodec::readSeedRange),
+              readList(input, Fields::readString),
+              readString(input),
+              readString(input),
+              readVarLong(input));
+      case REDIRECT ->
+          new Command.Redirect(
+              readString(input), readString(input), ValueCodec.readRedirection(input));
       case CLOSE -> new Command.Close(readString(input), readVarLong(input), readString(input));
       case DELETE -> new Command.Delete(readString(input), readVarLong(input));
       case TRIM -> new Command.Trim(readString(input), readVarLong(input), readVarLong(input));
@@ -230,6 +285,12 @@ public final class RequestCodec {
     if (query instanceof Query.Describe describe) {
       output.writeByte(DESCRIBE);
       writeString(output, describe.stream());
+      writeVarLong(output, describe.incarnation());
+    } else if (query instanceof Query.ListCommits list) {
+      output.writeByte(LIST_COMMITS);
+      writeString(output, list.stream());
+      writeVarLong(output, list.incarnation());
+      writeVarLong(output, list.offset());
     } else if (query instanceof Query.DescribeAwaited describe) {
       output.writeByte(DESCRIBE_AWAITED);
       writeString(output, describe.stream());
@@ -281,7 +342,9 @@ public final class RequestCodec {
 
   private static Query readQueryFields(ByteBuf input, int tag) {
     return switch (tag) {
-      case DESCRIBE -> new Query.Describe(readString(input));
+      case DESCRIBE -> new Query.Describe(readString(input), readVarLong(input));
+      case LIST_COMMITS ->
+          new Query.ListCommits(readString(input), readVarLong(input), readVarLong(input));
       case DESCRIBE_AWAITED -> new Query.DescribeAwaited(readString(input), readVarLong(input));
       case READ ->
           new Query.Read(
@@ -330,5 +393,13 @@ public final class RequestCodec {
       throw new MalformedDataException("unknown listing kind " + index);
     }
     return TAILED_KINDS.get((int) index);
+  }
+
+  private static SeedPolicy readSeedPolicy(ByteBuf input) {
+    int index = readVarInt(input);
+    if (index >= SEED_POLICIES.size()) {
+      throw new MalformedDataException("unknown seed policy " + index);
+    }
+    return SEED_POLICIES.get(index);
   }
 }

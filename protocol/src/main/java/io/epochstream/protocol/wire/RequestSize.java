@@ -11,6 +11,9 @@ public final class RequestSize {
   /** A boxed number and the reference to it. */
   private static final int TASK_BYTES = 32;
 
+  /** A list element with a string, without its characters. */
+  private static final int ELEMENT_BYTES = 96;
+
   private RequestSize() {}
 
   /**
@@ -33,6 +36,17 @@ public final class RequestSize {
           + estimateBytes(open.contentType())
           + estimateBytes(open.reference())
           + (long) TASK_BYTES * open.concurrentTasks().size();
+    } else if (request instanceof Command.Abort abort) {
+      return estimateNameBytes(abort.attempt()) + estimateBytes(abort.contentType());
+    } else if (request instanceof Command.Seed seed) {
+      return estimateSeedBytes(seed);
+    } else if (request instanceof Command.Supersede supersede) {
+      return estimateBytes(supersede.stream()) + estimateBytes(supersede.next());
+    } else if (request instanceof Command.Redirect redirect) {
+      return estimateBytes(redirect.stream())
+          + estimateBytes(redirect.next())
+          + estimateBytes(redirect.redirection().ownerProducer())
+          + estimateBytes(redirect.redirection().producerPrefix());
     } else if (request instanceof Command.AttemptCommand command) {
       return estimateNameBytes(command.attempt());
     } else if (request instanceof Command.PlainAppend append) {
@@ -56,6 +70,19 @@ public final class RequestSize {
       return estimateBytes(listing.name()) + estimateBytes(listing.cursor().position());
     }
     return estimateBytes(((Query.ScanQuery) request).cursor().position());
+  }
+
+  private static long estimateSeedBytes(Command.Seed seed) {
+    return estimateBytes(seed.stream())
+        + estimateBytes(seed.predecessor())
+        + estimateBytes(seed.contentType())
+        + estimateBytes(seed.reference())
+        + seed.ranges().stream()
+            .mapToLong(range -> ELEMENT_BYTES + estimateBytes(range.stream()))
+            .sum()
+        + seed.producerPrefixes().stream()
+            .mapToLong(prefix -> ELEMENT_BYTES + estimateBytes(prefix))
+            .sum();
   }
 
   private static long estimateBytes(@Nullable String text) {

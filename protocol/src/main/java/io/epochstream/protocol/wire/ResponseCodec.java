@@ -15,6 +15,7 @@ import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeStreamInfo;
 
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.MalformedDataException;
@@ -38,6 +39,8 @@ public final class ResponseCodec {
   private static final int REFUSED = 12;
   private static final int NOT_CREATED = 13;
   private static final int ABSENT = 14;
+  private static final int COMMIT_PAGE = 20;
+  private static final int SUPERSEDED = 21;
 
   private ResponseCodec() {}
 
@@ -75,6 +78,14 @@ public final class ResponseCodec {
     } else if (response instanceof Response.StagedRecords staged) {
       output.writeByte(STAGED_RECORDS);
       staged.records().writeTo(output);
+    } else if (response instanceof Response.CommitPage page) {
+      output.writeByte(COMMIT_PAGE);
+      writeStreamInfo(output, page.stream());
+      writeList(output, page.commits(), ResponseCodec::writeCommit);
+    } else if (response instanceof Response.Superseded superseded) {
+      output.writeByte(SUPERSEDED);
+      writeString(output, superseded.next());
+      writeOptional(output, superseded.stream(), ValueCodec::writeStreamInfo);
     } else if (response instanceof Response.AttemptPage page) {
       output.writeByte(ATTEMPT_PAGE);
       writeList(output, page.attempts(), ValueCodec::writeAttemptInfo);
@@ -93,6 +104,7 @@ public final class ResponseCodec {
       writeList(output, refused.prepared(), ValueCodec::writeAttemptInfo);
       writeOptional(output, refused.stream(), ValueCodec::writeStreamInfo);
       writeOptional(output, refused.producer(), ValueCodec::writePlainProducer);
+      writeOptional(output, refused.next(), ValueCodec::writeAttemptId);
     } else {
       throw new IllegalArgumentException("no encoding for " + response);
     }
@@ -131,7 +143,14 @@ public final class ResponseCodec {
               readString(input),
               readList(input, ValueCodec::readAttemptInfo),
               readOptional(input, ValueCodec::readStreamInfo),
-              readOptional(input, ValueCodec::readPlainProducer));
+              readOptional(input, ValueCodec::readPlainProducer),
+              readOptional(input, ValueCodec::readAttemptId));
+      case COMMIT_PAGE ->
+          new Response.CommitPage(
+              readStreamInfo(input), readList(input, ResponseCodec::readCommit));
+      case SUPERSEDED ->
+          new Response.Superseded(
+              readString(input), readOptional(input, ValueCodec::readStreamInfo));
       default -> throw new MalformedDataException("unknown response tag " + tag);
     };
   }
@@ -146,6 +165,23 @@ public final class ResponseCodec {
   private static CommittedRecords readRange(ByteBuf input) {
     return new CommittedRecords(
         readVarLong(input), readString(input), readEpoch(input), RecordBatch.readFrom(input));
+  }
+
+  private static void writeCommit(ByteBuf output, CommitInfo commit) {
+    writeVarLong(output, commit.offset());
+    writeVarLong(output, commit.recordCount());
+    writeString(output, commit.producer());
+    writeEpoch(output, commit.epoch());
+    writeVarLong(output, commit.committedAtMs());
+  }
+
+  private static CommitInfo readCommit(ByteBuf input) {
+    return new CommitInfo(
+        readVarLong(input),
+        readVarLong(input),
+        readString(input),
+        readEpoch(input),
+        readVarLong(input));
   }
 
   private static void writeErrorCode(ByteBuf output, ErrorCode code) {

@@ -4,6 +4,7 @@ import static io.epochstream.protocol.Fields.getVarLongSize;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
@@ -77,6 +78,10 @@ public final class ResponseSize {
       for (CommittedRecords range : page.ranges()) {
         sizeBytes += ITEM_OVERHEAD_BYTES + page.stream().name().length();
         sizeBytes += range.producer().length() + range.records().getSizeBytes();
+      }
+    } else if (response instanceof Response.CommitPage page) {
+      for (CommitInfo commit : page.commits()) {
+        sizeBytes += ITEM_OVERHEAD_BYTES + commit.producer().length();
       }
     } else if (response instanceof Response.StreamPage page) {
       for (StreamInfo stream : page.streams()) {

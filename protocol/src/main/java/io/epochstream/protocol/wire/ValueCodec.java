@@ -18,8 +18,10 @@ import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamInfo;
@@ -51,14 +53,15 @@ public final class ValueCodec {
     return List.copyOf(items);
   }
 
-  static <T> void writeOptional(ByteBuf output, @Nullable T value, BiConsumer<ByteBuf, T> writer) {
+  public static <T> void writeOptional(
+      ByteBuf output, @Nullable T value, BiConsumer<ByteBuf, T> writer) {
     output.writeBoolean(value != null);
     if (value != null) {
       writer.accept(output, value);
     }
   }
 
-  static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
+  public static <T> @Nullable T readOptional(ByteBuf input, Function<ByteBuf, T> reader) {
     return readBoolean(input) ? reader.apply(input) : null;
   }
 
@@ -96,13 +99,13 @@ public final class ValueCodec {
         readVarLong(input));
   }
 
-  static void writeExpiry(ByteBuf output, Expiry expiry) {
+  public static void writeExpiry(ByteBuf output, Expiry expiry) {
     // The bias of one encodes UNSET in a single byte.
     writeVarLong(output, expiry.ttlMs() + 1);
     writeVarLong(output, expiry.expiresAtMs() + 1);
   }
 
-  static Expiry readExpiry(ByteBuf input) {
+  public static Expiry readExpiry(ByteBuf input) {
     return new Expiry(readVarLong(input) - 1, readVarLong(input) - 1);
   }
 
@@ -128,6 +131,8 @@ public final class ValueCodec {
     writeString(output, stream.reference());
     writeVarLong(output, stream.undecidedAttemptCount());
     writeVarLong(output, stream.idleMs());
+    writeOptional(output, stream.next(), Fields::writeString);
+    writeOptional(output, stream.redirection(), ValueCodec::writeRedirection);
   }
 
   public static StreamInfo readStreamInfo(ByteBuf input) {
@@ -142,7 +147,31 @@ public final class ValueCodec {
         readExpiry(input),
         readString(input),
         readVarInt(input),
-        readVarLong(input));
+        readVarLong(input),
+        readOptional(input, Fields::readString),
+        readOptional(input, ValueCodec::readRedirection));
+  }
+
+  public static void writeRedirection(ByteBuf output, Redirection redirection) {
+    writeString(output, redirection.ownerProducer());
+    writeString(output, redirection.producerPrefix());
+    writeVarLong(output, redirection.runOffset());
+  }
+
+  public static Redirection readRedirection(ByteBuf input) {
+    return new Redirection(readString(input), readString(input), readVarLong(input));
+  }
+
+  public static void writeSeedRange(ByteBuf output, SeedRange range) {
+    writeString(output, range.stream());
+    writeVarLong(output, range.incarnation());
+    writeVarLong(output, range.fromOffset());
+    writeVarLong(output, range.toOffset());
+  }
+
+  public static SeedRange readSeedRange(ByteBuf input) {
+    return new SeedRange(
+        readString(input), readVarLong(input), readVarLong(input), readVarLong(input));
   }
 
   static void writeScanCursor(ByteBuf output, ScanCursor cursor) {

@@ -39,6 +39,7 @@ public final class ListingScan<T> {
   private final ShardRoute route;
   private final ScanCursor start;
   private final int limit;
+  private final boolean endsListing;
   private final Source<T> source;
 
   private final TreeMap<ScanCursor, T> items = new TreeMap<>(ORDER);
@@ -61,6 +62,23 @@ public final class ListingScan<T> {
   }
 
   ListingScan(ShardRoute route, ScanCursor start, int limit, Source<T> source) {
+    this(route, start, limit, source, /* endsListing= */ route.endHash() == StreamHash.END);
+  }
+
+  /** Returns a page of a listing that has only the items with {@code hash}. */
+  static <T> ListingScan<T> ofHash(
+      ShardRoute route, long hash, ScanCursor cursor, int limit, Source<T> source) {
+    return new ListingScan<>(
+        new ShardRoute(route.id(), hash, hash + 1, route.replicaNodeIds()),
+        cursor.hash() == hash ? cursor : new ScanCursor(hash, ""),
+        limit,
+        source,
+        /* endsListing= */ true);
+  }
+
+  private ListingScan(
+      ShardRoute route, ScanCursor start, int limit, Source<T> source, boolean endsListing) {
+    this.endsListing = endsListing;
     this.route = route;
     this.start = start;
     this.limit = Math.max(1, Math.min(limit, MAX_PAGE_ITEMS));
@@ -128,8 +146,7 @@ public final class ListingScan<T> {
     if (end != null) {
       return source.createPage(List.copyOf(items.headMap(end).values()), end);
     }
-    ScanCursor next =
-        route.endHash() == StreamHash.END ? null : new ScanCursor(route.endHash(), "");
+    ScanCursor next = endsListing ? null : new ScanCursor(route.endHash(), "");
     return source.createPage(List.copyOf(items.values()), next);
   }
 

@@ -11,6 +11,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,11 @@ public final class Listings {
           route, query.cursor(), attempts.limit(), new AttemptSource(attempts, nowMs));
     }
     Query.ListStreams streams = (Query.ListStreams) query;
-    return new ListingScan<>(
-        route, query.cursor(), streams.limit(), new StreamSource(streams, nowMs));
+    StreamSource source = new StreamSource(streams, nowMs);
+    return StreamNames.isPlain(streams.prefix())
+        ? new ListingScan<>(route, query.cursor(), streams.limit(), source)
+        : ListingScan.ofHash(
+            route, streams.getRoutingHash(), query.cursor(), streams.limit(), source);
   }
 
   /** Returns whether {@code attempt} has the phase and the idle time that {@code query} selects. */

@@ -1,0 +1,59 @@
+package io.epochstream.protocol;
+
+/**
+ * Composes and splits the names of generations. A generation is the stream {@code NAME} + U+001F +
+ * {@code GENERATION}. A <em>plain</em> name has no separator.
+ */
+public final class StreamNames {
+  public static final char SEPARATOR = '\u001F';
+
+  private static final String SIDE_SUFFIX = "~side";
+
+  private StreamNames() {}
+
+  /** Returns the stream name of the generation {@code generation} of {@code plainName}. */
+  public static String pinGeneration(String plainName, String generation) {
+    return plainName + SEPARATOR + generation;
+  }
+
+  /** Returns {@code stream} without its generation. */
+  public static String getPlainName(String stream) {
+    int index = stream.indexOf(SEPARATOR);
+    return index < 0 ? stream : stream.substring(0, index);
+  }
+
+  /** Returns the generation id in {@code stream}, or an empty string if it has none. */
+  public static String getGeneration(String stream) {
+    int index = stream.indexOf(SEPARATOR);
+    return index < 0 ? "" : stream.substring(index + 1);
+  }
+
+  public static boolean isPlain(String stream) {
+    return stream.indexOf(SEPARATOR) < 0;
+  }
+
+  public static boolean isGeneration(String stream) {
+    return !isPlain(stream) && !isConversation(stream);
+  }
+
+  /**
+   * Returns the read-only stream that has the commits of all generations of the plain name of
+   * {@code stream}. It is also the prefix that lists those generations.
+   */
+  public static String getConversation(String stream) {
+    return getPlainName(stream) + SEPARATOR;
+  }
+
+  public static boolean isConversation(String stream) {
+    return !stream.isEmpty() && stream.charAt(stream.length() - 1) == SEPARATOR;
+  }
+
+  /** Returns the stream for the producers that the seed of {@code generation} has discarded. */
+  public static String getSideGeneration(String generation) {
+    return generation + SIDE_SUFFIX;
+  }
+
+  public static boolean isSideGeneration(String stream) {
+    return stream.endsWith(SIDE_SUFFIX) && !isPlain(stream);
+  }
+}
