@@ -3,10 +3,12 @@ import { EpochStreamError, hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
 import { getUtf8Length, stringifyJson } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
+import { waitForResolver } from "./resolver-wait.js";
 import {
   DEFAULT_PRODUCER,
   describeAttempt,
   type Outcome,
+  type SeedPolicy,
   StreamAdmin,
   type WriterId,
 } from "./stream-admin.js";
@@ -20,6 +22,8 @@ const MAX_LISTING_COUNT = 70;
 const RELISTING_INTERVAL_MS = 1_000;
 /** A shorter `getOutcome` call does not count toward `writeTimeoutMs`, because a list can be long. */
 const SLOW_QUERY_THRESHOLD_MS = 1_000;
+/** Ends a cycle of streams that name each other as `next`. */
+const MAX_REDIRECTS = 64;
 
 export interface AttemptOptions {
   stream: string;
@@ -38,6 +42,10 @@ export interface AttemptOptions {
   contentType?: string;
   /** Opaque text for `getOutcome` and the resolver, such as a run id. */
   reference?: string;
+  /** Default: `none`. The `open` waits up to `writeTimeoutMs` for the seed. */
+  seed?: SeedPolicy;
+  /** When the engine started the generation's first run. After a restore, it shows whether commits may be lost. */
+  chainStartedAtMs?: number;
   /** Asks the engine about a predecessor whose commit was lost. Without it, `prepare` waits for a resolver. */
   getOutcome?: (attempt: PreparedAttempt) => Outcome | Promise<Outcome>;
 }
@@ -68,8 +76,10 @@ export class AttemptWriter<T = unknown> {
     this.#pool = pool;
     this.#batcher = batcher;
     // The caller may change `options` before `prepare` resends the `open`. A spread omits inherited properties.
-    const { startedAtMs, timeoutMs, contentType, reference } = options;
-    this.#options = { ...options, epoch: [...options.epoch], startedAtMs, timeoutMs, contentType, reference };
+    const { stream, producer = DEFAULT_PRODUCER, startedAtMs, timeoutMs, contentType, reference } = options;
+    const { seed, chainStartedAtMs } = options;
+    const fields = { startedAtMs, timeoutMs, contentType, reference, seed, chainStartedAtMs };
+    this.#options = { ...options, ...fields, epoch: [...options.epoch] };
     if (options.concurrentTasks) {
       this.#options.concurrentTasks = [...options.concurrentTasks];
     }
@@ -78,7 +88,6 @@ export class AttemptWriter<T = unknown> {
     }
     // Browsers have crypto.randomUUID only in secure contexts.
     const writer = crypto.getRandomValues(new Uint32Array(4)).join("-") + (options.writerSuffix ?? "");
-    const { stream, producer = DEFAULT_PRODUCER } = options;
     this.id = { stream, producer, epoch: this.#options.epoch, writer };
   }
 
@@ -87,9 +96,23 @@ export class AttemptWriter<T = unknown> {
     batcher: AppendBatcher,
     options: AttemptOptions,
   ): Promise<AttemptWriter<T>> {
-    const writer = new AttemptWriter<T>(pool, batcher, options);
-    writer.#listedAttempts = await writer.#sendOpen();
-    return writer;
+    let writer = new AttemptWriter<T>(pool, batcher, options);
+    for (let redirectCount = 0; ; redirectCount++) {
+      try {
+        writer.#listedAttempts = await waitForResolver("NOT_SEEDED", pool.writeTimeoutMs, () =>
+          writer.#sendOpen(),
+        );
+        return writer;
+      } catch (error) {
+        if (!hasCode(error, "SUPERSEDED") || !error.problem.next || redirectCount === MAX_REDIRECTS) {
+          throw error;
+        }
+        const [ownRun, task, attempt] = writer.id.epoch;
+        const { next: stream, producer = writer.id.producer, run = ownRun } = error.problem;
+        const successor = { stream, producer, epoch: [run, task, attempt] as const, seed: undefined };
+        writer = new AttemptWriter<T>(pool, batcher, { ...writer.#options, ...successor });
+      }
+    }
   }
 
   /** Queues a copy of `record`. Resolves at once unless the queue is full; `flush` waits for durability. */
@@ -125,12 +148,19 @@ export class AttemptWriter<T = unknown> {
 
   /**
    * Seals the attempt. Report completion to the engine only after this resolves.
-   * With `close`, the commit also closes the stream.
+   * With `close`, the commit also closes the stream. With `ordered`, a resolver instead of `getOutcome`
+   * decides the prepared attempts, of all producers, that may precede this one.
    */
-  async prepare({ close = false } = {}): Promise<void> {
+  async prepare({ close = false, ordered = false } = {}): Promise<void> {
     this.#state = "sealed";
     this.#outcomeWaitMs = 0;
     await this.flush();
+    if (ordered) {
+      const fields = { recordCount: this.#recordCount, close, ordered };
+      return waitForResolver("IN_DOUBT", this.#pool.writeTimeoutMs, async () => {
+        await this.#sendOperation("prepare", fields);
+      });
+    }
     // The store orders only one producer's tasks, so a parent's reaction could precede its child's output.
     await this.#resolveOtherProducers();
     const deadlineMs = performance.now() + this.#pool.writeTimeoutMs;
@@ -264,6 +294,11 @@ export function serializeRecord(record: unknown): string {
   const json = stringifyJson(record);
   if (json === undefined) {
     throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
+  }
+  // `JSON.stringify` replaces NaN with null, and a Promise, Map, Set or Error with an empty object.
+  const tag = Object.prototype.toString.call(record);
+  if ((json === "null" && typeof record === "number") || (json === "{}" && tag !== "[object Object]")) {
+    throw new TypeError(`record must be a JSON value, but is ${typeof record === "number" ? record : tag}`);
   }
   return json;
 }

@@ -9,6 +9,10 @@ export interface Problem {
   prepared?: PreparedAttempt[];
   /** With `OFFSET_TRIMMED` and `STREAM_REPLACED`: the offset token from which a read succeeds. */
   earliestOffset?: string;
+  /** With `SUPERSEDED` for an `open`: the stream, producer and `epoch[0]` with which to open again. */
+  next?: string;
+  producer?: string;
+  run?: number;
 }
 
 /** A refusal by the cluster, or `UNAVAILABLE` if no node answered. */

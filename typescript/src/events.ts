@@ -14,15 +14,23 @@ export interface PreparedAttempt extends AttemptId {
   reference: string;
 }
 
-/** An event of `GET /v1/events`. Pass `id` as `lastEventId` to resume after it, on any node. */
+/**
+ * An event of `GET /v1/events`. `stream` is the name that the read requested. Pass `id` as `lastEventId` to resume
+ * after the event, on any node.
+ */
 export type StreamEvent<T = unknown> = { stream: string; id: string } & (
-  | ({ type: "records"; offset: number; records: T[] } & AttemptId)
+  | ({ type: "records"; offset: number; records: T[]; generation?: string } & AttemptId)
   | ({ type: "provisional"; sequence: number; records: T[] } & AttemptId)
   | ({ type: "commit"; offset: number; recordCount: number } & AttemptId)
   | ({ type: "withdraw" } & AttemptId)
   | { type: "reset" }
   | { type: "caught-up"; offset: number }
-  | { type: "end"; offset: number; reason: string }
+  | { type: "generation"; generation: string }
+  // All earlier records are void, and `next` follows from its start. In a conversation, only `discarded` are void.
+  | { type: "superseded"; offset: number; next: string; discarded?: [from: number, to: number][] }
+  // In a conversation, it stands for deleted or trimmed records.
+  | { type: "omitted"; offset: number; generation: string; recordCount: number }
+  | { type: "end"; offset: number; reason: string; next?: string }
 );
 
 export function getAttemptKey({ producer, epoch }: AttemptId): string {

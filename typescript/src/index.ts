@@ -10,6 +10,7 @@ export type {
   AttemptDescription,
   ListingOptions,
   Outcome,
+  SeedPolicy,
   StreamAdmin,
   StreamDescription,
   WriterId,

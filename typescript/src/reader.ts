@@ -20,6 +20,8 @@ export interface ReadOptions {
   last?: number;
   /** The `id` of an event from a read of the same streams. It overrides `offset` and `last`. */
   lastEventId?: string;
+  /** Reads the commits of all generations of each name, in the committed view and without an end. */
+  conversation?: boolean;
   /** Adds a `caught-up` event for each stream on each connection. */
   caughtUp?: boolean;
   /**
@@ -117,7 +119,7 @@ function createEventsQuery(
   options: ReadOptions,
   timeouts: ReaderTimeouts,
 ): URLSearchParams {
-  const query = createQuery(options, ["view", "offset", "last", "lastEventId", "caughtUp"]);
+  const query = createQuery(options, ["view", "offset", "last", "lastEventId", "caughtUp", "conversation"]);
   for (const stream of streams) {
     // A URL would carry U+FFFD instead, which names another stream.
     if (/\p{Surrogate}/u.test(stream)) {

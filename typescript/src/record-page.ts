@@ -16,6 +16,8 @@ export interface RecordPage<T> {
   isUpToDate: boolean;
   /** Whether the end marker follows this page. */
   isLast: boolean;
+  /** On the last page of a superseded generation: the stream that replaces all its records. */
+  next?: string;
 }
 
 export async function readRecords<T>(
@@ -31,10 +33,12 @@ export async function readRecords<T>(
       `${stream} has the content type ${contentType}, but readRecords needs JSON; use readEvents`,
     );
   }
+  const next = headers.get("Stream-Next");
   return {
     records: parseJson(text, options.parseNumber) as T[],
     nextOffset: headers.get("Stream-Next-Offset")!,
     isUpToDate: headers.has("Stream-Up-To-Date"),
     isLast: headers.has("Stream-Closed"),
+    ...(next !== null && { next: decodeURIComponent(next) }),
   };
 }

@@ -1,12 +1,19 @@
 import { hasCode } from "./error.js";
 import type { AttemptId, PreparedAttempt } from "./events.js";
 import { createStreamPath, type NodePool } from "./node-pool.js";
+import { waitForResolver } from "./resolver-wait.js";
 
 /** The producer that owns a stream. */
 export const DEFAULT_PRODUCER = "workflow";
 
 /** `failed` means that the attempt did not complete and never can. `running` and `unknown` decide nothing. */
 export type Outcome = "completed" | "failed" | "running" | "unknown";
+
+/**
+ * When an absent generation must wait for the resolver to seed it: `required` always, and `if-plain` if a
+ * stream is stored under its plain name.
+ */
+export type SeedPolicy = "none" | "required" | "if-plain";
 
 /** Identifies one execution of an attempt. It is a plain JSON value. */
 export interface WriterId extends Readonly<AttemptId> {
@@ -22,7 +29,11 @@ export interface AttemptDescription extends PreparedAttempt {
 }
 
 export interface StreamDescription {
+  /** For a generation, its pinned name. */
   stream: string;
+  generation?: string;
+  /** The stream that has superseded this one. */
+  next?: string;
   incarnation: number;
   contentType: string;
   firstOffset: number;
@@ -78,10 +89,33 @@ export class StreamAdmin {
     await ignoreRefusals(reply, DELETED_CODES);
   }
 
+  /**
+   * Makes a resolver check an attempt, or the execution that `reference` names, now instead of at its next scan.
+   * `reported` says that the engine has answered all of the attempt's completion calls, and that no more follow.
+   */
+  async requestResolution(
+    subject: (WriterId & { reported?: boolean }) | { stream: string; reference: string },
+  ): Promise<void> {
+    await this.#pool.postJson("/v1/resolver/resolve", JSON.stringify(subject));
+  }
+
+  /** Resolves to the stream that an `open` with these fields would write to. It creates nothing. */
+  async locateStream(fields: { stream: string; seed: SeedPolicy; reference: string }): Promise<string> {
+    const sendRequest = () =>
+      this.#pool.postJson<{ stream: string }>("/v1/resolver/locate", JSON.stringify(fields));
+    return (await waitForResolver("NOT_SEEDED", this.#pool.writeTimeoutMs, sendRequest)).stream;
+  }
+
   /** Deletes the described incarnation with its prepared attempts, unless it has been deleted. */
   async deleteStream({ stream, incarnation }: StreamDescription): Promise<void> {
     const headers = { "Stream-Incarnation": String(incarnation) };
     const reply = this.#pool.sendRequest("DELETE", createStreamPath(stream), undefined, headers);
+    await ignoreRefusals(reply, DELETED_CODES);
+  }
+
+  /** Deletes every generation of the plain name `name`, also those of running workflows. */
+  async deleteGenerations(name: string): Promise<void> {
+    const reply = this.#pool.sendRequest("DELETE", `${createStreamPath(name)}?generations=all`);
     await ignoreRefusals(reply, DELETED_CODES);
   }
 

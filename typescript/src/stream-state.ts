@@ -1,13 +1,15 @@
 import { getAttemptKey, type StreamEvent } from "./events.js";
 
-/** The contents of one stream, built from its events in either view. */
+/** The contents of one stream or conversation, built from its events in either view. */
 export class StreamState<T = unknown> {
-  /** In offset order. It only grows. */
+  /** In offset order. It shrinks only at a `superseded` event. */
   readonly committed: T[] = [];
   /** The records of each undecided attempt, in the order of the attempts' first records. */
   readonly provisional = new Map<string, T[]>();
   /** Undefined until the end marker. */
   endReason: string | undefined;
+  /** The offset of each committed record. */
+  #offsets: number[] = [];
 
   /** Returns the committed records, followed by the provisional ones. */
   getRecords(): T[] {
@@ -34,7 +36,10 @@ export class StreamState<T = unknown> {
         break;
       }
       case "records":
-        event.records.forEach((record) => this.committed.push(record));
+        event.records.forEach((record, index) => {
+          this.committed.push(record);
+          this.#offsets.push(event.offset + index);
+        });
         this.provisional.delete(getAttemptKey(event));
         break;
       case "withdraw":
@@ -43,10 +48,20 @@ export class StreamState<T = unknown> {
       case "reset":
         this.provisional.clear();
         break;
+      case "superseded":
+        this.provisional.clear();
+        this.#discardRecords(event.discarded ?? [[0, Infinity]]);
+        break;
       case "end":
         this.provisional.clear();
         this.endReason = event.reason;
         break;
     }
+  }
+
+  #discardRecords(ranges: [from: number, to: number][]): void {
+    const isKept = this.#offsets.map((offset) => !ranges.some(([from, to]) => offset >= from && offset < to));
+    this.#offsets = this.#offsets.filter((_, index) => isKept[index]);
+    this.committed.splice(0).forEach((record, index) => isKept[index] && this.committed.push(record));
   }
 }
