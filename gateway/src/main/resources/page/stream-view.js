@@ -106,6 +106,9 @@ export class StreamView {
   }
 
   applyEvent(type, event) {
+    if (type === "start") {
+      return;
+    }
     if (type !== "reset" && !this.exists) {
       this.setExistence(true);
     }

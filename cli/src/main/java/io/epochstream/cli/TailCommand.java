@@ -119,7 +119,7 @@ final class TailCommand implements Callable<Integer> {
         boolean isCaughtUp = event.type().equals("caught-up");
         if (event.type().equals("content-type")) {
           contentKind = parseContentKind(OutputOptions.MAPPER.readTree(event.data()));
-        } else if (!isCaughtUp && !event.data().isEmpty()) {
+        } else if (!isCaughtUp && !event.type().equals("start") && !event.data().isEmpty()) {
           printEvent(api, event.type(), event.data(), OutputOptions.MAPPER.createObjectNode());
         }
         if (event.type().equals("end") || (isCaughtUp && stopsAtTail)) {
@@ -194,15 +194,19 @@ final class TailCommand implements Callable<Integer> {
       }
     }
     fields.put("event", type);
+    // Text that is not UTF-8 stays in base64, which the field "encoding" of --json shows.
+    String encodingPrefix = fields.has("encoding") ? "base64 " : "";
     if (type.equals("records")) {
-      printRecords(fields, "", records);
+      printRecords(fields, encodingPrefix, records);
     } else if (type.equals("provisional") || type.equals("prepared")) {
       if (stopsAtTail) {
         printedCounts.put(getAttemptKey(fields), fields.path("sequence").asLong() + records.size());
       }
       Epoch epoch = OutputOptions.MAPPER.treeToValue(fields.path("epoch"), Epoch.class);
       printRecords(
-          fields, type + " " + fields.path("producer").asText() + " " + epoch + " ", records);
+          fields,
+          type + " " + fields.path("producer").asText() + " " + epoch + " " + encodingPrefix,
+          records);
     } else if (provisional || options.json) {
       options.printResult(
           fields, type + " " + fields.deepCopy().without(List.of("event", "stream")));

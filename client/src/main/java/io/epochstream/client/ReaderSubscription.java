@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.LongMath;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.client.tail.AttemptKey;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
@@ -16,6 +17,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -123,12 +125,15 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     }
     LOG.warn("A reader resumes after {}: {}", refusal.code(), refusal.detail());
     TailPosition position = requireNonNull(cursor).getPosition();
+    Map<AttemptKey, Long> provisionalCounts = cursor.getProvisionalCounts();
     long maxDeletedIncarnation = cursor.getMaxDeletedIncarnation();
     loop.schedule(
         RESUME_DELAY_NANOS,
         () -> {
           if (subscriber != null) {
-            cursor = hub.resumeCursor(stream, view, position, maxDeletedIncarnation, this);
+            cursor =
+                hub.resumeCursor(
+                    stream, view, position, provisionalCounts, maxDeletedIncarnation, this);
             deliverEvents();
           }
         });

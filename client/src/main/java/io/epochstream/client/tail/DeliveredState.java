@@ -2,6 +2,7 @@ package io.epochstream.client.tail;
 
 import io.epochstream.protocol.Epoch;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +17,15 @@ final class DeliveredState {
   private final AttemptCounts provisionalCounts = new AttemptCounts();
   private long incarnation;
   private long offset;
-  private TailEvent.@Nullable Commit partialCommit;
+  private final int minRetainedRecordCount;
+  private @Nullable AttemptKey partialCommit;
 
-  DeliveredState(TailPosition start) {
+  /** A consumer that already holds {@code initialCounts} gets none of those records again. */
+  DeliveredState(TailPosition start, Map<AttemptKey, Long> initialCounts) {
     setPosition(start);
+    initialCounts.forEach(
+        (key, count) -> provisionalCounts.setCount(key.producer(), key.epoch(), count));
+    minRetainedRecordCount = initialCounts.isEmpty() ? MIN_RETAINED_RECORD_COUNT : 1;
   }
 
   TailPosition getPosition() {
@@ -64,19 +70,19 @@ final class DeliveredState {
   }
 
   /**
-   * Returns the commit at the position, if only a prefix of its records was delivered. The
-   * remainder follows as provisional records, so that a reader that is slightly behind does not
-   * receive a long attempt twice.
+   * Returns the attempt that has committed at the position, if only a prefix of its records was
+   * delivered. The remainder follows as provisional records, so that a reader that is slightly
+   * behind does not receive a long attempt twice.
    */
-  TailEvent.@Nullable Commit getPartialCommit() {
+  @Nullable AttemptKey getPartialCommit() {
     return partialCommit;
   }
 
-  /** Makes {@code commit} the partial commit, if it is next and its delivered prefix is long. */
-  void offerPartialCommit(TailEvent.Commit commit) {
-    if (offset == commit.offset()
-        && getProvisionalCount(commit.producer(), commit.epoch()) >= MIN_RETAINED_RECORD_COUNT) {
-      partialCommit = commit;
+  /** Makes {@code key} the partial commit, if it is next and its delivered prefix is long. */
+  void offerPartialCommit(AttemptKey key, long commitOffset) {
+    if (offset == commitOffset
+        && getProvisionalCount(key.producer(), key.epoch()) >= minRetainedRecordCount) {
+      partialCommit = key;
     }
   }
 

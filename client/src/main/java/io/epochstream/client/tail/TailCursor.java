@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Maps;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,13 @@ public final class TailCursor implements Cancellable {
   private int pendingRequestCount;
   private boolean started;
   private boolean resetPending;
+
+  /**
+   * Whether the feed may lag behind the consumer's earlier cursor, so that an attempt that the feed
+   * lacks need not be withdrawn.
+   */
+  private boolean mayBeAheadOfFeed;
+
   private boolean caughtUp;
   private boolean paused;
   private boolean retryScheduled;
@@ -80,15 +89,39 @@ public final class TailCursor implements Cancellable {
       TailView view,
       TailPosition start,
       boolean resumed,
+      @Nullable Map<AttemptKey, Long> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
     this.loop = loop;
     this.feed = feed;
-    this.delivered = new DeliveredState(start);
+    boolean isProvisional = view == TailView.PROVISIONAL;
+    Map<AttemptKey, Long> retainedCounts =
+        isProvisional && provisionalCounts != null && start.incarnation() != 0
+            ? provisionalCounts
+            : Map.of();
+    this.delivered = new DeliveredState(start, retainedCounts);
     this.resumed = resumed;
     this.maxDeletedIncarnation = maxDeletedIncarnation;
-    this.resetPending = resumed && view == TailView.PROVISIONAL;
+    this.resetPending = isProvisional && !retainedCounts.equals(provisionalCounts);
     this.listener = listener;
+  }
+
+  /** Reports that the feed had subscribed before this cursor was created. */
+  void onFeedShared() {
+    mayBeAheadOfFeed = delivered.hasProvisionalRecords();
+    findOmittedAttempts();
+  }
+
+  /**
+   * Returns how many records of each undecided attempt were delivered, or null if the consumer may
+   * hold others and has not got its reset yet.
+   */
+  public @Nullable Map<AttemptKey, Long> getProvisionalCounts() {
+    return resetPending
+        ? null
+        : Maps.toMap(
+            delivered.listProvisionalAttempts(),
+            key -> delivered.getProvisionalCount(key.producer(), key.epoch()));
   }
 
   /** Returns the position after all delivered events, including the one being delivered. */
@@ -238,14 +271,18 @@ public final class TailCursor implements Cancellable {
 
   void onSnapshot() {
     outcomesDelivered = false;
+    findOmittedAttempts();
+    reportContentType();
+    advance();
+  }
+
+  private void findOmittedAttempts() {
     omittedAttempts =
         delivered.listProvisionalAttempts().stream()
             .filter(key -> feed.getStagedCounts().getCount(key.producer(), key.epoch()) == 0)
             .collect(
                 ImmutableListMultimap.toImmutableListMultimap(
                     AttemptKey::producer, AttemptKey::epoch));
-    reportContentType();
-    advance();
   }
 
   void onStaged(TailEvent.Provisional event) {
@@ -270,7 +307,7 @@ public final class TailCursor implements Cancellable {
     } else if (contiguous && records != null) {
       deliverEvent(records);
     } else if (outcomesDelivered) {
-      delivered.offerPartialCommit(commit);
+      delivered.offerPartialCommit(commit.attemptKey(), commit.offset());
       outcomesDelivered = false;
     }
     if (!outcomesDelivered || !caughtUp) {
@@ -368,7 +405,13 @@ public final class TailCursor implements Cancellable {
     if (incarnationsDiffer) {
       return;
     }
-    finishPartialCommit();
+    if (delivered.getReadOffset() == feed.getNextOffset()) {
+      finishPartialCommit();
+    } else if (delivered.getPartialCommit() != null
+        && delivered.getReadOffset() > feed.getNextOffset()) {
+      // The consumer has claimed more records than the attempt has.
+      deliverEvent(new TailEvent.Reset(feed.getStream()));
+    }
     if (delivered.getOffset() < feed.getNextOffset()) {
       reportCaughtUp();
       readPage(
@@ -391,10 +434,16 @@ public final class TailCursor implements Cancellable {
       missedWithdrawals.clear();
       omittedAttempts = ImmutableListMultimap.of();
       for (AttemptKey key : delivered.listProvisionalAttempts()) {
-        if (feed.getStagedCounts().getCount(key.producer(), key.epoch()) == 0) {
-          deliverEvent(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
+        if (feed.getStagedCounts().getCount(key.producer(), key.epoch()) > 0) {
+          continue;
         }
+        if (mayBeAheadOfFeed) {
+          deliverEvent(new TailEvent.Reset(feed.getStream()));
+          break;
+        }
+        deliverEvent(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
       }
+      mayBeAheadOfFeed = false;
     }
     readUnscannedAttempts();
     if (pendingRequestCount == 0) {
@@ -512,13 +561,7 @@ public final class TailCursor implements Cancellable {
   private void deliverIfContiguous(TailEvent event) {
     if (event instanceof TailEvent.Records records
         && records.offset() == delivered.getReadOffset()) {
-      if (delivered.getPartialCommit() != null) {
-        deliverRemainder(records);
-      } else if (records.offset() < feed.getNextOffset() || !delivered.hasProvisionalRecords()) {
-        // Records beyond the feed's tail may follow a withdrawal that the feed has not seen.
-        dropReplacedAttempts(records);
-        deliverEvent(records);
-      }
+      deliverCommitted(records);
     } else if (event instanceof TailEvent.Provisional staged
         && delivered.getIncarnation() == feed.getIncarnation()) {
       AttemptKey key = staged.attemptKey();
@@ -548,21 +591,48 @@ public final class TailCursor implements Cancellable {
     }
   }
 
-  private void deliverRemainder(TailEvent.Records event) {
-    deliverProvisional(
-        new TailEvent.Provisional(
-            event.stream(),
-            event.producer(),
-            event.epoch(),
-            event.offset() - delivered.getOffset(),
-            event.records()));
-    finishPartialCommit();
+  private void deliverCommitted(TailEvent.Records event) {
+    if (!event.attemptKey().equals(delivered.getPartialCommit())) {
+      finishPartialCommit();
+      // Records beyond the feed's tail may follow a withdrawal that the feed has not seen.
+      if (event.offset() >= feed.getNextOffset() && delivered.hasProvisionalRecords()) {
+        return;
+      }
+      dropReplacedAttempts(event);
+      delivered.offerPartialCommit(event.attemptKey(), event.offset());
+    }
+    if (delivered.getPartialCommit() == null) {
+      deliverEvent(event);
+      return;
+    }
+    long deliveredCount = delivered.getReadOffset() - event.offset();
+    int recordCount = event.records().getRecordCount();
+    if (deliveredCount < recordCount) {
+      deliverProvisional(
+          new TailEvent.Provisional(
+              event.stream(),
+              event.producer(),
+              event.epoch(),
+              delivered.getReadOffset() - delivered.getOffset(),
+              event.records().slice((int) deliveredCount, recordCount)));
+    }
+    if (delivered.getReadOffset() == feed.getNextOffset()) {
+      finishPartialCommit();
+    }
   }
 
+  /** Requires that the next undelivered record, if there is one, is of another attempt. */
   private void finishPartialCommit() {
-    TailEvent.Commit commit = delivered.getPartialCommit();
-    if (commit != null && delivered.getReadOffset() == commit.offset() + commit.recordCount()) {
-      deliverEvent(commit);
+    AttemptKey key = delivered.getPartialCommit();
+    if (key != null) {
+      long offset = delivered.getOffset();
+      deliverEvent(
+          new TailEvent.Commit(
+              feed.getStream(),
+              key.producer(),
+              key.epoch(),
+              offset,
+              delivered.getReadOffset() - offset));
     }
   }
 

@@ -6,6 +6,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens cursors, and shares one subscription among all cursors of a stream and view.
@@ -38,25 +39,33 @@ public final class TailHub {
         new FeedKey(stream, view),
         start,
         /* resumed= */ false,
+        Map.of(),
         Query.DescribeAwaited.ANY,
         listener);
   }
 
   /**
-   * Like {@link #openCursor}, for a consumer that may hold provisional records from an earlier
-   * cursor: in the provisional view the first event is a {@link TailEvent.Reset}. {@link
-   * TailPosition#START} here means exactly offset 0 of the awaited stream.
+   * Like {@link #openCursor}, for the consumer of an earlier cursor. {@link TailPosition#START}
+   * here means exactly offset 0 of the awaited stream.
    *
+   * @param provisionalCounts the earlier cursor's {@link TailCursor#getProvisionalCounts}. If it is
+   *     null, the first event of the provisional view is a {@link TailEvent.Reset}
    * @param maxDeletedIncarnation the earlier cursor's {@link TailCursor#getMaxDeletedIncarnation}
    */
   public TailCursor resumeCursor(
       String stream,
       TailView view,
       TailPosition start,
+      @Nullable Map<AttemptKey, Long> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
     return addCursor(
-        new FeedKey(stream, view), start, /* resumed= */ true, maxDeletedIncarnation, listener);
+        new FeedKey(stream, view),
+        start,
+        /* resumed= */ true,
+        provisionalCounts,
+        maxDeletedIncarnation,
+        listener);
   }
 
   public int getSubscriptionCount() {
@@ -67,8 +76,10 @@ public final class TailHub {
       FeedKey key,
       TailPosition start,
       boolean resumed,
+      @Nullable Map<AttemptKey, Long> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
+    boolean sharesFeed = feeds.containsKey(key);
     StreamFeed feed =
         feeds.computeIfAbsent(
             key,
@@ -81,7 +92,18 @@ public final class TailHub {
                     key.view(),
                     () -> feeds.remove(key)));
     TailCursor cursor =
-        new TailCursor(loop, feed, key.view(), start, resumed, maxDeletedIncarnation, listener);
+        new TailCursor(
+            loop,
+            feed,
+            key.view(),
+            start,
+            resumed,
+            provisionalCounts,
+            maxDeletedIncarnation,
+            listener);
+    if (sharesFeed) {
+      cursor.onFeedShared();
+    }
     feed.addCursor(cursor);
     cursor.describeStream();
     return cursor;

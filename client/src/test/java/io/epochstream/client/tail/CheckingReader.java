@@ -35,6 +35,7 @@ final class CheckingReader implements TailListener {
   long startOffset = -1;
   boolean pausesAfterEvent;
   boolean ended;
+  private int reconnectCount;
 
   CheckingReader(TailHub hub, TailView view, TailPosition start) {
     this.hub = hub;
@@ -47,7 +48,12 @@ final class CheckingReader implements TailListener {
     if (!ended) {
       cursor =
           hub.resumeCursor(
-              FakeStream.NAME, view, cursor.getPosition(), cursor.getMaxDeletedIncarnation(), this);
+              FakeStream.NAME,
+              view,
+              cursor.getPosition(),
+              reconnectCount++ % 4 == 3 ? null : cursor.getProvisionalCounts(),
+              cursor.getMaxDeletedIncarnation(),
+              this);
     }
   }
 

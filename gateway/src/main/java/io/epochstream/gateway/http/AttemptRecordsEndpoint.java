@@ -17,7 +17,6 @@ import java.util.Objects;
 final class AttemptRecordsEndpoint {
   private static final int PAGE_BYTES = 1 << 20;
   private static final byte[] NEXT_SEQUENCE = "{\"nextSequence\":".getBytes(UTF_8);
-  private static final byte[] RECORDS = ",\"records\":".getBytes(UTF_8);
 
   private AttemptRecordsEndpoint() {}
 
@@ -46,7 +45,7 @@ final class AttemptRecordsEndpoint {
       HttpExchange exchange, long sequence, RecordBatch records, ContentKind kind) {
     JsonOutput output = new JsonOutput(records.getSizeBytes());
     output.writeRaw(NEXT_SEQUENCE).writeNumber(sequence + records.getRecordCount());
-    RecordFormats.writeSingleLineArray(output.writeRaw(RECORDS), records, kind);
+    RecordFormats.writeRecordsField(output, records, kind);
     exchange.sendBytes(
         200, HttpHeaderValues.APPLICATION_JSON, output.writeAscii('}').toByteArray());
   }

@@ -6,7 +6,6 @@ import io.epochstream.client.tail.TailEvent;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.EventLoop;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,6 @@ final class EventEncoder {
   private static final byte[] EPOCH = encodeFieldStart("epoch");
   private static final byte[] SEQUENCE = encodeFieldStart("sequence");
   private static final byte[] OFFSET = encodeFieldStart("offset");
-  private static final byte[] RECORDS = encodeFieldStart("records");
   private static final byte[] RECORD_COUNT = encodeFieldStart("recordCount");
   private static final byte[] EVENT_END = "}\n".getBytes(UTF_8);
   private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
@@ -42,7 +40,6 @@ final class EventEncoder {
   private final IdentityHashMap<TailEvent, byte[]> largeEncodings = new IdentityHashMap<>();
 
   private @Nullable TailEvent lastEvent;
-  private ContentKind lastKind = ContentKind.JSON;
 
   /**
    * The encoding that the readers of {@link #lastEvent} share, or null while each copies it from
@@ -63,11 +60,8 @@ final class EventEncoder {
    */
   @SuppressWarnings("ReferenceEquality") // Cursors share an event by identity.
   void writeEvent(SseWriter writer, TailEvent event, byte[] quotedName, ContentKind kind) {
-    // A reader of text has its own instance of an event that splits a character.
-    if (event != lastEvent
-        && !(kind == ContentKind.TEXT && kind == lastKind && event.equals(lastEvent))) {
+    if (event != lastEvent) {
       lastEvent = event;
-      lastKind = kind;
       lastEventReaderCount = 0;
       sharedEncoding = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
       if (sharedEncoding == null) {
@@ -118,12 +112,12 @@ final class EventEncoder {
       output.writeRaw(PROVISIONAL_EVENT).writeRaw(quotedName);
       writeAttempt(staged.producer(), staged.epoch());
       writeNumber(SEQUENCE, staged.sequence());
-      writeRecords(staged.records(), kind);
+      RecordFormats.writeRecordsField(output, staged.records(), kind);
     } else if (event instanceof TailEvent.Records records) {
       output.writeRaw(RECORDS_EVENT).writeRaw(quotedName);
       writeNumber(OFFSET, records.offset());
       writeAttempt(records.producer(), records.epoch());
-      writeRecords(records.records(), kind);
+      RecordFormats.writeRecordsField(output, records.records(), kind);
     } else if (event instanceof TailEvent.Commit commit) {
       output.writeRaw(COMMIT_EVENT).writeRaw(quotedName);
       writeAttempt(commit.producer(), commit.epoch());
@@ -157,15 +151,6 @@ final class EventEncoder {
 
   private void writeNumber(byte[] fieldStart, long value) {
     output.writeRaw(fieldStart).writeNumber(value);
-  }
-
-  private void writeRecords(RecordBatch records, ContentKind kind) {
-    output.writeRaw(RECORDS);
-    if (kind == ContentKind.TEXT && records.getSizeBytes() >= MIN_LARGE_ENCODING_BYTES) {
-      // Escapes multiply the size by up to 6, so the array must be neither doubled nor copied.
-      output.reserveBytes(RecordFormats.computeTextArraySize(records) + EVENT_END.length);
-    }
-    RecordFormats.writeSingleLineArray(output, records, kind);
   }
 
   private static byte[] encodeEventStart(String name) {

@@ -16,21 +16,17 @@ import org.jspecify.annotations.Nullable;
  * The {@code id} of {@code /v1/events}: the committed position in each of a response's streams, so
  * that any node can resume it.
  *
- * <p>The format is {@code 2<hash>(~<incarnation>.<offset>[!|_]|~-<deleted incarnation>)+} in base
- * 36. The leading digit is the version, the hash covers the sorted stream names, and {@code !}
- * marks a delivered end marker. {@code _} marks a reader that skips the rest of a trimmed
- * character. The second form is for an absent stream, which is {@code 0.0} in version 1. Names are
- * left out so that 100 long ones still fit in a request header.
+ * <p>The format is {@code 2<hash>(~<incarnation>.<offset>[!]|~-<deleted incarnation>)+} in base 36.
+ * The leading digit is the version, the hash covers the sorted stream names, and {@code !} marks a
+ * delivered end marker. A stored id may end in {@code _} instead, which has no meaning. The second
+ * form is for an absent stream, which is {@code 0.0} in version 1. Names are left out so that 100
+ * long ones still fit in a request header.
  */
 final class EventId {
   /** One stream's part of an id. */
-  record Entry(
-      TailPosition position,
-      boolean ended,
-      long maxDeletedIncarnation,
-      boolean skipsTrimmedCharacter) {
+  record Entry(TailPosition position, boolean ended, long maxDeletedIncarnation) {
     Entry(TailPosition position, boolean ended) {
-      this(position, ended, Query.DescribeAwaited.ANY, false);
+      this(position, ended, Query.DescribeAwaited.ANY);
     }
   }
 
@@ -64,8 +60,7 @@ final class EventId {
       Matcher absentEntry = ABSENT_ENTRY.matcher(part);
       if (absentEntry.matches()) {
         entries.add(
-            new Entry(
-                TailPosition.START, false, Long.parseLong(absentEntry.group(1), RADIX), false));
+            new Entry(TailPosition.START, false, Long.parseLong(absentEntry.group(1), RADIX)));
         continue;
       }
       Matcher entry = ENTRY.matcher(part);
@@ -76,30 +71,17 @@ final class EventId {
       var position =
           new TailPosition(
               Long.parseLong(entry.group(1), RADIX), Long.parseLong(entry.group(2), RADIX));
-      entries.add(
-          new Entry(
-              position,
-              entry.group(3).equals("!"),
-              Query.DescribeAwaited.ANY,
-              entry.group(3).equals("_")));
+      entries.add(new Entry(position, entry.group(3).equals("!")));
     }
     return entries;
   }
 
   void setEntry(int streamIndex, TailPosition position, boolean ended) {
-    setPosition(streamIndex, position, ended ? "!" : "");
-  }
-
-  void setTrimPointEntry(int streamIndex, TailPosition position) {
-    setPosition(streamIndex, position, "_");
-  }
-
-  private void setPosition(int streamIndex, TailPosition position, String suffix) {
     parts[1 + streamIndex] =
         Long.toString(position.incarnation(), RADIX)
             + "."
             + Long.toString(position.offset(), RADIX)
-            + suffix;
+            + (ended ? "!" : "");
     encodedField = null;
   }
 

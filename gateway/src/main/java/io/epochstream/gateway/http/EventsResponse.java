@@ -1,6 +1,9 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
@@ -33,7 +36,7 @@ final class EventsResponse {
   /** A name is held as a string and as JSON. */
   private static final int BYTES_PER_NAME_CHARACTER = 6;
 
-  /** The estimated size of an attempt's entries in the cursor and the text aligner. */
+  /** The estimated size of an attempt's entries in the cursor. */
   private static final int ATTEMPT_BYTES = 192;
 
   private final HttpExchange exchange;
@@ -46,6 +49,13 @@ final class EventsResponse {
   private final boolean reportsCaughtUp;
   private final boolean reportsContentType;
   private final List<TailCursor> cursors = new ArrayList<>(1);
+
+  /** The position that each id includes, or null unless the request has {@code provisionalIds}. */
+  private @Nullable ProvisionalPosition idPosition;
+
+  /** Whether a resume without an id would start at another position than this response. */
+  private boolean startsAtRelativePosition;
+
   private @Nullable String lastEventId;
   private int readyCount;
   private int endedCount;
@@ -110,10 +120,24 @@ final class EventsResponse {
     String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
     lastEventId =
         header != null ? header : Strings.emptyToNull(request.getParameter("lastEventId"));
+    startsAtRelativePosition = lastEventId == null && initialEntry.position().isRelativeToTail();
+    List<String> idParts =
+        Splitter.on(ProvisionalPosition.ID_SEPARATOR)
+            .limit(2)
+            .splitToList(Strings.nullToEmpty(lastEventId));
     List<EventId.Entry> entries =
         lastEventId == null
             ? Collections.nCopies(streams.size(), initialEntry)
-            : eventId.parseEntries(lastEventId);
+            : eventId.parseEntries(idParts.get(0));
+    // An EventSource repeats the parameter when it reconnects with a later id in the header.
+    String parameter = header == null ? request.getParameter("provisional") : null;
+    ProvisionalPosition resumedPosition =
+        parameter != null
+            ? ProvisionalPosition.parseJson(parameter.getBytes(UTF_8))
+            : idParts.size() > 1 ? ProvisionalPosition.parseIdSuffix(idParts.get(1)) : null;
+    if (request.getChoiceParameter("provisionalIds", "true", "false").equals("true")) {
+      idPosition = new ProvisionalPosition();
+    }
     for (int index = 0; index < streams.size(); index++) {
       EventId.Entry entry = entries.get(index);
       if (entry.ended()) {
@@ -126,15 +150,17 @@ final class EventsResponse {
               exchange,
               stream,
               streams.size(),
-              new StreamListener(
-                  index,
-                  cursors.size(),
-                  entry.skipsTrimmedCharacter() ? TailPosition.START : entry.position()),
+              new StreamListener(index, cursors.size()),
               (hub, listener) ->
                   lastEventId == null
                       ? hub.openCursor(stream, view, entry.position(), listener)
                       : hub.resumeCursor(
-                          stream, view, entry.position(), entry.maxDeletedIncarnation(), listener));
+                          stream,
+                          view,
+                          entry.position(),
+                          resumedPosition == null ? null : resumedPosition.getCounts(stream),
+                          entry.maxDeletedIncarnation(),
+                          listener));
       cursor.pause();
       cursors.add(cursor);
     }
@@ -150,17 +176,36 @@ final class EventsResponse {
     if (++readyCount == cursors.size()) {
       boolean unused = exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * streams.size());
       startBody(cursors);
+      if (startsAtRelativePosition) {
+        writeStartEvents();
+      } else {
+        writeId();
+      }
+    }
+  }
+
+  /** Some parsers drop an id without data, and their reconnect would then skip records. */
+  private void writeStartEvents() {
+    for (int index = 0; index < streams.size(); index++) {
+      writer.writeText("event: start\ndata: {\"stream\":");
+      writer.writeBytes(JsonReplies.serialize(streams.get(index)));
+      writer.writeText(",\"offset\":" + cursors.get(index).getPosition().offset() + "}\n");
       writeId();
     }
   }
 
   private void startBody(List<TailCursor> readyCursors) {
-    writer.start(readyCursors);
+    // Without a charset, some clients decode text/* as ISO-8859-1.
+    writer.start(readyCursors, "text/event-stream; charset=utf-8");
     writer.writeText("retry: " + RECONNECT_DELAY_MS + "\n");
   }
 
   private void writeId() {
-    writer.writeBytes(eventId.getEncodedField());
+    if (idPosition == null) {
+      writer.writeBytes(eventId.getEncodedField());
+    } else {
+      writer.writeText("id: " + eventId.getText() + idPosition.formatIdSuffix() + "\n\n");
+    }
   }
 
   private void sendFailure(@Nullable String stream, Response.Refused refusal) {
@@ -191,15 +236,12 @@ final class EventsResponse {
   private final class StreamListener implements TailListener {
     private final int streamIndex;
     private final int cursorIndex;
-    private final TailPosition startPosition;
     private final byte[] quotedName;
-    private final TextEventAligner textAligner = new TextEventAligner();
     private ContentKind kind = ContentKind.JSON;
     private @Nullable String unreportedContentType;
     private long chargedBytes;
 
-    StreamListener(int streamIndex, int cursorIndex, TailPosition startPosition) {
-      this.startPosition = startPosition;
+    StreamListener(int streamIndex, int cursorIndex) {
       this.streamIndex = streamIndex;
       this.cursorIndex = cursorIndex;
       this.quotedName = JsonReplies.serialize(streams.get(streamIndex));
@@ -207,24 +249,20 @@ final class EventsResponse {
 
     @Override
     public void onStart(@Nullable StreamInfo stream) {
-      TailPosition position = cursors.get(cursorIndex).getPosition();
-      if (stream == null) {
-        updateEventId(/* ended= */ false);
-        onStreamReady();
-        return;
+      updateEventId(/* ended= */ false);
+      updateIdPosition();
+      if (stream != null) {
+        onCreated(stream);
       }
-      onCreated(stream);
-      exchange.runHandler(
-          () ->
-              textAligner
-                  .getCommittedAligner()
-                  .seekToOffset(
-                      exchange, stream, startPosition, position.offset(), this::onSeekCompleted));
+      // Does nothing if onCreated has refused the request.
+      exchange.runHandler(EventsResponse.this::onStreamReady);
     }
 
-    private void onSeekCompleted() {
-      updateEventId(/* ended= */ false);
-      onStreamReady();
+    private void updateIdPosition() {
+      if (idPosition != null) {
+        idPosition.setCounts(
+            streams.get(streamIndex), cursors.get(cursorIndex).getProvisionalCounts());
+      }
     }
 
     @Override
@@ -242,8 +280,6 @@ final class EventsResponse {
       TailPosition position = cursor.getPosition();
       if (position.incarnation() == 0) {
         eventId.setAbsentEntry(streamIndex, cursor.getMaxDeletedIncarnation());
-      } else if (!ended && textAligner.getCommittedAligner().skipsTrimmedCharacter()) {
-        eventId.setTrimPointEntry(streamIndex, position);
       } else {
         eventId.setEntry(streamIndex, position, ended);
       }
@@ -258,20 +294,12 @@ final class EventsResponse {
         sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
         return;
       }
-      Response.Refused refusal = kind == ContentKind.TEXT ? textAligner.findRefusal(event) : null;
-      if (refusal != null) {
-        sendFailure(streams.get(streamIndex), refusal);
-        return;
-      }
       if (unreportedContentType != null && event instanceof TailEvent.AttemptEvent) {
         writeContentType(unreportedContentType);
         unreportedContentType = null;
       }
-      encoder.writeEvent(
-          writer,
-          kind == ContentKind.TEXT ? textAligner.alignEvent(event) : event,
-          quotedName,
-          kind);
+      encoder.writeEvent(writer, event, quotedName, kind);
+      updateIdPosition();
       if (event instanceof TailEvent.Provisional) {
         writeId();
         writer.requestCoalescedFlush(

@@ -91,6 +91,20 @@ final class JsonBody {
     return parseBody(body, json -> json.readObject(fieldNames, true));
   }
 
+  /** Parses an array of objects, whose fields must be among {@code fieldNames}. */
+  static List<JsonFields> parseObjects(byte[] body, List<String> fieldNames) {
+    return parseBody(
+        body,
+        json -> {
+          if (!json.parser.isExpectedStartArrayToken()) {
+            throw RefusalException.invalidRequest(
+                "expected an array of objects with %s", fieldNames);
+          }
+          return json.readArray(
+              "the array", MAX_OPERATION_COUNT, element -> element.readObject(fieldNames, false));
+        });
+  }
+
   /** Returns the elements of an array as records, or any other value as one record. */
   static RecordBatch parseRecords(byte[] body) {
     return parseBody(body, JsonBody::readRecords);

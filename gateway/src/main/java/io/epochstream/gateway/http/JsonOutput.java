@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.io.NumberOutput;
-import com.google.common.base.Utf8;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  */
 final class JsonOutput {
   private static final int MAX_LONG_BYTES = 20;
+  private static final int ESCAPE_BYTES = 6;
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
@@ -66,12 +67,8 @@ final class JsonOutput {
         .writeAscii('"');
   }
 
-  /** Writes UTF-8 {@code text} as a JSON string, with U+FFFD for malformed bytes. */
+  /** Writes well-formed UTF-8 {@code text} as a JSON string. */
   JsonOutput writeString(byte[] text, int offset, int length) {
-    if (!Utf8.isWellFormed(text, offset, length)) {
-      byte[] wellFormed = new String(text, offset, length, UTF_8).getBytes(UTF_8);
-      return writeString(wellFormed, 0, wellFormed.length);
-    }
     writeAscii('"');
     int startIndex = offset;
     for (int index = offset; index < offset + length; index++) {
@@ -85,10 +82,6 @@ final class JsonOutput {
 
   /** Returns the number of bytes that {@link #writeString(byte[], int, int)} writes. */
   static int computeStringSize(byte[] text, int offset, int length) {
-    if (!Utf8.isWellFormed(text, offset, length)) {
-      byte[] wellFormed = new String(text, offset, length, UTF_8).getBytes(UTF_8);
-      return computeStringSize(wellFormed, 0, wellFormed.length);
-    }
     int byteCount = 2;
     for (int index = offset; index < offset + length; index++) {
       byteCount += getEscapedSize(text[index]);
@@ -100,22 +93,65 @@ final class JsonOutput {
     return value < 0 ? 1 : ESCAPES[value].length;
   }
 
-  /** Valid JSON has a raw line break only as whitespace, so a space means the same. */
+  /**
+   * Removes all that a client may take for a line break, and keeps the value. Valid JSON has CR and
+   * LF only as whitespace, which become spaces. It has U+0085, U+2028 and U+2029 only in strings.
+   * They become escapes, because Python's line iterators split at them.
+   */
   void replaceLineBreaks(int startIndex) {
     int index = startIndex;
-    while (index + Long.BYTES <= size && !hasControlByte((long) WORDS.get(bytes, index))) {
+    while (index + Long.BYTES <= size && isPrintableAscii((long) WORDS.get(bytes, index))) {
       index += Long.BYTES;
     }
+    int addedBytes = 0;
     for (; index < size; index++) {
       if (bytes[index] == '\n' || bytes[index] == '\r') {
         bytes[index] = ' ';
+      } else if (bytes[index] < 0 && getSeparatorBytes(startIndex, index) > 0) {
+        addedBytes += ESCAPE_BYTES - getSeparatorBytes(startIndex, index);
       }
+    }
+    if (addedBytes > 0) {
+      escapeSeparators(startIndex, addedBytes);
     }
   }
 
-  /** Returns whether any of the eight bytes is below 0x20. */
-  private static boolean hasControlByte(long word) {
-    return ((word - 0x2020202020202020L) & ~word & 0x8080808080808080L) != 0;
+  /** Moves the text from its end, so that it needs no second array. */
+  private void escapeSeparators(int startIndex, int addedBytes) {
+    reserveBytes(addedBytes);
+    int targetIndex = size + addedBytes;
+    for (int endIndex = size; endIndex < targetIndex; ) {
+      int separatorBytes = getSeparatorBytes(startIndex, endIndex - 1);
+      if (separatorBytes == 0) {
+        bytes[--targetIndex] = bytes[--endIndex];
+      } else {
+        endIndex -= separatorBytes;
+        char separator = new String(bytes, endIndex, separatorBytes, UTF_8).charAt(0);
+        byte[] escape = ("\\u" + HexFormat.of().toHexDigits(separator)).getBytes(UTF_8);
+        targetIndex -= ESCAPE_BYTES;
+        System.arraycopy(escape, 0, bytes, targetIndex, ESCAPE_BYTES);
+      }
+    }
+    size += addedBytes;
+  }
+
+  /** Returns the size of the U+0085, U+2028 or U+2029 that ends at {@code lastIndex}, or 0. */
+  private int getSeparatorBytes(int startIndex, int lastIndex) {
+    byte last = bytes[lastIndex];
+    if (last == (byte) 0x85) {
+      return lastIndex > startIndex && bytes[lastIndex - 1] == (byte) 0xC2 ? 2 : 0;
+    }
+    return (last == (byte) 0xA8 || last == (byte) 0xA9)
+            && lastIndex > startIndex + 1
+            && bytes[lastIndex - 1] == (byte) 0x80
+            && bytes[lastIndex - 2] == (byte) 0xE2
+        ? 3
+        : 0;
+  }
+
+  /** Returns whether all eight bytes are from 0x20 to 0x7F. */
+  private static boolean isPrintableAscii(long word) {
+    return (((word - 0x2020202020202020L) | word) & 0x8080808080808080L) == 0;
   }
 
   /** Returns the array whose first {@link #getSize} bytes are the text. */

@@ -56,10 +56,6 @@ final class JsonReplies {
       problem.put("stream", stream.name());
       putOffsets(problem, stream);
     }
-    if (refusal.detail().equals(Utf8Aligner.CHARACTER_TRIMMED.detail())) {
-      // The token of firstOffset would be refused again.
-      problem.put("earliestOffset", "-1");
-    }
     return problem;
   }
 

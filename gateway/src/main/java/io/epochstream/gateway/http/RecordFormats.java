@@ -1,5 +1,8 @@
 package io.epochstream.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.RecordBatch;
 import java.io.ByteArrayOutputStream;
@@ -8,7 +11,28 @@ import java.util.Base64;
 
 /** Presents a batch of records as a response body or as the data of an event. */
 final class RecordFormats {
+  private static final byte[] RECORDS_FIELD = ",\"records\":".getBytes(UTF_8);
+  private static final byte[] ENCODING_FIELD = ",\"encoding\":\"base64\"".getBytes(UTF_8);
+
   private RecordFormats() {}
+
+  /**
+   * Writes the member {@code records} of an object. If a record of a text stream is not UTF-8 by
+   * itself, all are written as base64, and the member {@code encoding} says so.
+   */
+  static void writeRecordsField(JsonOutput output, RecordBatch records, ContentKind kind) {
+    ContentKind writtenKind = kind;
+    if (kind == ContentKind.TEXT && !records.allMatch(Utf8::isWellFormed)) {
+      output.writeRaw(ENCODING_FIELD);
+      writtenKind = ContentKind.BINARY;
+    }
+    output.writeRaw(RECORDS_FIELD);
+    if (writtenKind == ContentKind.TEXT && records.getSizeBytes() >= OutputBudget.EXEMPT_BYTES) {
+      // Escapes multiply the size by up to 6, so the array must be neither doubled nor copied.
+      output.reserveBytes(computeTextArraySize(records) + "}\n".length());
+    }
+    writeSingleLineArray(output, records, writtenKind);
+  }
 
   static byte[] concatenate(RecordBatch records) {
     ByteArrayOutputStream output = new ByteArrayOutputStream(records.getSizeBytes());
@@ -33,7 +57,7 @@ final class RecordFormats {
   }
 
   /** Returns the number of bytes that {@link #writeSingleLineArray} writes for text records. */
-  static int computeTextArraySize(RecordBatch records) {
+  private static int computeTextArraySize(RecordBatch records) {
     int[] byteCount = {2 + Math.max(0, records.getRecordCount() - 1)};
     records.forEachRecord(
         (array, offset, length) ->

@@ -93,10 +93,10 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   }
 
   /** Sends the headers, and from now on runs {@code pausedCursors} while the socket keeps up. */
-  void start(List<TailCursor> pausedCursors) {
+  void start(List<TailCursor> pausedCursors, String contentType) {
     exchange
         .getResponseHeaders()
-        .set("Content-Type", "text/event-stream")
+        .set("Content-Type", contentType)
         .set("Cache-Control", "no-cache, no-store, no-transform")
         .set("X-Accel-Buffering", "no");
     chunked = exchange.beginStreamingResponse();

@@ -2,7 +2,6 @@ package io.epochstream.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Utf8;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.EventLoop;
@@ -46,11 +45,7 @@ final class StreamDataEncoder {
         RecordFormats.writeSingleLineArray(array, records, kind);
         yield array.toByteArray();
       }
-      case TEXT -> {
-        byte[] text = RecordFormats.concatenate(records);
-        // The conversion replaces invalid UTF-8.
-        yield encodeLines(Utf8.isWellFormed(text) ? text : new String(text, UTF_8).getBytes(UTF_8));
-      }
+      case TEXT -> encodeLines(RecordFormats.concatenate(records));
       case BINARY -> Base64.getEncoder().encode(RecordFormats.concatenate(records));
     };
   }

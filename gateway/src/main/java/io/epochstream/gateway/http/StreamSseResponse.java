@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Utf8;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailListener;
@@ -10,6 +11,7 @@ import io.epochstream.client.tail.TailView;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
@@ -20,16 +22,18 @@ import org.jspecify.annotations.Nullable;
  * One {@code live=sse} response of the Durable Streams protocol. A data event and its control event
  * are flushed together, because a client that gets only the first delivers that data again on
  * resume.
+ *
+ * <p>A response of a text stream is base64 if the request asks for that, or if its first record is
+ * not UTF-8 by itself. Any other response ends before such a record, and the client reconnects.
  */
 final class StreamSseResponse implements TailListener {
   private final HttpExchange exchange;
   private final SseWriter writer;
   private final StreamDataEncoder dataEncoder;
   private final String cacheCursor;
-  private final Utf8Aligner aligner = new Utf8Aligner();
+  private final boolean isBase64Requested;
   private @Nullable TailCursor cursor;
   private ContentKind kind = ContentKind.JSON;
-  private TailPosition startPosition = TailPosition.START;
   private boolean upToDateSent;
 
   StreamSseResponse(HttpExchange exchange, SseContext sseContext) {
@@ -37,13 +41,13 @@ final class StreamSseResponse implements TailListener {
     this.writer = new SseWriter(exchange, sseContext);
     this.dataEncoder = sseContext.dataEncoder;
     this.cacheCursor = StreamHeaders.createCacheCursor(exchange);
+    isBase64Requested = !exchange.getRequest().getChoiceParameter("encoding", "base64").isEmpty();
   }
 
   void start(TailRegistry tails, String name, TailPosition start) {
     exchange.checkAccess(new Access(Access.Action.READ, name));
     exchange.admitAsTail();
     tails.checkCapacity();
-    startPosition = start;
     cursor =
         tails.openCursor(
             exchange,
@@ -60,20 +64,42 @@ final class StreamSseResponse implements TailListener {
       exchange.sendRefusal(new Response.Refused(ErrorCode.STREAM_NOT_FOUND, detail));
       return;
     }
-    kind = ContentKind.of(stream.contentType());
-    exchange.runHandler(
-        () ->
-            aligner.seekToOffset(
-                exchange,
-                stream,
-                startPosition,
-                getCursor().getPosition().offset(),
-                this::sendHeaders));
+    kind = getEncodedKind(stream);
+    exchange.runHandler(() -> selectEncoding(stream));
+  }
+
+  private ContentKind getEncodedKind(StreamInfo stream) {
+    ContentKind storedKind = ContentKind.of(stream.contentType());
+    return storedKind == ContentKind.TEXT && isBase64Requested ? ContentKind.BINARY : storedKind;
+  }
+
+  private void selectEncoding(StreamInfo stream) {
+    long offset = getCursor().getPosition().offset();
+    if (kind != ContentKind.TEXT || offset >= stream.nextOffset()) {
+      sendHeaders();
+      return;
+    }
+    exchange.forwardRequest(
+        new Query.Read(stream.name(), stream.incarnation(), offset, /* maxBytes= */ 1),
+        Response.Records.class,
+        page -> {
+          if (page.ranges().stream().anyMatch(range -> countTextRecords(range.records()) == 0)) {
+            kind = ContentKind.BINARY;
+          }
+          sendHeaders();
+        });
+  }
+
+  /** Returns the number of leading {@code records} that are each well-formed UTF-8. */
+  private static int countTextRecords(RecordBatch records) {
+    return records.allMatch(Utf8::isWellFormed)
+        ? records.getRecordCount()
+        : (int) records.toList().stream().takeWhile(Utf8::isWellFormed).count();
   }
 
   @Override
   public void onCreated(StreamInfo stream) {
-    kind = ContentKind.of(stream.contentType());
+    kind = getEncodedKind(stream);
     if (kind == ContentKind.BINARY) {
       // The headers did not announce base64, so the client must reconnect from its position.
       writeControlEvent();
@@ -87,14 +113,14 @@ final class StreamSseResponse implements TailListener {
     }
     // The protocol has no error event: the client reconnects, and then gets the status.
     exchange.setAbortHandler(refusal -> writer.finish());
-    writer.start(List.of(getCursor()));
+    writer.start(List.of(getCursor()), "text/event-stream");
   }
 
   @Override
   public void onEvent(TailEvent event) {
     if (event instanceof TailEvent.Records records) {
-      if (aligner.isCharacterTrimmed(records.records())) {
-        exchange.abort(Utf8Aligner.CHARACTER_TRIMMED);
+      if (kind == ContentKind.TEXT && !records.records().allMatch(Utf8::isWellFormed)) {
+        finishAfterText(records);
         return;
       }
       writeData(records.records());
@@ -109,10 +135,24 @@ final class StreamSseResponse implements TailListener {
     }
   }
 
+  private void finishAfterText(TailEvent.Records event) {
+    int textCount = countTextRecords(event.records());
+    if (textCount > 0) {
+      writeData(event.records().slice(0, textCount));
+    }
+    writeControlEvent(
+        new TailPosition(getCursor().getPosition().incarnation(), event.offset() + textCount),
+        /* ended= */ false,
+        /* isAtTail= */ false);
+    writer.finish();
+  }
+
   private void writeControlEvent() {
-    TailPosition position = getCursor().getPosition();
-    boolean ended = getCursor().isAtEnd();
-    upToDateSent = getCursor().isAtTail();
+    writeControlEvent(getCursor().getPosition(), getCursor().isAtEnd(), getCursor().isAtTail());
+  }
+
+  private void writeControlEvent(TailPosition position, boolean ended, boolean isAtTail) {
+    upToDateSent = isAtTail;
     writer.writeText(
         "event: control\ndata:{\"streamNextOffset\":\""
             + TextValues.formatOffset(position.incarnation(), position.offset())
@@ -127,9 +167,7 @@ final class StreamSseResponse implements TailListener {
 
   private void writeData(RecordBatch records) {
     writer.writeText("event: data\ndata:");
-    writer.writeBytes(
-        dataEncoder.encodeRecords(
-            kind == ContentKind.TEXT ? aligner.alignRecords(records) : records, kind));
+    writer.writeBytes(dataEncoder.encodeRecords(records, kind));
     writer.writeText("\n\n");
   }
 

@@ -34,11 +34,7 @@ class PositionParserFuzzTest {
         text -> {
           EventId.Entry entry = id.parseEntries(text).get(0);
           assertThat(entry.position().offset()).isNotNegative();
-          if (entry.skipsTrimmedCharacter()) {
-            id.setTrimPointEntry(0, entry.position());
-          } else {
-            id.setEntry(0, entry.position(), entry.ended());
-          }
+          id.setEntry(0, entry.position(), entry.ended());
           assertThat(id.parseEntries(id.getText())).containsExactly(entry);
         });
   }

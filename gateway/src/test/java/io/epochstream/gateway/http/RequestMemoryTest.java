@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.primitives.Bytes;
 import io.epochstream.gateway.flush.FlushScheduler;
-import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -33,7 +32,6 @@ import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -577,8 +575,7 @@ class RequestMemoryTest {
       openStalledTail(target, "s");
     }
 
-    // The record ends inside a character, so each reader aligns it separately.
-    commitText(0, "\n\u0001".repeat(8000).getBytes(UTF_8), (byte) 0xC3);
+    commitText(0, "\n\u0001".repeat(8000).getBytes(UTF_8), (byte) 'a');
 
     assertThat(countOpenSockets()).isEqualTo(50);
     assertThat(gateway.getOutputBudget().getUsedBytes()).isBetween(1L, (long) OUTPUT_BYTES);
@@ -631,27 +628,16 @@ class RequestMemoryTest {
   }
 
   @Test
-  void textTailSkipsEmptyRecordsInFewReads() {
-    List<byte[]> records = new ArrayList<>(Collections.nCopies(5000, new byte[0]));
-    records.set(100, new byte[] {'a', (byte) 0xC3});
-    StreamInfo stream = createTextStream("s", records.size());
+  void textTailReadsNoEarlierRecord() {
     EmbeddedChannel socket = openSocket();
     sendText(socket, "GET /v1/stream/s?offset=now&live=sse HTTP/1.1\r\n\r\n");
+    StreamInfo stream = createTextStream("s", 5000);
     cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
     cluster.sendResponse(new Response.Described(stream));
-    while (!cluster.callbacks.isEmpty()) {
-      int offset = (int) ((Query.Read) cluster.requests.get(cluster.requests.size() - 1)).offset();
-      var page = RecordBatch.of(records.subList(offset, Math.min(offset + 700, records.size())));
-      cluster.sendResponse(
-          new Response.Records(stream, List.of(new CommittedRecords(offset, "p", EPOCH, page))));
-    }
     cluster.runUntilIdle();
 
-    RecordBatch lastByte = RecordBatch.of(List.of(new byte[] {(byte) 0xA9}));
-    cluster.subscribers.get(0).onChange(new StreamChange.Committed("p", EPOCH, 5000, 1, lastByte));
-
-    assertThat(readText(socket)).contains("data:\u00e9\n");
-    assertThat(cluster.requests.size()).isLessThan(50);
+    assertThat(readText(socket)).startsWith("HTTP/1.1 200");
+    assertThat(cluster.requests).noneMatch(Query.Read.class::isInstance);
   }
 
   private void openStalledTail(String target, String name) {

@@ -3,6 +3,8 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Utf8;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
@@ -13,8 +15,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.testsupport.KnownIssues;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,237 +23,145 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A reader of a text stream starts at an offset, where a character may be split. */
+/** A stream from an earlier release can have text records that are not UTF-8 by themselves. */
 class TextResumeTest extends HttpConnectionFixture {
   private static final String EVENTS_TARGET = "/v1/events?stream=s";
   private static final String PROVISIONAL_TARGET = EVENTS_TARGET + "&view=provisional";
   private static final String SSE_TARGET = "/v1/stream/s?live=sse";
-  private static final String TRIM_ISSUE_TITLE =
-      "A trim inside a UTF-8 character can cause a second 410";
   private static final int OFFSET = 1000;
 
   /** The last two bytes of U+20AC, and a whole character. */
   private static final RecordBatch CONTINUATION =
       RecordBatch.of(List.of(new byte[] {(byte) 0x82}, new byte[] {(byte) 0xAC, 'x'}));
 
-  @ParameterizedTest
-  @CsvSource({
-    EVENTS_TARGET + ", 1000, 200",
-    EVENTS_TARGET + ", 1001, 410",
-    SSE_TARGET + ", 1000, 200",
-    SSE_TARGET + ", 1001, 410"
-  })
-  void concurrentTrimRefusesOnlyAReaderBelowIt(String target, long firstOffset, int status) {
-    startReader(target, OFFSET);
+  private static final String CONTINUATION_JSON =
+      "\"encoding\":\"base64\",\"records\":[\"gg==\",\"rHg=\"]";
+
+  @Test
+  void concurrentTrimRefusesAReaderBelowIt() {
+    startReader(SSE_TARGET, TextValues.formatOffset(1, OFFSET), createInfo(0, OFFSET + 2));
 
     cluster.sendResponse(
         new Response.Refused(
             ErrorCode.OFFSET_TRIMMED,
             "trimmed",
             List.of(),
-            createInfo(firstOffset, firstOffset),
+            createInfo(OFFSET + 1, OFFSET + 2),
             null));
 
-    assertThat(readText()).startsWith("HTTP/1.1 " + status);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    EVENTS_TARGET + ", true, 410",
-    EVENTS_TARGET + ", false, 200",
-    SSE_TARGET + ", true, 410",
-    SSE_TARGET + ", false, 200"
-  })
-  void resumeAtTrimPointIsRefusedOnlyInsideACharacter(String target, boolean isSplit, int status) {
-    StreamInfo info = createInfo(OFFSET, OFFSET + 3);
-    startReader(target, TextValues.formatOffset(1, OFFSET), info);
-
-    sendPage(info, OFFSET, RecordBatch.ofStrings(""));
-    sendPage(info, OFFSET + 1, isSplit ? CONTINUATION : RecordBatch.ofStrings("\u20ac", "x"));
-
-    String response = readText();
-    assertThat(response).startsWith("HTTP/1.1 " + status);
-    assertThat(response.contains("\"stream\":\"s\",\"firstOffset\":1000,\"nextOffset\":1003"))
-        .isEqualTo(isSplit);
-    assertThat(response.contains("\"earliestOffset\":\"-1\"")).isEqualTo(isSplit);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {EVENTS_TARGET, SSE_TARGET})
-  void resumeAtTrimmedTailEndsBeforeAContinuation(String target) {
-    startReader(target, TextValues.formatOffset(1, OFFSET), createInfo(OFFSET, OFFSET));
-    assertThat(readText()).startsWith("HTTP/1.1 200");
-
-    assertThat(commitRecords(OFFSET, CONTINUATION))
-        .doesNotContain("event: records", "event: data", TextValues.formatOffset(1, OFFSET + 2))
-        .endsWith("0\r\n\r\n");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {EVENTS_TARGET, SSE_TARGET})
-  void newReaderSkipsTheRestOfATrimmedCharacter(String target) {
-    startReader(target, "-1", createInfo(OFFSET, OFFSET));
-
-    assertThat(commitRecords(OFFSET, CONTINUATION)).containsAnyOf("[\"\",\"x\"]", "data:x\n");
-  }
-
-  @Test
-  void provisionalViewJoinsACharacterOfConsecutiveAttempts() {
-    startReader(PROVISIONAL_TARGET, 0);
-    stageRecord(1, "35e2");
-    commitAttempt(1, 0);
-    stageRecord(2, "");
-    commitAttempt(2, 1);
-    stageRecord(3, "82ac21");
-    commitAttempt(3, 2);
-
-    assertThat(readText()).contains("[\"5\"]", "[\"\u20ac!\"]").doesNotContain("event: failure");
-  }
-
-  @Test
-  void provisionalViewDoesNotOmitAnIncompleteCharacter() {
-    startReader(PROVISIONAL_TARGET, 0);
-    stageRecord(1, "61c3");
-    commitAttempt(1, 0);
-    stageRecord(2, "62");
-    assertThat(readText()).contains("[\"a\"]", "event: commit");
-
-    commitAttempt(2, 1);
-
-    assertThat(readText()).contains("UNAVAILABLE").doesNotContain("event: commit");
-  }
-
-  @Test
-  void provisionalViewCommitsTextThatWasStagedInsideAnotherCharacter() {
-    startReader(PROVISIONAL_TARGET, 0);
-    stageRecord(1, "61c3");
-    commitAttempt(1, 0);
-    stageRecord(3, "62");
-    stageRecord(2, "a9");
-    commitAttempt(2, 1);
-    commitAttempt(3, 2);
-
-    assertThat(readText()).contains("[\"b\"]", "[\"\u00e9\"]").doesNotContain("event: failure");
-  }
-
-  @Test
-  void provisionalViewSkipsContinuationBytesOnlyAtTheTrimPoint() {
-    startReader(PROVISIONAL_TARGET, "-1", createInfo(OFFSET, OFFSET));
-    stageRecord(2, "8062");
-    stageRecord(1, "61");
-    commitAttempt(1, OFFSET);
-    commitAttempt(2, OFFSET + 1);
-
-    assertThat(readText()).contains("UNAVAILABLE").containsOnlyOnce("event: commit");
-  }
-
-  @Test
-  void provisionalViewDoesNotCommitAMisalignedAttempt() {
-    startReader(PROVISIONAL_TARGET, 0);
-    stageRecord(1, "35e2");
-    stageRecord(2, "82ac21");
-    commitAttempt(1, 0);
-    String expectedEventId = parseLastEventId(readText());
-
-    commitAttempt(2, 1);
-
-    String response = readText();
-    assertThat(response).contains("event: failure", "UNAVAILABLE").doesNotContain("event: commit");
-    assertThat(parseLastEventId(response)).isEqualTo(expectedEventId);
-  }
-
-  @Test
-  void provisionalViewRefusesToCommitATrimmedCharacter() {
-    startReader(PROVISIONAL_TARGET, TextValues.formatOffset(1, OFFSET), createInfo(OFFSET, OFFSET));
-    stageRecord(1, "82ac21");
-    commitAttempt(1, OFFSET);
-
-    assertThat(readText()).contains("OFFSET_TRIMMED").doesNotContain("event: commit");
-  }
-
-  @Test
-  void newProvisionalReaderSkipsTheRestOfATrimmedCharacter() {
-    startReader(PROVISIONAL_TARGET, "-1", createInfo(OFFSET, OFFSET));
-    stageRecord(1, "82ac21");
-    commitAttempt(1, OFFSET);
-
-    assertThat(readText()).contains("[\"!\"]", "event: commit");
-  }
-
-  @Test
-  void earliestOffsetInsideACharacterIsReadable() throws Exception {
-    StreamInfo info = createInfo(OFFSET, OFFSET + 2);
-    startReader(
-        EVENTS_TARGET, JsonReplies.describeStream(info).get("earliestOffset").asText(), info);
-    sendPage(info, OFFSET, CONTINUATION);
-    String response = readText();
-
-    KnownIssues.expectFailure(
-        TRIM_ISSUE_TITLE, () -> assertThat(response).startsWith("HTTP/1.1 200"));
+    assertThat(readText()).startsWith("HTTP/1.1 410");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void onlyANewReaderResumesBeforeTheRestOfATrimmedCharacter(boolean isNewReader) {
-    StreamInfo info = createInfo(OFFSET, OFFSET);
-    startReader(EVENTS_TARGET, isNewReader ? "-1" : TextValues.formatOffset(1, OFFSET), info);
-    String eventId = parseLastEventId(readText());
-    EmbeddedChannel resumedSocket = new EmbeddedChannel();
-    gateway.installHandlers(resumedSocket.pipeline());
-    String request = "GET %s&lastEventId=%s HTTP/1.1\r\n\r\n".formatted(EVENTS_TARGET, eventId);
-    resumedSocket.writeInbound(Unpooled.copiedBuffer(request, UTF_8));
-    cluster.runUntilIdle();
-    cluster.sendResponse(new Response.Described(info));
-    cluster.runUntilIdle();
-    String expectedText = isNewReader ? "[\"\",\"x\"]" : "OFFSET_TRIMMED";
-    assertThat(commitRecords(OFFSET, CONTINUATION)).contains(expectedText);
-    socket.outboundMessages().addAll(resumedSocket.outboundMessages());
-    resumedSocket.outboundMessages().clear();
-    resumedSocket.finishAndReleaseAll();
-    assertThat(readText()).startsWith("HTTP/1.1 200").contains(expectedText);
+  void eventsFromATrimPointInsideACharacterHaveItsRemainingBytes(boolean isNewReader) {
+    StreamInfo info = createInfo(OFFSET, OFFSET + 2);
+    String token = JsonReplies.describeStream(info).get("earliestOffset").asText();
+    startReader(EVENTS_TARGET, isNewReader ? "-1" : token, info);
+    assertThat(readText()).startsWith("HTTP/1.1 200");
+
+    sendPage(info, OFFSET, CONTINUATION);
+
+    assertThat(readText()).contains(CONTINUATION_JSON);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sseAnnouncesBase64OnlyIfItsFirstRecordNeedsIt(boolean isSplit) {
+    StreamInfo info = createInfo(OFFSET, OFFSET + 2);
+    RecordBatch records = isSplit ? CONTINUATION : RecordBatch.ofStrings("a", "x");
+    startReader(SSE_TARGET, TextValues.formatOffset(1, OFFSET), info);
+
+    sendPage(info, OFFSET, records.slice(0, 1));
+    String head = readText();
+    sendPage(info, OFFSET, records);
+
+    assertThat(head).startsWith("HTTP/1.1 200");
+    assertThat(head.contains("Stream-SSE-Data-Encoding: base64")).isEqualTo(isSplit);
+    assertThat(readText()).contains(isSplit ? "data:gqx4\n" : "data:ax\n");
   }
 
   @Test
-  void eventSourceGetsATransientFailureAsAnEvent() {
-    startReader(EVENTS_TARGET, OFFSET);
+  void sseWithoutBase64EndsBeforeARecordThatNeedsIt() {
+    startReader(SSE_TARGET, OFFSET);
+    readText();
 
-    cluster.sendResponse(NO_LEADER);
+    String response =
+        commitRecords(
+            OFFSET, RecordBatch.of(List.of(new byte[] {'a'}, new byte[] {'b', (byte) 0xE2})));
 
-    assertThat(readText()).startsWith("HTTP/1.1 200").contains("event: failure");
+    assertThat(response)
+        .contains("data:a\n\n", TextValues.formatOffset(1, OFFSET + 1))
+        .doesNotContain("upToDate", "data:ab")
+        .endsWith("0\r\n\r\n");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"35e2, 82ac21", "61c3, 62", "8062, 61", "636166e9, ff"})
+  void provisionalViewKeepsTheBytesOfEachAttempt(String firstHex, String secondHex) {
+    startReader(PROVISIONAL_TARGET, "-1", createInfo(OFFSET, OFFSET));
+
+    stageRecord(2, secondHex);
+    stageRecord(1, firstHex);
+    commitAttempt(1, OFFSET);
+    commitAttempt(2, OFFSET + 1);
+
+    String response = readText();
+    for (String hex : List.of(firstHex, secondHex)) {
+      byte[] record = HexFormat.of().parseHex(hex);
+      assertThat(response)
+          .contains(
+              Utf8.isWellFormed(record)
+                  ? ":0,\"records\":[\"" + new String(record, UTF_8) + "\"]"
+                  : "\"base64\",\"records\":[\"" + Base64.getEncoder().encodeToString(record));
+    }
+    assertThat(response).contains("\"offset\":1000,", "\"offset\":1001,").doesNotContain("failure");
+  }
+
+  @Test
+  void storedEventIdOfATrimPointResumes() {
+    StreamInfo info = createInfo(OFFSET, OFFSET);
+    EventId id = new EventId(List.of("s"));
+    id.setEntry(0, new TailPosition(1, OFFSET), /* ended= */ false);
+
+    startReader(EVENTS_TARGET + "&lastEventId=" + id.getText() + "_", "-1", info);
+
+    assertThat(commitRecords(OFFSET, CONTINUATION))
+        .startsWith("HTTP/1.1 200")
+        .contains(CONTINUATION_JSON);
+  }
+
+  @Test
+  void sseKeepsACarriageReturnInBase64() {
+    startReader(SSE_TARGET + "&encoding=base64", 0);
+
+    assertThat(commitRecords(0, RecordBatch.ofStrings("a\rb")))
+        .contains("Stream-SSE-Data-Encoding: base64", "data:YQ1i\n");
   }
 
   /** An SSE data line cannot hold a carriage return, so only base64 could carry it. */
   @Test
   void sseKeepsACarriageReturn() throws Exception {
     startReader(SSE_TARGET, 0);
-    String response = commitRecords(0, RecordBatch.ofStrings("a\rb"));
-    assertThat(response).contains("event: data");
 
+    String response = commitRecords(0, RecordBatch.ofStrings("a\rb"));
+
+    assertThat(response).contains("event: data");
     KnownIssues.expectFailure(
         "`live=sse` changes a carriage return",
         () -> assertThat(response).doesNotContain("data:a\ndata:b\n"));
   }
 
-  /** An earlier release accepted these ISO-8859-1 bytes. */
   @Test
-  void storedTextThatIsNotUtf8IsNotReplaced() throws Exception {
+  void eventsEscapeUnicodeLineSeparators() {
     startReader(EVENTS_TARGET, 0);
+
     String response =
-        commitRecords(0, RecordBatch.of(List.of(new byte[] {'c', 'a', 'f', (byte) 0xE9})));
-    assertThat(response).contains("event: records");
+        commitRecords(0, RecordBatch.ofStrings("\u2028a\u0085\u00e9\u2705b\u2029", "\u00a8"));
 
-    KnownIssues.expectFailure(
-        "Event streams alter stored text that is not UTF-8",
-        () -> assertThat(response).doesNotContain("[\"caf\"]"));
-  }
-
-  private static String parseLastEventId(String response) {
-    return response
-        .lines()
-        .filter(line -> line.startsWith("id: "))
-        .reduce((previous, next) -> next)
-        .orElseThrow()
-        .substring("id: ".length());
+    assertThat(response)
+        .contains("text/event-stream; charset=utf-8")
+        .contains("[\"\\u2028a\\u0085\u00e9\u2705b\\u2029\",\"\u00a8\"]");
   }
 
   private void stageRecord(int task, String hexRecord) {

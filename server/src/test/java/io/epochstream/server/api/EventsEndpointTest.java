@@ -68,11 +68,55 @@ class EventsEndpointTest {
   }
 
   @Test
+  void resumeFromAProvisionalIdSendsNoRecordAgain() {
+    String target = "/v1/events?stream=resumed&view=provisional&provisionalIds=true";
+    api.stageRecords("resumed", FIRST, "['a','b']");
+    String lastId;
+    try (SseReader reader = api.openEvents(target)) {
+      lastId = reader.expectEvent("provisional", "'records':['a','b']").id();
+    }
+    api.sendOperation("append", "resumed", FIRST, "'sequence':2,'records':['c']").expectStatus(200);
+
+    try (SseReader reader = otherNode.openEvents(target, "Last-Event-ID", lastId)) {
+      reader.expectEvent("provisional", "'sequence':2,'records':['c']");
+    }
+    api.sendOperation("prepare", "resumed", FIRST, "'recordCount':3").expectStatus(200);
+    api.sendOperation("commit", "resumed", FIRST, "").expectStatus(200);
+
+    try (SseReader reader = api.openEvents(target, "Last-Event-ID", lastId)) {
+      reader.expectEvent("provisional", "'sequence':2,'records':['c']");
+      reader.expectEvent("commit", "'offset':0,'recordCount':3");
+    }
+  }
+
+  @Test
+  void resumeWithAProvisionalPositionWithdrawsAFailedAttempt() {
+    String target = "/v1/events?stream=failed&view=provisional";
+    api.stageRecords("failed", FIRST, "['half']");
+    String lastId;
+    try (SseReader reader = api.openEvents(target)) {
+      lastId = reader.expectEvent("provisional", "'records':['half']").id();
+    }
+    api.stageRecords("failed", RETRY, "['whole']");
+    String position = "[{\"stream\":\"failed\",\"epoch\":[0,1,1],\"recordCount\":1}]";
+    String resumeTarget = target + "&lastEventId=" + lastId + "&provisional=";
+
+    try (SseReader reader =
+        otherNode.openEvents(resumeTarget + URLEncoder.encode(position, UTF_8))) {
+      reader.expectEvent("withdraw", "'epoch':[0,1,1]");
+      reader.expectEvent("provisional", "'epoch':[0,1,2],'sequence':0,'records':['whole']");
+    }
+    for (String invalid : List.of("{}", "[1]", position.replace(":1}", ":0}"), "[{}]")) {
+      api.get(resumeTarget + URLEncoder.encode(invalid, UTF_8)).expectStatus(400);
+    }
+  }
+
+  @Test
   void offsetNowResumesExactlyBeforeAnyEvent() {
     api.send("PUT", "/v1/stream/now", "[1]", JSON).expectStatus(201);
     String lastId;
     try (SseReader reader = api.openEvents("/v1/events?stream=now&offset=now&keepAliveMs=100")) {
-      lastId = reader.readBlock().id();
+      lastId = reader.expectEvent("start", "'stream':'now','offset':1").id();
       assertThat(reader.readBlock().name()).as("keep-alive comment").isEmpty();
     }
     api.send("POST", "/v1/stream/now", "2", JSON).expectStatus(204);
@@ -118,11 +162,11 @@ class EventsEndpointTest {
   }
 
   @Test
-  void textSplitAtEveryByteArrivesIntactFromEveryResumePoint() {
+  void textSplitAtEveryCharacterArrivesIntactFromEveryResumePoint() {
     String text = " 答\n é🙂";
     api.send("PUT", "/v1/stream/split", "", TEXT).expectStatus(201);
-    for (byte value : text.getBytes(UTF_8)) {
-      api.sendBytes("POST", "/v1/stream/split", new byte[] {value}, TEXT).expectStatus(204);
+    for (int codePoint : text.codePoints().toArray()) {
+      api.send("POST", "/v1/stream/split", Character.toString(codePoint), TEXT).expectStatus(204);
     }
     api.send("POST", "/v1/stream/split", "", "Stream-Closed", "true").expectStatus(204);
 

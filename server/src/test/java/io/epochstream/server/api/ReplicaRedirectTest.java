@@ -97,6 +97,7 @@ class ReplicaRedirectTest {
     URI location = fetchLocation(TARGET + "&last=1&avoid=" + replicaUrls.get(0));
     assertThat(location.toString()).endsWith(PLAIN_TARGET + "&last=1");
     try (SseReader reader = gateway.openEvents(location.toString())) {
+      reader.expectEvent("start", "'offset':1");
       reader.expectEvent("records", "'offset':1,'records':[2]");
       reader.expectEvent("end", "'offset':2");
     }

@@ -82,6 +82,7 @@ public final class RecordedReader implements TailListener {
                         stream,
                         view,
                         cursor.getPosition(),
+                        loop.getRandom().nextInt(4) == 0 ? null : cursor.getProvisionalCounts(),
                         cursor.getMaxDeletedIncarnation(),
                         this);
               });
