@@ -10,6 +10,11 @@
   <artifactId>epochstream-temporal</artifactId>
   <description>Exactly-once stream output for Temporal workflows and activities</description>
 
+  <properties>
+    <!-- The version of Temporal's test environments, and of the SDK with which InMemoryOutputTest runs them. -->
+    <temporal-testing.version>1.38.0</temporal-testing.version>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.epochstream</groupId>
@@ -37,5 +42,50 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.temporal</groupId>
+      <artifactId>temporal-test-server</artifactId>
+      <version>1.42.0</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.temporal</groupId>
+      <artifactId>temporal-testing</artifactId>
+      <version>${temporal-testing.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default</id>
+            <phase>none</phase>
+          </execution>
+          <execution>
+            <id>copy-testing-sdk</id>
+            <phase>generate-test-resources</phase>
+            <goals>
+              <goal>copy</goal>
+            </goals>
+            <configuration>
+              <skip>${maven.test.skip}</skip>
+              <silent>true</silent>
+              <stripVersion>true</stripVersion>
+              <outputDirectory>${project.build.directory}/testing-sdk</outputDirectory>
+              <artifactItems>
+                <artifactItem><groupId>io.temporal</groupId><artifactId>temporal-sdk</artifactId><version>${temporal-testing.version}</version></artifactItem>
+                <artifactItem><groupId>io.temporal</groupId><artifactId>temporal-serviceclient</artifactId><version>${temporal-testing.version}</version></artifactItem>
+                <artifactItem><groupId>io.temporal</groupId><artifactId>temporal-test-server</artifactId><version>${temporal-testing.version}</version></artifactItem>
+                <artifactItem><groupId>io.temporal</groupId><artifactId>temporal-testing</artifactId><version>${temporal-testing.version}</version></artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

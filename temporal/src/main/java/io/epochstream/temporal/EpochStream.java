@@ -1,5 +1,7 @@
 package io.epochstream.temporal;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.temporal.workflow.WorkflowLocal;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
 import java.util.function.Consumer;
@@ -16,6 +18,9 @@ public final class EpochStream {
    * Writes {@code record} as one JSON value, from workflow code or an activity. It is committed if
    * and only if Temporal records the completion of the calling attempt. In replay, queries and
    * update validators the call writes nothing.
+   *
+   * @throws IllegalArgumentException if {@code record} is not serializable as JSON
+   * @throws IllegalStateException outside a workflow or activity, and after the activity returned
    */
   public static void write(Object record) {
     getCurrentWriter().accept(record);
@@ -38,9 +43,19 @@ public final class EpochStream {
     }
     if (writer == null) {
       throw new IllegalStateException(
-          "EpochStream requires a workflow or activity thread of a worker with EpochStreamPlugin");
+          "EpochStream requires a workflow or activity thread of a worker with EpochStreamPlugin."
+              + " On another thread, use the result of getWriter. In a test, use InMemoryOutput");
     }
     return writer;
+  }
+
+  static byte[] serializeRecord(ObjectMapper objectMapper, Object record) {
+    try {
+      return objectMapper.writeValueAsBytes(record);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "record is not serializable as JSON: " + record.getClass(), e);
+    }
   }
 
   static void setWorkflowWriter(Consumer<Object> writer) {

@@ -45,11 +45,6 @@ final class OutputInterceptor extends WorkerInterceptorBase {
 
   private byte[] serializeRecord(Object record) {
     configurationCheck.run();
-    try {
-      return objectMapper.writeValueAsBytes(record);
-    } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException(
-          "record is not serializable as JSON: " + record.getClass(), e);
-    }
+    return EpochStream.serializeRecord(objectMapper, record);
   }
 }

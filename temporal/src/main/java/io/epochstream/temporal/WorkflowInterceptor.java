@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Buffers the writes of one workflow instance and numbers its activities. It adds no commands, so
  * it does not affect determinism. The SDK runs one thread of an instance at a time.
  */
-final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
+final class WorkflowInterceptor extends SilentQueryInterceptor {
   /**
    * Ends the names of the SDK's threads that deliver the failure of an activity or a local
    * activity. With other names, a failure counts as an undecodable result, which is safe: the
@@ -122,21 +122,6 @@ final class WorkflowInterceptor extends WorkflowInboundCallsInterceptorBase {
           runnable.run();
         },
         name);
-  }
-
-  @Override
-  public QueryOutput handleQuery(QueryInput input) {
-    return EpochStream.callWithWriter(record -> {}, () -> super.handleQuery(input));
-  }
-
-  @Override
-  public void validateUpdate(UpdateInput input) {
-    EpochStream.callWithWriter(
-        record -> {},
-        () -> {
-          super.validateUpdate(input);
-          return input;
-        });
   }
 
   private void writeRecord(Object record) {
