@@ -88,6 +88,7 @@ that a later one has replaced in whole or in part.
 | [worker-connections](worker-connections.md) | Connect to leaders directly, and use a relay only beyond 16 connections |
 | [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read. **Partly replaced** by [reader-failover](reader-failover.md), which has the reader's timeouts |
 | [ai-sdk-withdrawals](ai-sdk-withdrawals.md) | Show uncommitted output in one step, which `reset-step` removes |
+| [chat-decisions](chat-decisions.md) | Let the answer's workflow decide every Stop, approval and page tool, and let pages only render its stream |
 
 ## Workflow engines
 

@@ -9,7 +9,10 @@ result clears. It also ignores `tool-approval-response`, which left an approval 
 **Fix.** With version 6, the transport sets the input through `tool-input-delta`, and a replay omits answered approvals. A denied call
 becomes an error with the text that the SDK sends to the model for a denial. A replay also keeps the `rawInput` of an invalid call.
 
-**Still open.** The approval response itself is lost. Version 6 starts a replay with an empty message, and none of its chunks sets
+**Open at first.** The approval response itself is lost. Version 6 starts a replay with an empty message, and none of its chunks sets
 `approved`. So an approved call is `input-streaming` until its result, and the next prompt omits it if the answer fails before that.
 
 **Test.** `ai-version-6.test.js`, which installs `ai` 6.0.359. Its last test shows the open part.
+
+**Final fix.** With version 6, the transport passes each response in the stream to the chat's `addToolApprovalResponse`, so a reload keeps it.
+`ai-version-6.test.js` asserts that.

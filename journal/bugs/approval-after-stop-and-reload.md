@@ -10,7 +10,7 @@ earlier, and those that the user adds as later.
 
 **Cost.** The backend must store one more field. Without it, the bug remains.
 
-**Still open.** A second page that was reading before the Stop discards such an approval. The workflow writes `abort` only after its running
+**Open at first.** A second page that was reading before the Stop discards such an approval. The workflow writes `abort` only after its running
 activity ends, so that page sees a request, its own response, and `abort`. It sees the same if it approves before the Stop, and must then not
 run the tool. These changes were considered, and none was built:
 
@@ -22,3 +22,6 @@ run the tool. These changes were considered, and none was built:
 
 **Test.** `stopped-answers.test.js`: "an approval after a stop and a reload is sent", "a stopped call stays ended after a reload of its failed
 answer", and the expected failure "an approval after another page's stop is sent".
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) each approval. One that follows a Stop is refused, and every page shows the request as
+denied. `chat-stops.test.js` asserts that.

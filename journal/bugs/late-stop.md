@@ -18,3 +18,6 @@ live still runs the calls.
 **Cost.** An application must adopt both lines of the manual. A stop runs one more activity.
 
 **Test.** `late-stop.test.js`, with the manual's workflow on a Temporal server. `stopped-answers.test.js` has the second page as an expected failure.
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) which page may run a call, and refuses every claim after a Stop. `chat-stops.test.js`
+runs two live pages in both views.

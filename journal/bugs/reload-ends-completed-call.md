@@ -18,3 +18,6 @@ uses them instead of the stop's error, and still runs no call. Each names its ca
 **Cost.** The page, the backend and the workflow must pass `toolResults` on. Results from after the Stop or beyond 64 KiB are not restored.
 
 **Test.** `stopped-answers.test.js`, "a replay restores", `late-stop.test.js` and `ai-version-6.test.js`.
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) each page result and writes it to the stream, so a reload has it. A late or oversized
+one is refused. `chat-stops.test.js` and `chat-actions.test.js` assert that.

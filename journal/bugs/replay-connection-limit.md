@@ -11,6 +11,9 @@ A timeout was rejected, because a slow network would release stopped calls.
 
 **Cost.** A second page that reads live no longer checks for an `abort` after a finished step.
 
-**Still open.** A live attempt that ends with a call and no `finish-step` needs the second read in the `committed` view. No event marks an attempt's last record.
+**Open at first.** A live attempt that ends with a call and no `finish-step` needs the second read in the `committed` view. No event marks an attempt's last record.
 
 **Test.** `stopped-answers.test.js`, the two tests "one connection suffices".
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) whether a page may run a call, so the lookahead and its second read are deleted.
+`chat-actions.test.js` counts the requests.

@@ -11,8 +11,11 @@ reopened request. A reloaded page [learns of the Stop from `findAnswer`](approva
 
 **Cost.** The page keeps the ids until it is closed. Approval ids must be unique within a chat.
 
-**Still open.** If the page reopens a stopped call's request with `setMessages`, a new approval is discarded. That now also applies if the
+**Open at first.** If the page reopens a stopped call's request with `setMessages`, a new approval is discarded. That now also applies if the
 message's id changes. The transport sees the same messages as after a `setMessages` that restores the old response, which must not run.
 
 **Test.** `stopped-answers.test.js`, "a stopped call stays ended after a replay", and the expected failure "a new approval of a request that
 the page has reopened".
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) each approval. A request that the page reopens gets the refusal `ended`, so no
+response is discarded silently. `chat-stops.test.js` asserts that.

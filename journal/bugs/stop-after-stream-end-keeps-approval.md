@@ -14,7 +14,10 @@ The manual's `stopAnswer` now assigns the result of `endStoppedCalls` to the cha
 
 **Cost.** The page needs that line.
 
-**Still open.** A read that fails after the Stop shows the response until the next request. An expected failure covers it.
+**Open at first.** A read that fails after the Stop shows the response until the next request. An expected failure covers it.
 
 **Test.** `stopped-answers.test.js`, "after a stop after the stream's end, the next answer ends" and
 "a stop after the stream's end shows an approved call as ended".
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) the end of each call, and writes it also when the answer fails. `chat-stops.test.js`
+and `stored-answers.test.js` assert that.

@@ -14,3 +14,6 @@ stopped tool. That is worse, so it was discarded.
 **Cost.** The page must pass `getMessages`, since the SDK gives a transport no access to its state. So the manual's page creates its own `Chat`.
 
 **Test.** `stopped-answers.test.js`, "a stop keeps the page's result for a continued message's approved call".
+
+**Final fix.** [The workflow now decides](../chat-decisions.md) each result, so no page has one that the stream lacks. The transport refuses the
+options of an earlier page, and names the upgrade step.

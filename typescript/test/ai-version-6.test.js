@@ -1,15 +1,14 @@
 import { execFile } from "node:child_process";
-import { cp, mkdtemp, rm } from "node:fs/promises";
-import { createRequire } from "node:module";
+import { cp, mkdtemp, rm, symlink, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
-import { beforeAll, expect, inject, test, vi } from "vitest";
+import { beforeAll, expect, inject, test } from "vitest";
 import { closeInterruptedToolCalls } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
+import { createCall, defineChatFixture, STOPPED_PART } from "./support/chat-fixture.js";
+import { runRaces } from "./support/chat-races.js";
 import { createPlainChat } from "./support/chat.js";
-import { expectFailure } from "./support/known-issues.js";
-import { simulateStops } from "./support/stop-simulation.js";
 import { commitRecords } from "./support/streams.js";
 
 const client = new EpochStreamClient({ urls: inject("nodeUrls") });
@@ -21,7 +20,8 @@ const APPROVED = { state: "approval-responded", approval: { id: "approval", appr
 const DENIED = { state: "approval-responded", approval: { id: "approval", approved: false, reason: "no" } };
 
 let sdk;
-let EpochStreamChatTransport;
+let modules;
+const createFixture = defineChatFixture(async () => modules);
 
 beforeAll(async () => {
   const directory = await mkdtemp(join(tmpdir(), "epochstream-ai6-"));
@@ -32,22 +32,34 @@ beforeAll(async () => {
   for (const name of ["dist", "package.json"]) {
     await cp(join(import.meta.dirname, "..", name), join(packageDirectory, name), { recursive: true });
   }
-  sdk = createRequire(join(directory, "package.json"))("ai");
-  ({ EpochStreamChatTransport } = await import(join(packageDirectory, "dist/ai/index.js")));
+  for (const name of ["@temporalio", "jose"]) {
+    await symlink(join(import.meta.dirname, "../node_modules", name), join(directory, "node_modules", name));
+  }
+  const moduleNames = {
+    sdk: "ai",
+    sdkTest: "ai/test",
+    page: "epochstream/ai",
+    worker: "epochstream/ai/temporal",
+    temporal: "epochstream/temporal",
+  };
+  const exports = Object.entries(moduleNames).map(
+    ([name, specifier]) => `export * as ${name} from "${specifier}";`,
+  );
+  await writeFile(join(directory, "modules.mjs"), exports.join("\n"));
+  modules = await import(join(directory, "modules.mjs"));
+  ({ sdk } = modules);
   return () => rm(directory, { recursive: true });
 });
 
-/** Returns the messages of a version 6 page that replays `chunks`, and checks that it runs no tool call. */
+/** Returns the messages of a version 6 page that replays `chunks`. */
 async function replayAnswer(chunks, continuedMessage) {
   const stream = `ai6/${crypto.randomUUID()}`;
   await commitRecords(client, stream, [0, 1, 1], chunks, { close: true });
   const findAnswer = () => ({ stream, continuedMessage });
-  const transport = new EpochStreamChatTransport({ client, view: "committed", findAnswer });
-  const onToolCall = vi.fn();
-  const chat = new sdk.AbstractChat({ state: createPlainChat({}).state, transport, onToolCall });
+  const Transport = modules.page.EpochStreamChatTransport;
+  const chat = createPlainChat({ client, view: "committed", findAnswer }, { sdk, Transport });
   await chat.resumeStream();
   expect(chat.error).toBeUndefined();
-  expect(onToolCall).not.toHaveBeenCalled();
   return JSON.parse(JSON.stringify(chat.messages));
 }
 
@@ -58,7 +70,8 @@ function createToolMessage(fields) {
 
 async function expectModelCall(messages, expectedResult) {
   const modelMessages = await sdk.convertToModelMessages(await sdk.validateUIMessages({ messages }));
-  expect(modelMessages.flatMap(({ content }) => content)).toMatchObject([
+  const parts = modelMessages.flatMap(({ content }) => content);
+  expect(parts.filter(({ type }) => !type.startsWith("tool-approval-"))).toMatchObject([
     { type: "tool-call", input: INPUT },
     { type: "tool-result", output: { value: expectedResult } },
   ]);
@@ -116,10 +129,26 @@ test("with ai 6, a reload restores the page's results from the abort chunk", asy
 
 test("with ai 6, a reload keeps an approval response", async () => {
   const [{ parts }] = await replayAnswer([OUTPUT, { type: "finish" }], createToolMessage(APPROVED));
-  await expectFailure("With `ai` 6, a reload drops a continued message's approval responses", () =>
-    expect(parts.at(-1).approval).toEqual(APPROVED.approval),
-  );
+  expect(parts.at(-1).approval).toEqual(APPROVED.approval);
 });
 
-test("with ai 6, random stops end exactly the calls that were approved before them", () =>
-  simulateStops(sdk, EpochStreamChatTransport));
+test("with ai 6, every page shows an approval, and a stop ends the approved call", async (context) => {
+  const fixture = await createFixture(context, {
+    responses: [[createCall("pay"), createCall("pay", "next")]],
+  });
+  const pages = [fixture.askQuestion(), await fixture.reloadPage()];
+  await pages[0].waitForStates("approval-requested", "approval-requested");
+  await pages[0].respond("pay");
+  await pages[1].waitForStates("approval-responded", "approval-requested");
+  await pages[1].stopAnswer();
+  expect((await fixture.expectAgreement(...pages)).calls).toMatchObject([
+    STOPPED_PART,
+    { state: "output-denied" },
+  ]);
+});
+
+test(
+  "with ai 6, pages that race a stop, approvals and tools agree with the workflow",
+  { timeout: 1_800_000 },
+  (context) => runRaces(createFixture, context, 20),
+);

@@ -3,15 +3,9 @@ import { readUIMessageStream } from "ai";
 import { convertArrayToReadableStream } from "ai/test";
 import { expect, test } from "vitest";
 import { isPreviewPart } from "../src/ai/index.js";
-import { createPlainChat } from "./support/chat.js";
+import { createPlainChat, createRandom } from "./support/chat.js";
 
 const SEED_COUNT = 200;
-
-/** Returns a seeded function that draws an integer below its argument. */
-function createRandom(seed) {
-  let state = seed * 7919;
-  return (bound) => Math.floor(((state = (state * 48271) % 2147483647) / 2147483647) * bound);
-}
 
 /** Each function returns the chunks of one part that displays `label`. */
 const PART_GENERATORS = [
@@ -66,7 +60,6 @@ async function buildMessage(chunks) {
 }
 
 const findLabels = (value) => [...new Set(JSON.stringify(value).match(/<[^>]*>/g))].sort();
-const hasToolCall = (chunks) => chunks.some(({ type }) => type === "tool-input-available");
 const removeSteps = ({ parts, metadata }) => ({
   metadata,
   parts: parts.filter(({ type }) => type !== "step-start"),
@@ -88,8 +81,6 @@ async function runScenario(seed, replayedTaskCount) {
   const getMessage = () => setImmediate().then(() => chat.lastMessage);
 
   async function* readEvents() {
-    // A replay holds consecutive `records` events from the first one with a call.
-    let isHeld = false;
     if (replayedTaskCount === 0) {
       yield { type: "caught-up", offset: 0 };
     }
@@ -109,7 +100,6 @@ async function runScenario(seed, replayedTaskCount) {
         const { id, unsent, sent } = attempts[index];
         if (isCommittedBeforeRead) {
           attempts.splice(index, 1);
-          isHeld ||= hasToolCall(unsent);
           while (unsent.length > 0) {
             const records = unsent.splice(0, 1 + random(12));
             yield { type: "records", offset: committed.length, records: structuredClone(records), ...id };
@@ -117,18 +107,15 @@ async function runScenario(seed, replayedTaskCount) {
           }
           expected = await buildMessage(committed);
         } else if (random(10) === 0) {
-          isHeld = false;
           attempts[index] = startAttempt(id.producer, id.epoch[2] + 1);
           yield { type: "withdraw", ...id };
         } else if (unsent.length > 0) {
-          isHeld = false;
           const records = unsent.splice(0, 1 + random(4));
           sent.push(...records);
           yield { type: "provisional", records: structuredClone(records), ...id };
         } else {
           attempts.splice(index, 1);
           const type = random(4) === 0 ? "records" : "commit";
-          isHeld = isReplay && type === "records" && (isHeld || hasToolCall(sent));
           yield {
             type,
             offset: committed.length,
@@ -142,9 +129,6 @@ async function runScenario(seed, replayedTaskCount) {
         const provisional = attempts.flatMap((attempt) => attempt.sent);
         const isBlocked = hasUnansweredCall(expected);
         hasExactSteps &&= !(isBlocked && shape.hasLeadingData);
-        if (isHeld) {
-          continue;
-        }
         if (provisional.length === 0) {
           expect(removeSteps(await getMessage())).toEqual(removeSteps(expected));
         } else if (!isBlocked || provisional.some(({ type }) => type === "start-step")) {
@@ -153,7 +137,6 @@ async function runScenario(seed, replayedTaskCount) {
         }
       }
       if (task === replayedTaskCount) {
-        isHeld = false;
         yield { type: "caught-up", offset: committed.length };
         expect(removeSteps(await getMessage())).toEqual(removeSteps(expected));
       }
@@ -161,13 +144,8 @@ async function runScenario(seed, replayedTaskCount) {
   }
 
   let finalMessage;
-  // Each `records` event is the stream's tail when it is read.
-  async function* readTailEvents() {
-    yield { type: "caught-up", offset: committed.length };
-  }
-  const client = { readEvents: (_, { offset }) => (offset === "now" ? readTailEvents() : readEvents()) };
   const chat = createPlainChat(
-    { client, startAnswer: () => ({ stream: "s" }) },
+    { client: { readEvents }, startAnswer: () => ({ stream: "s" }) },
     {
       onToolCall: ({ toolCall }) => void announced.push(toolCall),
       onData: (part) => isPreviewPart(part) || announced.push({ ...part }),

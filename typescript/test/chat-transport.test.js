@@ -281,3 +281,29 @@ test("startAnswer and findAnswer are repeated after transient failures, with one
   await refused.sendMessage({ text: "Question" });
   expect([refused.error.problem.status, startAnswer.mock.calls.length]).toEqual([403, 1]);
 });
+
+test.each(["sendMessage", "resumeStream"])(
+  "after %s, a superseded stream's successor replaces the message, which keeps its id",
+  async (methodName) => {
+    const [kept, discarded, final] = await Promise.all(
+      ["Kept", "Discarded", "Final"].map((text) => generateChunks([text])),
+    );
+    const generations = [[], [...kept, ...discarded], [...kept, ...discarded], [...kept, ...final]];
+    async function* readEvents(stream) {
+      for (let index = Number(stream); index < generations.length; index++) {
+        const records = structuredClone(generations[index]);
+        yield { type: "records", stream, offset: 0, records, producer: "workflow", epoch: [0, 1, 1] };
+        const end = { stream, offset: records.length };
+        yield index < generations.length - 1
+          ? { type: "superseded", next: String(index + 1), ...end }
+          : { type: "end", reason: "completed", ...end };
+      }
+    }
+    const onFinish = vi.fn();
+    const chat = createChat("0", { client: { readEvents } }, { onFinish });
+    await chat[methodName]({ text: "Question" });
+    await expect.poll(() => onFinish.mock.calls.map(([{ isAbort }]) => isAbort)).toEqual([true, true, false]);
+    expect(describeParts(chat)).toEqual(["step-start", "Kept", "step-start", "Final"]);
+    expect([chat.status, chat.error, chat.lastMessage.id]).toEqual(["ready", undefined, "0"]);
+  },
+);

@@ -1,5 +1,5 @@
 import type { TextStreamPart, ToolSet, UIMessage, UIMessageChunk, UIMessageStreamOptions } from "ai";
-import { applyStepResets } from "./chunks.js";
+import { STOPPED_TOOL_TEXT } from "./tool-parts.js";
 
 /** The result of `streamText`, or of an agent's `stream`. */
 export interface ModelResult<Message extends UIMessage> {
@@ -10,8 +10,6 @@ export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessage
   /** Asked once the model call is aborted. If the user requested that, the partial answer is kept. */
   isStopRequested?: () => boolean | undefined;
 }
-
-export const STOPPED_TOOL_TEXT = "The user stopped the answer before this tool call had a result.";
 
 /**
  * Writes a model's output as `UIMessageChunk` records. Rejects unless the model finished or the user
@@ -71,7 +69,7 @@ function throwIfFailed(part: TextStreamPart<ToolSet>, isStopRequested?: () => bo
 }
 
 /** Returns the chunks that would end the approved and denied calls of `message`. No chunk announces those. */
-export function createApprovalClosingChunks(message: UIMessage | undefined): Map<string, UIMessageChunk> {
+function createApprovalClosingChunks(message: UIMessage | undefined): Map<string, UIMessageChunk> {
   const closingChunks = new Map<string, UIMessageChunk>();
   for (const part of message?.parts ?? []) {
     if ("toolCallId" in part && part.state === "approval-responded") {
@@ -84,15 +82,7 @@ export function createApprovalClosingChunks(message: UIMessage | undefined): Map
   return closingChunks;
 }
 
-/** Returns the results with which a stop ends the calls that have none in `chunks`. */
-export function createStoppedResults(chunks: UIMessageChunk[]): UIMessageChunk[] {
-  const closingChunks = new Map<string, UIMessageChunk>();
-  const callIdsByApproval = new Map<string, string>();
-  applyStepResets(chunks).forEach((chunk) => trackOpenParts(chunk, closingChunks, callIdsByApproval));
-  return [...closingChunks.values()].filter(({ type }) => type.startsWith("tool-output-"));
-}
-
-export function createStoppedResult(toolCallId: string, isApproved = true): UIMessageChunk {
+function createStoppedResult(toolCallId: string, isApproved = true): UIMessageChunk {
   return isApproved
     ? { type: "tool-output-error", toolCallId, errorText: STOPPED_TOOL_TEXT }
     : { type: "tool-output-denied", toolCallId };

@@ -1,8 +1,9 @@
-import type { DynamicToolUIPart, ToolUIPart, UIMessage, UIMessageChunk } from "ai";
+import type { UIMessage, UIMessageChunk } from "ai";
+import { isIntegerText } from "../json.js";
+import { getToolName, type ToolPart } from "./tool-parts.js";
 
 export type Chunk<Type = UIMessageChunk["type"]> = Extract<UIMessageChunk, { type: Type }>;
 type DataChunk = Chunk<`data-${string}`>;
-type ToolPart = ToolUIPart | DynamicToolUIPart;
 
 /** An error chunk with this text sets a tool part's input and clears its result, without a callback. */
 export const NO_ERROR_TEXT = undefined as unknown as string;
@@ -87,7 +88,7 @@ function* convertToolPart(part: ToolPart): Generator<Chunk> {
   const { toolCallId, input, title, toolMetadata, providerExecuted, approval } = part;
   const call: Chunk<"tool-input-available"> = {
     type: "tool-input-available",
-    toolName: part.type === "dynamic-tool" ? part.toolName : part.type.slice("tool-".length),
+    toolName: getToolName(part),
     dynamic: part.type === "dynamic-tool",
     providerMetadata: part.callProviderMetadata,
     ...{ toolCallId, input, title, toolMetadata, providerExecuted },
@@ -145,10 +146,7 @@ export function applyStepResets(chunks: Chunk[]): Chunk[] {
   return remaining;
 }
 
-/**
- * Joins consecutive deltas of one part, because the SDK copies and renders the message after each chunk.
- * It reads ahead in `chunks` only after a delta, so a stop during `onToolCall` affects the next call.
- */
+/** Joins consecutive deltas of one part, because the SDK copies and renders the message after each chunk. */
 export function* mergeDeltas(chunks: Iterable<Chunk>): Generator<Chunk> {
   let pending: Extract<Chunk, { delta: string }> | undefined;
   for (const chunk of chunks) {
@@ -161,4 +159,12 @@ export function* mergeDeltas(chunks: Iterable<Chunk>): Generator<Chunk> {
     }
   }
   yield* pending ? [pending] : [];
+}
+
+/**
+ * Keeps a large integer's digits in a string, since applications pass messages to `JSON.stringify`.
+ * A `number` that prints as `text` keeps them too, and is the type that a tool's input had in the worker.
+ */
+export function parseNumber(text: string): string | number {
+  return isIntegerText(text) && String(Number(text)) !== text ? text : Number(text);
 }

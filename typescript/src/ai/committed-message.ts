@@ -14,25 +14,12 @@ export class CommittedMessage {
   #stepChunks: Chunk[] = [];
   /** The keys of the text, reasoning and tool input parts that have not ended. */
   readonly #openParts = new Set<string>();
-  /** The keys of the last step's calls that have no result. The page may have answered them since. */
+  /** The keys of the last step's calls that have no result. No chunk restores one without `onToolCall`. */
   readonly #unansweredCalls = new Set<string>();
   /** For each data or tool part, the chunks that undo a later update, or null if none can. */
   readonly #undoChunks = new Map<string, Chunk[] | null>();
   readonly #callIdsByApproval = new Map<string, string>();
-  /** The keys of the calls whose approval request has neither a response nor a result in the stream. */
-  readonly #openApprovalRequests = new Set<string>();
   #hasOpenPartInEarlierStep = false;
-  /** The last chunk that ended the message after its last tool chunk. Undefined if it has no tool chunk. */
-  #endAfterCalls: "finish" | "abort" | "none" | undefined;
-
-  /**
-   * Whether an answer that ends here was stopped in a state that `sendAutomaticallyWhen` could continue.
-   * A stop before or between activities writes no `abort`.
-   */
-  get isStoppedAfterCalls(): boolean {
-    const hasOnlyAnsweredCalls = this.#unansweredCalls.size === 0 && this.#stepChunks.some(isToolChunk);
-    return this.#endAfterCalls === "abort" || (this.#endAfterCalls === "none" && hasOnlyAnsweredCalls);
-  }
 
   /** Whether `getStepChunks` restores the message after a `reset-step` in its last step. */
   get canRebuildStep(): boolean {
@@ -50,30 +37,14 @@ export class CommittedMessage {
     );
   }
 
-  get hasOpenApprovalRequest(): boolean {
-    return this.#openApprovalRequests.size > 0;
-  }
-
-  isApprovalRequestOpen(toolCallId: string): boolean {
-    return this.#openApprovalRequests.has(`tool/${toolCallId}`);
-  }
-
   /** Returns undefined if the message has no data or tool part with `partKey`. */
   getUndoChunks(partKey: string): Chunk[] | null | undefined {
     return this.#undoChunks.get(partKey);
   }
 
   addChunk(chunk: Chunk): void {
-    if (isToolChunk(chunk)) {
-      this.#endAfterCalls = "none";
-    } else if (this.#endAfterCalls && (chunk.type === "finish" || chunk.type === "abort")) {
-      this.#endAfterCalls = chunk.type;
-    }
     if (chunk.type === "reset-step") {
       this.#openParts.clear();
-      for (const removedCall of this.#stepChunks.filter(({ type }) => type.startsWith("tool-input-"))) {
-        this.#openApprovalRequests.delete(getPartKey(removedCall)!);
-      }
     }
     if (chunk.type === "start-step" || chunk.type === "reset-step") {
       this.#stepChunks = [];
@@ -93,7 +64,6 @@ export class CommittedMessage {
       const clearResult: Chunk = { type: "tool-output-error", toolCallId, errorText: NO_ERROR_TEXT };
       this.#undoChunks.set(getPartKey(clearResult)!, [clearResult, chunk]);
       this.#unansweredCalls.delete(getPartKey(clearResult)!);
-      this.#openApprovalRequests.delete(getPartKey(clearResult)!);
     }
     const partKey = getPartKey(chunk);
     if (partKey === undefined) {
@@ -111,14 +81,9 @@ export class CommittedMessage {
         );
       }
       this.#undoChunks.set(partKey, null);
-      setMembership(this.#openApprovalRequests, partKey, chunk.type === "tool-approval-request");
       setMembership(this.#unansweredCalls, partKey, /(input-available|approval-request)$/.test(chunk.type));
     }
   }
-}
-
-function isToolChunk(chunk: Chunk): boolean {
-  return chunk.type.startsWith("tool-");
 }
 
 function setMembership(set: Set<string>, key: string, isMember: boolean): void {

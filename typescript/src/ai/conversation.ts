@@ -1,9 +1,7 @@
 import type { UIMessage } from "ai";
+import { INTERRUPTED_TOOL_TEXT, UNANSWERED_APPROVAL_TEXT } from "./tool-parts.js";
 
 type Part = UIMessage["parts"][number];
-
-const INTERRUPTED_TOOL_TEXT = "This tool call has no recorded result. It may or may not have run.";
-const UNANSWERED_APPROVAL_TEXT = "The user did not respond to the approval request.";
 
 /**
  * Returns `messages` with a result for each unfinished tool call before the last message. An answer

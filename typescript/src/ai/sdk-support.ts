@@ -1,4 +1,4 @@
-// The only module that loads `ai`. It is imported on demand, because that package is optional.
+// The only module of a page that loads `ai`. It is imported on demand, because that package is optional.
 import { readUIMessageStream, type UIMessageChunk } from "ai";
 import type { ReadOptions } from "../reader.js";
 
@@ -22,16 +22,6 @@ export async function selectView(requestedView: ReadOptions["view"]): Promise<Re
 
 export async function isVersion6(): Promise<boolean> {
   return !(await supportsResetStep());
-}
-
-/** Returns the last chunk of an answer that the SDK must not continue by itself. */
-export async function interruptAnswer(hasOpenApprovalRequest: boolean): Promise<UIMessageChunk> {
-  if (!hasOpenApprovalRequest && (await supportsResetStep())) {
-    return { type: "finish", finishReason: "interrupted" };
-  }
-  // Version 6 ignores that finish reason, and version 7 sends no approval response after it.
-  // Both take this error for their own `stop()`.
-  throw Object.assign(new Error("the answer was stopped"), { name: "AbortError" });
 }
 
 async function supportsResetStep(): Promise<boolean> {

@@ -3,7 +3,6 @@ import { setTimeout } from "node:timers/promises";
 import {
   AbstractChat,
   lastAssistantMessageIsCompleteWithToolCalls,
-  readUIMessageStream,
   simulateReadableStream,
   streamText,
 } from "ai";
@@ -28,13 +27,26 @@ async function runAttempt(attempt, lastChunk) {
   await writer.commit();
 }
 
+function createChat(transportOptions) {
+  const state = {
+    status: "ready",
+    messages: [],
+    pushMessage: (message) => state.messages.push(message),
+    replaceMessage: (index, message) => (state.messages[index] = message),
+    snapshot: (value) => structuredClone(value),
+  };
+  const chat = new AbstractChat({
+    state,
+    transport: new EpochStreamChatTransport({ client, getChat: () => chat, ...transportOptions }),
+    sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
+  });
+  return chat;
+}
+
 async function printAnswer() {
-  const transport = new EpochStreamChatTransport({ client, findAnswer: () => ({ stream }) });
-  let parts;
-  for await (const message of readUIMessageStream({ stream: await transport.reconnectToStream({}) })) {
-    parts = message.parts;
-  }
-  console.log(parts.map((part) => part.text).join(""));
+  const chat = createChat({ findAnswer: () => ({ stream }) });
+  await chat.resumeStream();
+  console.log(chat.lastMessage.parts.map((part) => part.text).join(""));
 }
 
 const printed = printAnswer();
@@ -62,18 +74,7 @@ await stoppedWriter.append({ type: "abort" });
 await stoppedWriter.prepare({ close: true });
 await stoppedWriter.commit();
 const answers = [{ stream: "installed/stopped" }];
-const state = {
-  status: "ready",
-  messages: [],
-  pushMessage: (message) => state.messages.push(message),
-  replaceMessage: (index, message) => (state.messages[index] = message),
-  snapshot: (value) => structuredClone(value),
-};
-const chat = new AbstractChat({
-  state,
-  // A second request gets no answer, which sets the status to "error".
-  transport: new EpochStreamChatTransport({ client, startAnswer: () => answers.shift() }),
-  sendAutomaticallyWhen: lastAssistantMessageIsCompleteWithToolCalls,
-});
+// A second request gets no answer, which sets the status to "error".
+const chat = createChat({ startAnswer: () => answers.shift() });
 await chat.sendMessage({ text: "?" });
 console.log(chat.status, chat.lastMessage.parts[0].state);

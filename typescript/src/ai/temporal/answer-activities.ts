@@ -1,0 +1,102 @@
+import { Context } from "@temporalio/activity";
+import { createUIMessageStream, type UIMessage, type UIMessageStreamOptions } from "ai";
+import { parseJson, stringifyJson } from "../../json.js";
+import { write } from "../../temporal/index.js";
+import { type ModelResult, writeAnswer } from "../answer-writer.js";
+import { type Chunk, mergeDeltas, parseNumber } from "../chunks.js";
+import { closeInterruptedToolCalls } from "../conversation.js";
+import type { AnswerActivities, ModelCallInput, ModelCallResult } from "../workflow/protocol.js";
+
+export interface ModelCall<Message extends UIMessage = UIMessage, AnswerContext = unknown> {
+  chatId: string;
+  answerId: string;
+  /** The `context` that the backend passed to `startAnswer`. */
+  context: AnswerContext;
+  /** The conversation, with the answer so far. Each unfinished call of an earlier answer has an error. */
+  messages: Message[];
+  /** Pass it to `streamText`. */
+  abortSignal: AbortSignal;
+  /** Adds a chunk of your own, such as a data part, to the stream and to the answer's message. */
+  write: (chunk: Chunk) => Promise<void>;
+}
+
+/** The reply to a heartbeat carries a cancellation. */
+const HEARTBEAT_INTERVAL_MS = 200;
+
+/**
+ * Returns the activities that `runAnswer` needs. `callModel` returns the result of `streamText`, or of an agent's
+ * `stream`. `streamOptions` are those of `toUIMessageStream`.
+ */
+export function createAnswerActivities<Message extends UIMessage = UIMessage, AnswerContext = unknown>(
+  callModel: (
+    call: ModelCall<Message, AnswerContext>,
+  ) => ModelResult<Message> | PromiseLike<ModelResult<Message>>,
+  streamOptions: Omit<UIMessageStreamOptions<Message>, "originalMessages" | "sendFinish"> = {},
+): AnswerActivities {
+  async function runModelCall(input: ModelCallInput, activity: Context): Promise<ModelCallResult> {
+    const { chatId, answerId, context, message } = input;
+    const chunks: Chunk[] = [];
+    const writeChunk = (chunk: Chunk) => {
+      // The copy has the values that a page reads.
+      chunks.push(parseJson(stringifyJson(chunk)!, parseNumber) as Chunk);
+      return write(chunk);
+    };
+    const conversation = closeInterruptedToolCalls([...input.messages, message]) as Message[];
+    const modelResult = await callModel({
+      ...{ chatId, answerId, context: context as AnswerContext },
+      messages: message.parts.length > 0 ? conversation : conversation.slice(0, -1),
+      abortSignal: activity.cancellationSignal,
+      write: writeChunk,
+    });
+    let finishReason: ModelCallResult["finishReason"];
+    // Only the workflow knows whether the answer ends here, so it writes `finish` and `abort`.
+    const writeContent = async (chunk: Chunk) => {
+      if (chunk.type === "finish") {
+        const { messageMetadata } = chunk;
+        ({ finishReason } = chunk);
+        await (messageMetadata !== undefined && writeChunk({ type: "message-metadata", messageMetadata }));
+      } else if (chunk.type !== "abort") {
+        await writeChunk(chunk);
+      }
+    };
+    await writeAnswer<Message>(modelResult, writeContent, {
+      ...streamOptions,
+      originalMessages: conversation,
+      // A worker's shutdown also aborts the signal, and must not keep the partial output.
+      isStopRequested: () => activity.cancellationDetails?.cancelRequested,
+    });
+    return { message: await applyChunks(message, chunks), finishReason };
+  }
+
+  return {
+    async epochstreamCallModel(input) {
+      const activity = Context.current();
+      const heartbeats = setInterval(() => activity.heartbeat(), HEARTBEAT_INTERVAL_MS);
+      try {
+        return await runModelCall(input, activity);
+      } finally {
+        clearInterval(heartbeats);
+      }
+    },
+    async epochstreamWriteChunks(chunks) {
+      for (const chunk of chunks) {
+        await write(chunk);
+      }
+    },
+  };
+}
+
+/** Returns the message that the SDK builds from `message` and `chunks`. Rejects if a page would fail on them. */
+async function applyChunks(message: UIMessage, chunks: Chunk[]): Promise<UIMessage> {
+  let result = message;
+  const stream = createUIMessageStream({
+    originalMessages: [message],
+    execute: ({ writer }) => [...mergeDeltas(chunks)].forEach((chunk) => writer.write(chunk)),
+    onError(error) {
+      throw error;
+    },
+    onFinish: ({ responseMessage }) => void (result = responseMessage),
+  });
+  await stream.pipeTo(new WritableStream());
+  return { ...result, id: message.id };
+}

@@ -1,0 +1,2 @@
+export { createAnswerActivities, type ModelCall } from "./answer-activities.js";
+export { AnswerClient, type AnswerClientOptions } from "./answer-client.js";

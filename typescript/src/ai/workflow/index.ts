@@ -1,0 +1,2 @@
+export type { AnswerInput } from "./protocol.js";
+export { type AnswerOptions, type AnswerResult, runAnswer, type WorkflowTool } from "./run-answer.js";

@@ -1,0 +1,36 @@
+// What the answer's workflow exchanges with the backend and with its activities. Histories store all of it.
+import type { UIMessage } from "ai";
+import type { AnswerRequest } from "../actions.js";
+import type { Chunk } from "../chunks.js";
+
+/** The name of the update that takes an `Action`. */
+export const ACTION_UPDATE = "epochstreamAction";
+/** The type of the failure that rejects that update. Its message is a `RefusalReason`. */
+export const REFUSAL_FAILURE_TYPE = "EpochStreamActionRefused";
+
+/** The argument of an answer's workflow. */
+export interface AnswerInput<
+  Message extends UIMessage = UIMessage,
+  Context = unknown,
+> extends AnswerRequest<Message> {
+  chatId: string;
+  /** The backend's own data, such as a user id. */
+  context?: Context;
+}
+
+export interface ModelCallInput extends Pick<AnswerInput, "chatId" | "answerId" | "context"> {
+  /** The conversation before the answer's message. */
+  messages: UIMessage[];
+  message: UIMessage;
+}
+
+export interface ModelCallResult {
+  /** The answer's message, with the output of this call. */
+  message: UIMessage;
+  finishReason: Chunk<"finish">["finishReason"];
+}
+
+export interface AnswerActivities {
+  epochstreamCallModel: (input: ModelCallInput) => Promise<ModelCallResult>;
+  epochstreamWriteChunks: (chunks: Chunk[]) => Promise<void>;
+}

@@ -1,0 +1,36 @@
+import { CancellationScope, defineSignal, proxyActivities, setHandler } from "@temporalio/workflow";
+import { runAnswer } from "epochstream/ai/workflow";
+
+const { runTool, generateAnswer, writeAbort } = proxyActivities({
+  startToCloseTimeout: "1 minute",
+  heartbeatTimeout: "30 seconds",
+  retry: { maximumAttempts: 1 },
+  cancellationType: "WAIT_CANCELLATION_COMPLETED",
+});
+
+/** `input.context` holds the test's options. */
+export function answerQuestion(input) {
+  const createTool = (toolName) => (_, call) => runTool(input.chatId, toolName, call.toolCallId);
+  return runAnswer(input, {
+    tools: { transfer: createTool("transfer"), archive: createTool("archive") },
+    pageTools: ["locate", "share", "ask"],
+    activityOptions: { retry: { maximumAttempts: 2, initialInterval: 10 } },
+    ...input.context,
+  });
+}
+
+/** The workflow of release 0.3.0's manual. */
+export async function answerQuestionOfRelease3(messages, chatId) {
+  const scope = new CancellationScope();
+  let toolResults;
+  setHandler(defineSignal("stop"), (pageResults) => {
+    toolResults = pageResults;
+    scope.cancel();
+  });
+  try {
+    await scope.run(() => generateAnswer(messages, chatId));
+  } catch (error) {
+    if (!scope.consideredCancelled) throw error;
+  }
+  if (scope.consideredCancelled) await CancellationScope.nonCancellable(() => writeAbort(toolResults));
+}
