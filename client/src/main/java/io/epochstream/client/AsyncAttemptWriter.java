@@ -10,6 +10,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -44,14 +45,25 @@ public final class AsyncAttemptWriter {
   private static final int MAX_LISTING_COUNT = 70;
 
   private final AsyncClient client;
-  private final AttemptId id;
-  private final Command.Open open;
+  private final boolean ordered;
+  private final long openStartNanos;
+  private AttemptId id;
+  private Command.Open open;
   private final AttemptListener listener;
 
   /** One callback for all appends, which lets the channel merge them. */
   private final Consumer<Response> appendCallback = this::onAppendResponse;
 
   private final UnacknowledgedAppends unacknowledgedAppends = new UnacknowledgedAppends();
+
+  /**
+   * The commands that wait until the open has found its stream, or null if they need not wait. They
+   * run whether it succeeds or not.
+   */
+  private @Nullable List<Runnable> deferredCommands;
+
+  /** False if every open was refused without an effect. */
+  private boolean mayBeOpen = true;
 
   private long nextSequence;
   private int inDoubtRetryCount;
@@ -66,15 +78,17 @@ public final class AsyncAttemptWriter {
   private @Nullable Preparation preparation;
   private @Nullable EpochStreamException failure;
 
-  private record Preparation(
-      Command.Prepare command, long startNanos, CompletableFuture<Void> result) {}
+  private record Preparation(boolean close, long startNanos, CompletableFuture<Void> result) {}
 
   AsyncAttemptWriter(
-      AsyncClient client, Command.Open open, boolean singleProducer, AttemptListener listener) {
+      AsyncClient client, Command.Open open, AttemptSpec spec, AttemptListener listener) {
     this.client = client;
     this.id = open.attempt();
     this.open = open;
-    this.predecessorsSettled = singleProducer;
+    this.ordered = spec.ordered();
+    this.predecessorsSettled = spec.singleProducer() || ordered;
+    this.openStartNanos = client.getLoop().nanoTime();
+    this.deferredCommands = open.seed() == SeedPolicy.NONE ? null : new ArrayList<>();
     this.listener = listener;
   }
 
@@ -117,10 +131,21 @@ public final class AsyncAttemptWriter {
       }
       return false;
     }
-    client.send(new Command.Append(id, nextSequence, records), appendCallback);
+    long sequence = nextSequence;
+    if (deferredCommands == null) {
+      sendAppend(sequence, records);
+    } else {
+      deferredCommands.add(() -> sendAppend(sequence, records));
+    }
     nextSequence += records.getRecordCount();
     unacknowledgedAppends.addAppend(nextSequence, costBytes);
     return true;
+  }
+
+  private void sendAppend(long sequence, RecordBatch records) {
+    if (failure == null && !aborted) {
+      client.send(new Command.Append(id, sequence, records), appendCallback);
+    }
   }
 
   /** Sends the queued appends without further linger. */
@@ -140,14 +165,11 @@ public final class AsyncAttemptWriter {
       return CompletableFuture.failedFuture(failure);
     }
     if (preparation != null) {
-      checkState(
-          preparation.command().close() == close, "%s was prepared with close=%s", id, !close);
+      checkState(preparation.close() == close, "%s was prepared with close=%s", id, !close);
       return preparation.result();
     }
     CompletableFuture<Void> result = new CompletableFuture<>();
-    preparation =
-        new Preparation(
-            new Command.Prepare(id, nextSequence, close), client.getLoop().nanoTime(), result);
+    preparation = new Preparation(close, client.getLoop().nanoTime(), result);
     scheduleSettleTimeout();
     sendPrepareIfReady();
     return result;
@@ -172,6 +194,16 @@ public final class AsyncAttemptWriter {
     if (preparation != null) {
       failAttempt(new Response.Refused(ErrorCode.FENCED, id + " was aborted by its writer"));
     }
+    if (deferredCommands == null) {
+      return sendAbort();
+    }
+    // An open that was refused has left nothing to withdraw or to fence.
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    deferredCommands.add(() -> answered.complete(null));
+    return answered.thenCompose(done -> mayBeOpen ? sendAbort() : answered);
+  }
+
+  private CompletableFuture<Void> sendAbort() {
     return sendOutcome(
             new Command.Abort(id, open.startedAtMs(), open.contentType()), Response.Done.class)
         .thenAccept(done -> {});
@@ -184,15 +216,74 @@ public final class AsyncAttemptWriter {
     return response.thenApply(result -> StreamAdmin.requireSuccess(result, responseType));
   }
 
-  void onOpenResponse(Response response) {
+  void sendOpen() {
+    client.send(open, this::onOpenResponse);
+  }
+
+  private void onOpenResponse(Response response) {
     if (response instanceof Response.Refused refusal) {
-      failAttempt(refusal);
+      onOpenRefused(refusal);
       return;
     }
-    settlePredecessors(((Response.Opened) response).prepared(), 1);
+    if (!ordered) {
+      settlePredecessors(((Response.Opened) response).prepared(), 1);
+    }
     opened = true;
     scheduleSettleTimeout();
+    runDeferredCommands();
     listener.onOpened();
+  }
+
+  private void onOpenRefused(Response.Refused refusal) {
+    AttemptId next = refusal.next();
+    boolean mayRetry =
+        deferredCommands != null
+            && !aborted
+            && client.getLoop().nanoTime() - openStartNanos < ResolverBackoff.TIMEOUT_NANOS;
+    if (mayRetry && refusal.code() == ErrorCode.NOT_SEEDED) {
+      client
+          .getLoop()
+          .schedule(
+              ResolverBackoff.getDelayNanos(client.getLoop().nanoTime() - openStartNanos),
+              this::sendOpen);
+    } else if (mayRetry && next != null) {
+      id = next;
+      open =
+          new Command.Open(
+              next,
+              open.startedAtMs(),
+              open.concurrentTasks(),
+              open.timeoutMs(),
+              open.contentType(),
+              open.reference());
+      sendOpen();
+    } else {
+      mayBeOpen = refusal.code() != ErrorCode.NOT_SEEDED && next == null;
+      try {
+        failAttempt(refusal);
+      } finally {
+        runDeferredCommands();
+      }
+    }
+  }
+
+  private void runDeferredCommands() {
+    List<Runnable> commands = deferredCommands;
+    if (commands != null) {
+      deferredCommands = null;
+      commands.forEach(Runnable::run);
+      sendPrepareIfReady();
+    }
+  }
+
+  /** Runs {@code retry} after a backoff, or fails the attempt after the timeout. */
+  private void awaitResolver(long waitStartNanos, Response.Refused refusal, Runnable retry) {
+    long elapsedNanos = client.getLoop().nanoTime() - waitStartNanos;
+    if (elapsedNanos < ResolverBackoff.TIMEOUT_NANOS) {
+      client.getLoop().schedule(ResolverBackoff.getDelayNanos(elapsedNanos), retry);
+    } else {
+      failAttempt(refusal);
+    }
   }
 
   /**
@@ -333,8 +424,10 @@ public final class AsyncAttemptWriter {
 
   private void sendPrepareIfReady() {
     Preparation pending = preparation;
-    if (pending != null && predecessorsSettled && failure == null) {
-      client.send(pending.command(), response -> onPrepareResponse(pending, response));
+    if (pending != null && predecessorsSettled && failure == null && deferredCommands == null) {
+      client.send(
+          new Command.Prepare(id, nextSequence, pending.close(), ordered),
+          response -> onPrepareResponse(pending, response));
     }
   }
 
@@ -350,6 +443,10 @@ public final class AsyncAttemptWriter {
     }
     if (refusal.code() != ErrorCode.IN_DOUBT) {
       failAttempt(refusal);
+      return;
+    }
+    if (ordered) {
+      awaitResolver(pending.startNanos(), refusal, this::sendPrepareIfReady);
       return;
     }
     long remainingNanos =

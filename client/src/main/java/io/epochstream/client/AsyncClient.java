@@ -68,7 +68,7 @@ public final class AsyncClient implements AutoCloseable {
     this.loop = loop;
     this.channel = channel;
     this.tailHub = new TailHub(loop, channel);
-    this.admin = new StreamAdmin(loop, channel);
+    this.admin = new StreamAdmin(loop, loop, channel);
     this.outcomeDelivery =
         new OutcomeDelivery(loop, admin, outcomeSource, outcomeExecutor, limiter);
     this.budget = new BufferBudget(maxBufferBytes);
@@ -76,13 +76,12 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Sends {@code open} and returns at once. Appends may follow without waiting for the reply. */
   public AsyncAttemptWriter openAttempt(AttemptSpec spec, AttemptListener listener) {
-    return openAttempt(spec.createOpenCommand(loop.getRandom()), spec.singleProducer(), listener);
+    return openAttempt(spec.createOpenCommand(loop.getRandom()), spec, listener);
   }
 
-  AsyncAttemptWriter openAttempt(
-      Command.Open open, boolean singleProducer, AttemptListener listener) {
-    AsyncAttemptWriter writer = new AsyncAttemptWriter(this, open, singleProducer, listener);
-    channel.send(open, writer::onOpenResponse);
+  AsyncAttemptWriter openAttempt(Command.Open open, AttemptSpec spec, AttemptListener listener) {
+    AsyncAttemptWriter writer = new AsyncAttemptWriter(this, open, spec, listener);
+    writer.sendOpen();
     return writer;
   }
 

@@ -32,7 +32,8 @@ public record AttemptSpec(
     String reference,
     boolean singleProducer,
     SeedPolicy seed,
-    long chainStartedAtMs) {
+    long chainStartedAtMs,
+    boolean ordered) {
   public AttemptSpec {
     requireNonNull(seed, "seed");
     requireNonNull(stream, "stream");
@@ -76,6 +77,7 @@ public record AttemptSpec(
     private boolean singleProducer;
     private SeedPolicy seed = SeedPolicy.NONE;
     private long chainStartedAtMs;
+    private boolean ordered;
 
     private Builder(String stream, Epoch epoch, long startedAtMs) {
       this.stream = stream;
@@ -142,6 +144,17 @@ public record AttemptSpec(
       return this;
     }
 
+    /**
+     * Leaves the outcomes of earlier attempts to the resolver. The writer then never calls the
+     * client's {@link OutcomeSource}: the leader wakes a resolver, and refuses {@code prepare}
+     * until the order of the commits is safe. It is off by default, because it needs a resolver in
+     * Java.
+     */
+    public Builder ordered(boolean ordered) {
+      this.ordered = ordered;
+      return this;
+    }
+
     public AttemptSpec build() {
       return new AttemptSpec(
           stream,
@@ -155,7 +168,8 @@ public record AttemptSpec(
           reference,
           singleProducer,
           seed,
-          chainStartedAtMs);
+          chainStartedAtMs,
+          ordered);
     }
   }
 }

@@ -28,7 +28,7 @@ public final class AttemptWriter {
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
   private final ClientThread thread;
-  private final AttemptId id;
+  private volatile AttemptId id;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
 
   // Owned by the event loop.
@@ -49,14 +49,16 @@ public final class AttemptWriter {
 
   private record AckWaiter(long sequence, CompletableFuture<Void> result) {}
 
-  AttemptWriter(
-      ClientThread thread, AsyncClient client, Command.Open open, boolean singleProducer) {
+  AttemptWriter(ClientThread thread, AsyncClient client, Command.Open open, AttemptSpec spec) {
     this.thread = thread;
     this.id = open.attempt();
-    thread.execute(() -> delegate = client.openAttempt(open, singleProducer, new Listener()));
+    thread.execute(() -> delegate = client.openAttempt(open, spec, new Listener()));
   }
 
-  /** Returns the attempt's identity. Store its writer id with the engine's completion. */
+  /**
+   * Returns the attempt's identity. Store its writer id with the engine's completion. With a seed
+   * policy, the other fields are final only after {@link #flush} or {@link #prepare}.
+   */
   public AttemptId getId() {
     return id;
   }
@@ -223,6 +225,7 @@ public final class AttemptWriter {
   private final class Listener implements AttemptListener {
     @Override
     public void onOpened() {
+      id = getDelegate().getId();
       opened.complete(null);
     }
 

@@ -77,7 +77,7 @@ public final class EpochStreamClient implements AutoCloseable {
     delegate =
         new AsyncClient(
             loop, channel, builder.outcomeSource, outcomeExecutor, limiter, builder.maxBufferBytes);
-    admin = new StreamAdmin(thread, channel);
+    admin = new StreamAdmin(thread, loop, channel);
   }
 
   public static Builder builder() {
@@ -103,8 +103,7 @@ public final class EpochStreamClient implements AutoCloseable {
    * to the writer throws, at the latest {@link AttemptWriter#prepare}.
    */
   public AttemptWriter openAttempt(AttemptSpec spec) {
-    return new AttemptWriter(
-        thread, delegate, spec.createOpenCommand(random), spec.singleProducer());
+    return new AttemptWriter(thread, delegate, spec.createOpenCommand(random), spec);
   }
 
   /** Reads the committed records from the start, and waits for a stream that does not exist yet. */

@@ -9,5 +9,10 @@ public enum Outcome {
   /** The attempt may still complete. */
   RUNNING,
   /** The engine has no record of the attempt. This decides nothing. */
-  UNKNOWN
+  UNKNOWN,
+  /**
+   * The engine has deleted the only record of the outcome. The attempt is withdrawn. If it was
+   * prepared, its stream ends with {@code outcome-lost}, because it may lack those records.
+   */
+  LOST
 }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.InternalApi;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
@@ -78,11 +80,12 @@ public final class OutcomeDelivery {
     return deliverOutcome(attempt, querySource(() -> source.getOutcome(attempt)));
   }
 
-  private CompletableFuture<Outcome> deliverOutcome(
+  /** Like {@link #settleAttempt}, with the engine's {@code answer}. */
+  public CompletableFuture<Outcome> deliverOutcome(
       AttemptInfo attempt, CompletableFuture<Outcome> answer) {
     return answer.thenCompose(
         outcome ->
-            sendOutcome(attempt.id(), outcome)
+            sendOutcome(attempt, outcome)
                 .handle(
                     (result, error) -> {
                       if (error != null) {
@@ -131,7 +134,7 @@ public final class OutcomeDelivery {
   }
 
   public static boolean isDecided(Outcome outcome) {
-    return outcome == Outcome.COMPLETED || outcome == Outcome.FAILED;
+    return outcome == Outcome.COMPLETED || outcome == Outcome.FAILED || outcome == Outcome.LOST;
   }
 
   /**
@@ -151,13 +154,43 @@ public final class OutcomeDelivery {
                         .thenApply(StreamInfo::closed));
   }
 
-  private CompletableFuture<?> sendOutcome(AttemptId attempt, Outcome outcome) {
+  private CompletableFuture<?> sendOutcome(AttemptInfo info, Outcome outcome) {
+    AttemptId attempt = info.id();
     return switch (outcome) {
       case COMPLETED -> admin.commitAttempt(attempt);
       // A listed attempt's open has arrived, so the abort needs no start time to fence it.
       case FAILED -> admin.abortAttempt(attempt, 0);
+      case LOST -> withdrawLostAttempt(info);
       case RUNNING, UNKNOWN -> CompletableFuture.completedFuture(outcome);
     };
+  }
+
+  /** The close comes first, so that the withdrawal cannot release another end marker. */
+  private CompletableFuture<?> withdrawLostAttempt(AttemptInfo attempt) {
+    AttemptId id = attempt.id();
+    if (!attempt.prepared()) {
+      return admin.abortAttempt(id, 0);
+    }
+    // The listing may be stale, and an attempt that was decided since has lost nothing.
+    return admin
+        .describeStream(id.stream())
+        .thenCompose(
+            stream ->
+                admin
+                    .sendRequest(
+                        new Query.ReadStaged(
+                            id.stream(),
+                            stream.incarnation(),
+                            id.producer(),
+                            id.epoch(),
+                            attempt.recordCount(),
+                            1),
+                        Response.StagedRecords.class)
+                    .thenCompose(
+                        undecided ->
+                            admin.closeStream(
+                                id.stream(), stream.incarnation(), StreamInfo.REASON_OUTCOME_LOST)))
+        .thenCompose(closed -> admin.abortAttempt(id, 0));
   }
 
   /** Throws unless {@code error} shows that the attempt is no longer undecided. */

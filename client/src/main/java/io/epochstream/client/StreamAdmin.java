@@ -13,9 +13,12 @@ import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,10 +42,12 @@ public final class StreamAdmin {
       new Response.Refused(ErrorCode.UNAVAILABLE, "the caller has stopped waiting");
 
   private final Executor loop;
+  private final EventLoop timers;
   private final ClusterChannel channel;
 
   @InternalApi
-  public StreamAdmin(Executor loop, ClusterChannel channel) {
+  public StreamAdmin(Executor loop, EventLoop timers, ClusterChannel channel) {
+    this.timers = timers;
     this.loop = loop;
     this.channel = channel;
   }
@@ -147,6 +152,63 @@ public final class StreamAdmin {
    */
   public CompletableFuture<Void> abortAttempt(AttemptId attempt, long startedAtMs) {
     return requestDone(new Command.Abort(attempt, startedAtMs));
+  }
+
+  /**
+   * Asks a resolver to decide {@code attempt} now.
+   *
+   * @param reported whether the engine has answered every completion call of the attempt's worker,
+   *     which sends no more. An attempt without a recorded completion has then failed
+   */
+  public CompletableFuture<Void> requestResolution(AttemptId attempt, boolean reported) {
+    return notifyResolver(Query.NotifyResolver.createForAttempt(attempt, reported));
+  }
+
+  /** Tells a resolver that the run of {@code reference}, which owns {@code stream}, has ended. */
+  public CompletableFuture<Void> requestResolution(String stream, String reference) {
+    return notifyResolver(
+        new Query.NotifyResolver(ResolverRequest.Reason.RUN_ENDED, stream, reference, null));
+  }
+
+  private CompletableFuture<Void> notifyResolver(Query.NotifyResolver query) {
+    return sendRequest(query, Response.Notified.class).thenAccept(notified -> {});
+  }
+
+  /**
+   * Returns the stream that an open of {@code generation} with these options writes to. It creates
+   * nothing, and waits up to 30 s for a resolver if the answer depends on one.
+   */
+  public CompletableFuture<String> locateStream(
+      String generation, SeedPolicy seed, String reference) {
+    CompletableFuture<String> result = new CompletableFuture<>();
+    return runOnLoop(() -> runLocator(generation, seed, reference, timers.nanoTime(), result))
+        .thenCompose(started -> result);
+  }
+
+  private void runLocator(
+      String generation,
+      SeedPolicy seed,
+      String reference,
+      long startNanos,
+      CompletableFuture<String> result) {
+    new GenerationLocator(
+            channel::send,
+            generation,
+            seed,
+            reference,
+            result::complete,
+            refusal -> {
+              long elapsedNanos = timers.nanoTime() - startNanos;
+              if (refusal.code() == ErrorCode.NOT_SEEDED
+                  && elapsedNanos < ResolverBackoff.TIMEOUT_NANOS) {
+                timers.schedule(
+                    ResolverBackoff.getDelayNanos(elapsedNanos),
+                    () -> runLocator(generation, seed, reference, startNanos, result));
+              } else {
+                result.completeExceptionally(EpochStreamException.fromRefusal(refusal));
+              }
+            })
+        .start();
   }
 
   /** Sends any request whose successful response has the type {@code responseType}. */

@@ -76,7 +76,11 @@ class AttemptWriterTest implements ClusterChannel {
   private AttemptWriter createWriter(long maxBufferBytes) {
     AsyncClient client =
         new AsyncClient(thread.getLoop(), this, OutcomeSource.NONE, thread, maxBufferBytes);
-    return new AttemptWriter(thread, client, OPEN, /* singleProducer= */ true);
+    return new AttemptWriter(
+        thread,
+        client,
+        OPEN,
+        AttemptSpec.builder("s", OPEN.attempt().epoch(), 1).singleProducer(true).build());
   }
 
   @Override

@@ -36,6 +36,9 @@ public final class Attempt {
   long stagedBytes;
   long lastWriteMs;
 
+  /** The shard's last attempt number at the prepare. It is not stored, and is 0 if unknown. */
+  long lastNumberAtPrepare;
+
   /** The {@link Utf8Suffix} at the end of the staged records of a text stream. */
   int textSuffix = Utf8Suffix.UNKNOWN;
 
@@ -60,6 +63,7 @@ public final class Attempt {
   Attempt copy() {
     Attempt copy = new Attempt(producer, epoch, writer, reference, number, startedAtMs, deadlineMs);
     copy.lastWriteMs = lastWriteMs;
+    copy.lastNumberAtPrepare = lastNumberAtPrepare;
     copy.phase = phase;
     copy.closesStream = closesStream;
     copy.recordCount = recordCount;
@@ -97,6 +101,11 @@ public final class Attempt {
 
   public boolean isPrepared() {
     return phase != Phase.OPEN;
+  }
+
+  /** For a prepared attempt. Returns true if the order is no longer known. */
+  public boolean mayBePreparedBeforeOpenOf(Attempt other) {
+    return Math.max(number, lastNumberAtPrepare) < other.number;
   }
 
   /** Returns whether the attempt is prepared and a retry of its task has started. */

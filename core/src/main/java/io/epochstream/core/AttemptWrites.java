@@ -251,6 +251,7 @@ final class AttemptWrites {
     }
 
     attempt.phase = Attempt.Phase.PREPARED;
+    attempt.lastNumberAtPrepare = shard.getLastAttemptNumber();
     attempt.closesStream = command.close();
     attempt.lastWriteMs = shard.getTimeMs();
     stream.producers.addPrepared(attempt);

@@ -14,6 +14,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
@@ -308,6 +309,8 @@ public final class RequestValidator {
       checkAtLeast("incarnation", read.incarnation(), 0);
       checkAtLeast("sequence", read.sequence(), 0);
       checkAtLeast("maxBytes", read.maxBytes(), 0);
+    } else if (query instanceof Query.NotifyResolver notification) {
+      checkNotification(notification);
     } else if (query instanceof Query.ListAttempts list) {
       checkText(list.isPrefix() ? "prefix" : "stream", list.name());
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
@@ -319,6 +322,22 @@ public final class RequestValidator {
       checkText("prefix", list.prefix());
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
+    }
+  }
+
+  private void checkNotification(Query.NotifyResolver query) throws ViolationException {
+    checkText("reference", query.reference(), limits.getMaxReferenceBytes());
+    ResolverRequest.Reason reason = query.reason();
+    if (reason == ResolverRequest.Reason.SUPERSEDED || reason == ResolverRequest.Reason.PRECEDING) {
+      throw new ViolationException("reason is " + reason + ", which only a leader may give");
+    }
+    AttemptId attempt = query.attempt();
+    if (attempt == null
+        ? reason.isAboutAttempt()
+        : !reason.isAboutAttempt() || !attempt.stream().equals(query.stream())) {
+      throw new ViolationException(
+          "attempt %s does not match reason %s and stream \"%s\""
+              .formatted(attempt, reason, query.stream()));
     }
   }
 

@@ -314,6 +314,11 @@ public final class StreamState {
     return attempts;
   }
 
+  /** Returns the prepared elements of {@link #listAttempts}. */
+  public List<Attempt> listPreparedAttempts() {
+    return producers.listPreparedAttempts(Integer.MAX_VALUE);
+  }
+
   /** Returns the attempts whose records a provisional reader sees. */
   public List<StreamChange.StagedAttempt> listVisibleAttempts() {
     return listAttempts().stream()

@@ -78,8 +78,19 @@ public sealed interface Command extends Request {
   /** Stages records from {@code sequence} on. Answered by {@link Response.Appended}. */
   record Append(AttemptId attempt, long sequence, RecordBatch records) implements AttemptCommand {}
 
-  /** Seals an attempt. Answered by {@link Response.Done}. */
-  record Prepare(AttemptId attempt, long recordCount, boolean close) implements AttemptCommand {}
+  /**
+   * Seals an attempt. Answered by {@link Response.Done}.
+   *
+   * @param ordered whether the leader also refuses with {@link ErrorCode#IN_DOUBT} while an attempt
+   *     of another producer that was prepared before this one opened is undecided, unless a
+   *     resolver has found it running since. It is not logged
+   */
+  record Prepare(AttemptId attempt, long recordCount, boolean close, boolean ordered)
+      implements AttemptCommand {
+    public Prepare(AttemptId attempt, long recordCount, boolean close) {
+      this(attempt, recordCount, close, /* ordered= */ false);
+    }
+  }
 
   /** Publishes a prepared attempt. Answered by {@link Response.Committed}. */
   record Commit(AttemptId attempt) implements AttemptCommand {}

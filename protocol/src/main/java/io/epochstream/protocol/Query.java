@@ -1,5 +1,8 @@
 package io.epochstream.protocol;
 
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
 /** A linearizable request that changes nothing but a TTL. An incarnation of 0 matches any. */
 public sealed interface Query extends Request {
   /** A query about one stream. */
@@ -122,6 +125,53 @@ public sealed interface Query extends Request {
     @InternalApi
     public long getRoutingHash() {
       return StreamNames.isPlain(prefix) ? cursor.hash() : StreamHash.hashName(prefix);
+    }
+  }
+
+  /**
+   * Queues a {@link ResolverRequest}. Answered by {@link Response.Notified}.
+   *
+   * @param attempt an attempt of {@code stream} if {@code reason} is about one, and otherwise null
+   */
+  @InternalApi
+  record NotifyResolver(
+      ResolverRequest.Reason reason, String stream, String reference, @Nullable AttemptId attempt)
+      implements StreamQuery {
+    public static NotifyResolver createForAttempt(AttemptId attempt, boolean reported) {
+      return new NotifyResolver(
+          reported ? ResolverRequest.Reason.REPORTED : ResolverRequest.Reason.UNDECIDED,
+          attempt.stream(),
+          "",
+          attempt);
+    }
+  }
+
+  /**
+   * Answers a {@link ResolverRequest.Reason#PRECEDING} request: the engine has not recorded a
+   * completion of {@code attempt}. The numbers are those of the request. Answered by {@link
+   * Response.Done}.
+   */
+  @InternalApi
+  record ReportRunning(AttemptId attempt, long queueId, long lastAttemptNumber)
+      implements StreamQuery {
+    @Override
+    public String stream() {
+      return attempt.stream();
+    }
+  }
+
+  /**
+   * Waits up to {@link #TIMEOUT} for the requests that follow {@code sequence} in the queue of the
+   * shard of {@code hash}. If that queue has another id, it returns at once with the first ones.
+   * Answered by {@link Response.ResolverRequests}.
+   */
+  @InternalApi
+  record AwaitResolverRequests(long hash, long queueId, long sequence) implements ScanQuery {
+    public static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    @Override
+    public ScanCursor cursor() {
+      return new ScanCursor(hash, "");
     }
   }
 

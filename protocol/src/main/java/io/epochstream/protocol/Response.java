@@ -57,6 +57,18 @@ public sealed interface Response {
   /** A page of streams. {@code next} is null after the last page of the last shard. */
   record StreamPage(List<StreamInfo> streams, @Nullable ScanCursor next) implements Response {}
 
+  @InternalApi
+  record Notified(boolean isResolverConnected) implements Response {}
+
+  /**
+   * A page of a leader's queue, with the position after it.
+   *
+   * @param endHash the end of the shard's range
+   */
+  @InternalApi
+  record ResolverRequests(List<ResolverRequest> requests, long queueId, long sequence, long endHash)
+      implements Response {}
+
   /**
    * The node does not lead the request's shard.
    *

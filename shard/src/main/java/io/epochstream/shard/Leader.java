@@ -52,6 +52,7 @@ final class Leader {
   private final DeadlineScanner overdueScanner;
 
   private final LeaderDelayMonitor delayMonitor;
+  private final ResolverQueue resolverQueue;
 
   /** Requests that arrived while {@link #machine} was null. */
   private final List<Runnable> earlyRequests = new ArrayList<>();
@@ -63,6 +64,7 @@ final class Leader {
   private @Nullable StreamStateMachine machine;
 
   private @Nullable WallClockRecorder wallClockRecorder;
+  private @Nullable ResolverGate resolverGate;
   private @Nullable DataLossRecorder dataLossRecorder;
   private boolean closed;
 
@@ -87,6 +89,7 @@ final class Leader {
     overdueScanner =
         new DeadlineScanner(
             state, readExecutor, TtlGracePeriod.MAX_DURATION_MS, this::maintainStream);
+    resolverQueue = new ResolverQueue(context.loop, state.route.endHash());
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
@@ -108,6 +111,7 @@ final class Leader {
     dataLossRecorder.recordRestore();
     wallClockRecorder = new WallClockRecorder(state.clock, group, proposer, speculativeShard);
     wallClockRecorder.recordIfDue();
+    resolverGate = new ResolverGate(resolverQueue, speculativeShard::getLastAttemptNumber);
     machine = new StreamStateMachine(speculativeShard, StreamEffects.NONE);
     earlyRequests.forEach(Runnable::run);
     earlyRequests.clear();
@@ -122,9 +126,11 @@ final class Leader {
     state.cache.discardLeaderState();
     proposer.close();
     pendingRequests.close();
+    resolverQueue.close();
   }
 
   void runTick() {
+    resolverQueue.removeOldEntries();
     delayMonitor.runTick(context.loop.nanoTime(), /* serving= */ machine != null);
     if (machine != null) {
       requireNonNull(wallClockRecorder).recordIfDue();
@@ -217,6 +223,13 @@ final class Leader {
   private void dispatchRequest(Request request, Consumer<Response> callback) {
     if (request instanceof Command command) {
       submitCommand(command, null, /* isValidatedJson= */ false, callback);
+    } else if (request instanceof Query.AwaitResolverRequests wait) {
+      resolverQueue.awaitRequests(wait, callback);
+    } else if (request instanceof Query.ReportRunning report) {
+      resolverQueue.recordRunning(report);
+      callback.accept(new Response.Done());
+    } else if (request instanceof Query.NotifyResolver notification) {
+      notifyResolver(notification, callback);
     } else if (request instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
       Reply reply = pendingRequests.trackRequest(read, null, callback);
       queryHandler.readColdAttempt(
@@ -227,6 +240,17 @@ final class Leader {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       proposer.awaitBarrier(() -> queryHandler.answerScan((Query.ScanQuery) request, reply::send));
     }
+  }
+
+  private void notifyResolver(Query.NotifyResolver query, Consumer<Response> callback) {
+    CachedStream stream = state.cache.getStream(query.stream(), null);
+    Reply reply = pendingRequests.trackRequest(query, stream, callback);
+    whenReadable(
+        stream,
+        () ->
+            reply.send(
+                requireNonNull(resolverGate)
+                    .notifyResolver(query, stream.getState(), state.clock.getTimeMs())));
   }
 
   private void queryCachedStream(Query.StreamQuery query, Consumer<Response> callback) {
@@ -410,12 +434,7 @@ final class Leader {
     long changeCount = speculative.getChangeCount();
     Attempt attempt = findAttempt(speculative, command);
     long sequence = attempt == null ? 0 : attempt.getRecordCount();
-    Response invalid = RecordValidator.validate(command, speculative);
-    Response response =
-        invalid != null
-            ? invalid
-            : requireNonNull(machine)
-                .executeNewCommand(command, speculative, proposer.getOperationTimeMs());
+    Response response = runCommand(command, speculative);
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);
@@ -445,6 +464,22 @@ final class Leader {
     }
     Reply reply = pendingRequests.trackRequest(command, stream, callback);
     proposer.awaitBarrier(() -> reply.send(response));
+  }
+
+  private Response runCommand(Command command, StreamState speculative) {
+    ResolverGate gate = requireNonNull(resolverGate);
+    long nowMs = proposer.getOperationTimeMs();
+    Response refusal = RecordValidator.validate(command, speculative);
+    if (refusal == null) {
+      refusal = gate.checkOrder(command, speculative, nowMs);
+    }
+    if (refusal != null) {
+      return refusal;
+    }
+    Response response = requireNonNull(machine).executeNewCommand(command, speculative, nowMs);
+    return response instanceof Response.Refused refused
+        ? gate.announceRefusal(command, refused)
+        : response;
   }
 
   private static @Nullable Attempt findAttempt(StreamState stream, Command command) {

@@ -416,7 +416,7 @@ final class WorkflowStreams implements AutoCloseable {
     switch (outcome) {
       case COMPLETED -> commitAttempt(attempt);
       case FAILED -> abortAttempt(attempt);
-      case RUNNING, UNKNOWN -> {}
+      case RUNNING, UNKNOWN, LOST -> {}
     }
   }
 

@@ -36,13 +36,16 @@ final class RequestFields {
     }
   }
 
-  private static void checkAttemptCommand(Command.AttemptCommand command) {
-    AttemptId attempt = command.attempt();
+  private static void checkAttemptId(AttemptId attempt) {
     checkPresent("attempt", attempt);
     checkText("stream", attempt.stream());
     checkText("producer", attempt.producer());
     checkPresent("epoch", attempt.epoch());
     checkText("writer", attempt.writer());
+  }
+
+  private static void checkAttemptCommand(Command.AttemptCommand command) {
+    checkAttemptId(command.attempt());
     if (command instanceof Command.Append append) {
       checkPresent("records", append.records());
     } else if (command instanceof Command.Open open) {
@@ -110,6 +113,12 @@ final class RequestFields {
     if (query instanceof Query.ReadStaged read) {
       checkText("producer", read.producer());
       checkPresent("epoch", read.epoch());
+    } else if (query instanceof Query.NotifyResolver notification) {
+      checkText("reference", notification.reference());
+      AttemptId attempt = notification.attempt();
+      if (attempt != null) {
+        checkAttemptId(attempt);
+      }
     } else if (query instanceof Query.ListAttempts list) {
       checkText("name", list.name());
     } else if (query instanceof Query.ListStreams list) {

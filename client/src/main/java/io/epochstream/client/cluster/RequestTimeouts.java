@@ -1,6 +1,7 @@
 package io.epochstream.client.cluster;
 
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
@@ -97,6 +98,13 @@ final class RequestTimeouts {
     PendingRequest oldest = requests.getFirst();
     long hash = pipeline.getRoutingHash();
     long waitNanos = nowNanos - oldest.startNanos;
+    if (oldest.buildRequest() instanceof Query.AwaitResolverRequests
+        && waitNanos > RoutingChannel.TICK_NANOS) {
+      // The leader holds this request. It counts as barely late, so that an election is noticed.
+      waitNanos =
+          Math.max(
+              RoutingChannel.TICK_NANOS, waitNanos - Query.AwaitResolverRequests.TIMEOUT.toNanos());
+    }
     delayLog.reportWait(
         nowNanos,
         waitNanos,

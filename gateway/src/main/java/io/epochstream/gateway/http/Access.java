@@ -54,6 +54,12 @@ public record Access(Action action, String stream, boolean isPrefix) {
     if (request instanceof Command.RenewTtl renewal) {
       return new Access(Action.READ, renewal.stream());
     }
+    if (request instanceof Query.NotifyResolver notification) {
+      return new Access(Action.WRITE, notification.stream());
+    }
+    if (request instanceof Query.ReportRunning report) {
+      return new Access(Action.ADMIN, report.stream());
+    }
     if (request instanceof Query.StreamQuery query) {
       return new Access(Action.READ, query.stream());
     }

@@ -42,6 +42,7 @@ final class AttemptCommandParser {
           "chainStartedAtMs",
           "recordCount",
           "close",
+          "ordered",
           "operations");
 
   private static final JsonFactory FACTORY = new JsonFactory();
@@ -51,12 +52,7 @@ final class AttemptCommandParser {
   /** Returns the command. An append's records are JSON text until {@link #decodeRecords}. */
   static Command.AttemptCommand parseCommand(String operation, JsonFields fields) {
     checkIgnoredFields(operation, fields);
-    AttemptId attempt =
-        new AttemptId(
-            fields.getString("stream"),
-            fields.getString("producer", AttemptId.DEFAULT_PRODUCER),
-            parseEpoch(fields),
-            fields.getString("writer"));
+    AttemptId attempt = parseAttemptId(fields);
     return switch (operation) {
       case "open" ->
           new Command.Open(
@@ -73,7 +69,11 @@ final class AttemptCommandParser {
       case "append" ->
           new Command.Append(attempt, fields.getInteger("sequence"), fields.getRecords());
       case "prepare" ->
-          new Command.Prepare(attempt, fields.getInteger("recordCount"), fields.getFlag("close"));
+          new Command.Prepare(
+              attempt,
+              fields.getInteger("recordCount"),
+              fields.getFlag("close"),
+              fields.getFlag("ordered"));
       case "commit" -> new Command.Commit(attempt);
       case "abort" ->
           new Command.Abort(
@@ -84,6 +84,14 @@ final class AttemptCommandParser {
           throw RefusalException.invalidRequest(
               "op is \"%s\", expected one of %s", operation, OPERATION_NAMES);
     };
+  }
+
+  static AttemptId parseAttemptId(JsonFields fields) {
+    return new AttemptId(
+        fields.getString("stream"),
+        fields.getString("producer", AttemptId.DEFAULT_PRODUCER),
+        parseEpoch(fields),
+        fields.getString("writer"));
   }
 
   /** Refuses a field that a success would appear to acknowledge, although it had no effect. */

@@ -92,6 +92,8 @@ public final class HttpGateway {
     putRoute(HttpMethod.POST, "/v1/attempts/batch", attempts::executeBatch);
     putRoute(HttpMethod.GET, "/v1/attempts", AdminEndpoint::listAttempts);
     putRoute(HttpMethod.GET, "/v1/attempts/records", AttemptRecordsEndpoint::readRecords);
+    putRoute(HttpMethod.POST, "/v1/resolver/resolve", ResolverEndpoint::requestResolution);
+    putRoute(HttpMethod.POST, "/v1/resolver/locate", ResolverEndpoint::locateStream);
     putRoute(HttpMethod.GET, "/v1/streams", AdminEndpoint::listStreams);
     putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
     putRoute(HttpMethod.POST, "/v1/streams/close", AdminEndpoint::closeStream);

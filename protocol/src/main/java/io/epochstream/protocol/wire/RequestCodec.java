@@ -53,6 +53,7 @@ public final class RequestCodec {
   private static final int SUPERSEDE = 22;
   private static final int SEED = 23;
   private static final int REDIRECT = 24;
+  private static final int ORDERED_PREPARE = 30;
   private static final int DESCRIBE = 64;
   private static final int READ = 65;
   private static final int READ_STAGED = 66;
@@ -62,6 +63,9 @@ public final class RequestCodec {
   private static final int LIST_STREAMS = 68;
   private static final int LIST_TAILED = 69;
   private static final int LIST_COMMITS = 80;
+  private static final int NOTIFY_RESOLVER = 90;
+  private static final int REPORT_RUNNING = 91;
+  private static final int AWAIT_RESOLVER_REQUESTS = 92;
 
   private static final List<SeedPolicy> SEED_POLICIES = List.of(SeedPolicy.values());
 
@@ -135,7 +139,7 @@ public final class RequestCodec {
         writeVarLong(output, open.chainStartedAtMs());
       }
     } else if (command instanceof Command.Prepare prepare) {
-      output.writeByte(PREPARE);
+      output.writeByte(prepare.ordered() ? ORDERED_PREPARE : PREPARE);
       attemptWriter.accept(output, prepare.attempt());
       writeVarLong(output, prepare.recordCount());
       output.writeBoolean(prepare.close());
@@ -235,9 +239,12 @@ public final class RequestCodec {
               readString(input),
               tag == OPEN ? SeedPolicy.NONE : readSeedPolicy(input),
               tag == OPEN ? 0 : readVarLong(input));
-      case PREPARE ->
+      case PREPARE, ORDERED_PREPARE ->
           new Command.Prepare(
-              attemptReader.readAttempt(input), readVarLong(input), readBoolean(input));
+              attemptReader.readAttempt(input),
+              readVarLong(input),
+              readBoolean(input),
+              tag == ORDERED_PREPARE);
       case COMMIT -> new Command.Commit(attemptReader.readAttempt(input));
       case ABORT -> new Command.Abort(attemptReader.readAttempt(input), readVarLong(input));
       case ABORT_WITH_TYPE ->
@@ -291,6 +298,12 @@ public final class RequestCodec {
       writeString(output, list.stream());
       writeVarLong(output, list.incarnation());
       writeVarLong(output, list.offset());
+    } else if (query instanceof Query.NotifyResolver notification) {
+      ResolverCodec.writeNotification(output.writeByte(NOTIFY_RESOLVER), notification);
+    } else if (query instanceof Query.ReportRunning report) {
+      ResolverCodec.writeReport(output.writeByte(REPORT_RUNNING), report);
+    } else if (query instanceof Query.AwaitResolverRequests wait) {
+      ResolverCodec.writeWait(output.writeByte(AWAIT_RESOLVER_REQUESTS), wait);
     } else if (query instanceof Query.DescribeAwaited describe) {
       output.writeByte(DESCRIBE_AWAITED);
       writeString(output, describe.stream());
@@ -345,6 +358,9 @@ public final class RequestCodec {
       case DESCRIBE -> new Query.Describe(readString(input), readVarLong(input));
       case LIST_COMMITS ->
           new Query.ListCommits(readString(input), readVarLong(input), readVarLong(input));
+      case NOTIFY_RESOLVER -> ResolverCodec.readNotification(input);
+      case REPORT_RUNNING -> ResolverCodec.readReport(input);
+      case AWAIT_RESOLVER_REQUESTS -> ResolverCodec.readWait(input);
       case DESCRIBE_AWAITED -> new Query.DescribeAwaited(readString(input), readVarLong(input));
       case READ ->
           new Query.Read(

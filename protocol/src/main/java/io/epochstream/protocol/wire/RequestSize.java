@@ -60,6 +60,13 @@ public final class RequestSize {
       return estimateBytes(close.stream()) + estimateBytes(close.reason());
     } else if (request instanceof Command command) {
       return estimateBytes(command.stream());
+    } else if (request instanceof Query.NotifyResolver notification) {
+      AttemptId attempt = notification.attempt();
+      return estimateBytes(notification.stream())
+          + estimateBytes(notification.reference())
+          + (attempt == null ? 0 : estimateNameBytes(attempt));
+    } else if (request instanceof Query.ReportRunning report) {
+      return estimateNameBytes(report.attempt());
     } else if (request instanceof Query.ReadStaged read) {
       return estimateBytes(read.stream()) + estimateBytes(read.producer());
     } else if (request instanceof Query.StreamQuery query) {

@@ -41,6 +41,8 @@ public final class ResponseCodec {
   private static final int ABSENT = 14;
   private static final int COMMIT_PAGE = 20;
   private static final int SUPERSEDED = 21;
+  private static final int NOTIFIED = 30;
+  private static final int RESOLVER_REQUESTS = 31;
 
   private ResponseCodec() {}
 
@@ -94,6 +96,10 @@ public final class ResponseCodec {
       output.writeByte(STREAM_PAGE);
       writeList(output, page.streams(), ValueCodec::writeStreamInfo);
       writeOptional(output, page.next(), ValueCodec::writeScanCursor);
+    } else if (response instanceof Response.Notified notified) {
+      output.writeByte(NOTIFIED).writeBoolean(notified.isResolverConnected());
+    } else if (response instanceof Response.ResolverRequests page) {
+      ResolverCodec.writePage(output.writeByte(RESOLVER_REQUESTS), page);
     } else if (response instanceof Response.NotLeader notLeader) {
       output.writeByte(NOT_LEADER);
       output.writeBoolean(notLeader.maybeApplied());
@@ -136,6 +142,8 @@ public final class ResponseCodec {
           new Response.StreamPage(
               readList(input, ValueCodec::readStreamInfo),
               readOptional(input, ValueCodec::readScanCursor));
+      case NOTIFIED -> new Response.Notified(readBoolean(input));
+      case RESOLVER_REQUESTS -> ResolverCodec.readPage(input);
       case NOT_LEADER -> new Response.NotLeader(readBoolean(input));
       case REFUSED ->
           new Response.Refused(

@@ -7,6 +7,7 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
@@ -82,6 +83,12 @@ public final class ResponseSize {
     } else if (response instanceof Response.CommitPage page) {
       for (CommitInfo commit : page.commits()) {
         sizeBytes += ITEM_OVERHEAD_BYTES + commit.producer().length();
+      }
+    } else if (response instanceof Response.ResolverRequests page) {
+      for (ResolverRequest request : page.requests()) {
+        // A request about an attempt has both strings twice.
+        sizeBytes +=
+            2L * (ITEM_OVERHEAD_BYTES + request.stream().length() + request.reference().length());
       }
     } else if (response instanceof Response.StreamPage page) {
       for (StreamInfo stream : page.streams()) {

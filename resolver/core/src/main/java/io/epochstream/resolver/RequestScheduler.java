@@ -78,7 +78,12 @@ final class RequestScheduler {
     }
 
     private long getDelayNanos() {
-      return Math.max(totalPacer.getDelayNanos(), polling ? pollingPacer.getDelayNanos() : 0);
+      if (polling) {
+        return Math.max(totalPacer.getDelayNanos(), pollingPacer.getDelayNanos());
+      }
+      // A single task goes ahead of the polls, which are delayed in its place.
+      long advanceNanos = tasks.size() == 1 ? totalPacer.intervalNanos : 0;
+      return Math.max(0, totalPacer.getDelayNanos() - advanceNanos);
     }
 
     private void chargeRequests(long requestCount) {

@@ -36,6 +36,8 @@ final class ResolverScans {
   private static final int PAGE_SIZE = 500;
   private static final int TAILED_PAGE_SIZE = 256;
 
+  private static final int WAITING_WRITER_WEIGHT = 128;
+
   /** For prepared attempts and ended workflows, which most often need the resolver. */
   private static final int URGENT_WEIGHT = 32;
 
@@ -182,6 +184,13 @@ final class ResolverScans {
   }
 
   private void startCommonScans(Duration openAttemptInterval) {
+    RequestHandler handler =
+        new RequestHandler(
+            source,
+            share.hashes(),
+            createRequests(WAITING_WRITER_WEIGHT, /* polling= */ false),
+            createRequests(BACKGROUND_WEIGHT, /* polling= */ true));
+    new RequestListener(client, handler::handleRequest, this::isStopped).start();
     startAttemptScan(
         URGENT_WEIGHT,
         cursor -> new Query.ListAttempts(cursor, false, true, minIdleMs, PAGE_SIZE),

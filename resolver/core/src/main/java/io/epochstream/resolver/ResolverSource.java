@@ -1,8 +1,11 @@
 package io.epochstream.resolver;
 
+import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ResolverRequest;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An {@link OutcomeSource} with which resolvers divide their work, and find ended workflows without
@@ -48,6 +51,25 @@ public interface ResolverSource extends OutcomeSource {
    */
   default boolean createStreamIfEnded(String stream) {
     return false;
+  }
+
+  /** Like {@link #getOutcome}, for an attempt that a writer is waiting for. May block. */
+  default Outcome getRequestedOutcome(AttemptInfo attempt, ResolverRequest.Reason reason) {
+    return getOutcome(attempt);
+  }
+
+  /**
+   * Seeds or redirects the generations that the run of {@code reference} needs in order to open
+   * {@code generation}. It is called again for as long as a writer waits. May block.
+   */
+  default void seedGeneration(String generation, String reference) {}
+
+  /**
+   * Returns the stream that the ended run of {@code reference} wrote to when it opened {@code
+   * generation}, if the resolver should now check whether that stream has ended. May block.
+   */
+  default Optional<String> findStreamOfEndedRun(String generation, String reference) {
+    return Optional.of(generation);
   }
 
   /**

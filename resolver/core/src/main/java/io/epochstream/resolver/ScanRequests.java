@@ -29,7 +29,7 @@ final class ScanRequests {
     this.engine = engine;
     this.clusterQueue = clusterQueue;
     this.engineQueue = engineQueue;
-    admin = new StreamAdmin(clusterQueue, client.getChannel());
+    admin = new StreamAdmin(clusterQueue, loop, client.getChannel());
     delivery =
         new OutcomeDelivery(
             loop, admin, engine, engineQueue, client.getOutcomeDelivery().getLimiter());

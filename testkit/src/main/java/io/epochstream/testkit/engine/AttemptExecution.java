@@ -86,6 +86,7 @@ final class AttemptExecution implements AttemptListener {
         .writer(Payloads.formatWriter(start.writer()))
         .concurrentTasks(start.concurrentTasks())
         .singleProducer(!step.workflow.steps.hasChildren())
+        .ordered(context.isOrderedByResolver.test(start.stream()))
         .build();
   }
 

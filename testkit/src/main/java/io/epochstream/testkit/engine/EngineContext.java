@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** The state that all workflows of one engine share. */
 final class EngineContext {
@@ -47,6 +48,9 @@ final class EngineContext {
   private final ArrayDeque<EndedAttempt> endedAttempts = new ArrayDeque<>();
   private final List<Runnable> idleCallbacks = new ArrayList<>();
   private long unfinishedStepCount;
+
+  /** Selects the streams whose writers ask no engine. By default, both kinds of writer run. */
+  Predicate<String> isOrderedByResolver = stream -> stream.hashCode() % 2 == 0;
 
   EngineContext(
       EventLoop loop,

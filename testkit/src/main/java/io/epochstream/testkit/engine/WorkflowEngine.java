@@ -68,10 +68,12 @@ public final class WorkflowEngine implements OutcomeSource, AutoCloseable {
 
   /**
    * Replaces the engine's one resolver by one in each available worker, as the Temporal plugin runs
-   * them. {@code group} must be unique to this engine.
+   * them. Like that plugin, all writers then leave their predecessors to the resolvers. {@code
+   * group} must be unique to this engine.
    */
   public void startWorkerResolvers(String group, ResolverOptions options) {
     resolver.close();
+    context.isOrderedByResolver = stream -> true;
     var source = new EngineResolverSource(group, this, streams.keySet(), context.endedWorkflows);
     context.workers.startResolvers(client -> Resolver.start(client, options, source));
   }

@@ -239,7 +239,7 @@ final class ResolverGroupFixture implements AutoCloseable {
     cluster.runFor(Duration.ofSeconds(seconds));
   }
 
-  private static AttemptId getAttemptId(String stream) {
+  static AttemptId getAttemptId(String stream) {
     return new AttemptId(stream, AttemptId.DEFAULT_PRODUCER, new Epoch(1, 1, 1), "writer");
   }
 

@@ -120,7 +120,9 @@ public record RunScope(
         header != null && header.detached);
   }
 
-  /** Returns the header as it was written. That of a child with its own stream has no generation. */
+  /**
+   * Returns the header as it was written. That of a child with its own stream has no generation.
+   */
   public static Optional<RunScope> fromHeader(Map<String, Payload> header) {
     return Optional.ofNullable(header.get(HEADER_NAME))
         .flatMap(HeaderValues::decodeValue)
@@ -181,7 +183,8 @@ public record RunScope(
 
   public Payload toActivityHeader(boolean isDetached) {
     ObjectNode fields = toJson();
-    return HeaderValues.encodeValue((isDetached ? fields.put("detached", true) : fields).toString());
+    return HeaderValues.encodeValue(
+        (isDetached ? fields.put("detached", true) : fields).toString());
   }
 
   public Payload toContinueAsNewHeader() {

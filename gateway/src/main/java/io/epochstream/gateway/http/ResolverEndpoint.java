@@ -1,0 +1,42 @@
+package io.epochstream.gateway.http;
+
+import io.epochstream.client.GenerationLocator;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.ResolverRequest.Reason;
+import io.epochstream.protocol.Response;
+import java.util.List;
+import java.util.Map;
+
+/** Serves {@code POST /v1/resolver/*}, with which a writer asks a resolver to act. */
+final class ResolverEndpoint {
+  private ResolverEndpoint() {}
+
+  static void requestResolution(HttpExchange exchange) {
+    JsonFields fields =
+        JsonBody.parseObject(
+            exchange.getRequest().getBody(),
+            List.of("stream", "producer", "epoch", "writer", "reported", "reference"));
+    Query query =
+        fields.hasField("epoch") || fields.hasField("writer")
+            ? Query.NotifyResolver.createForAttempt(
+                AttemptCommandParser.parseAttemptId(fields), fields.getFlag("reported"))
+            : new Query.NotifyResolver(
+                Reason.RUN_ENDED, fields.getString("stream"), fields.getString("reference"), null);
+    exchange.forwardRequest(
+        query, Response.Notified.class, notified -> exchange.sendJson(200, Map.of()));
+  }
+
+  static void locateStream(HttpExchange exchange) {
+    JsonFields fields =
+        JsonBody.parseObject(
+            exchange.getRequest().getBody(), List.of("stream", "seed", "reference"));
+    new GenerationLocator(
+            exchange::forwardRequest,
+            fields.getString("stream"),
+            AttemptCommandParser.parseSeedPolicy(fields),
+            fields.getString("reference"),
+            stream -> exchange.sendJson(200, Map.of("stream", stream)),
+            exchange::sendRefusal)
+        .start();
+  }
+}
