@@ -77,6 +77,7 @@ that a later one has replaced in whole or in part.
 | [cut-link](cut-link.md) | End a tail whose leader has not answered for 2 s |
 | [replica-tails](replica-tails.md) | Serve tails from the node's own replica, after a read index |
 | [cold-staged-reads](cold-staged-reads.md) | Read one attempt of an evicted stream without loading the stream |
+| [provisional-resume](provisional-resume.md) | Let a resuming reader state which provisional records it holds |
 
 ## Clients
 

@@ -3,7 +3,7 @@ export type EventFields = Partial<Record<"event" | "data" | "id", string>>;
 
 /**
  * Parses the subset of server-sent events that nodes write: line feeds and one `data` line per event.
- * `eventsource-parser` 3 drops an id without data, which is the only resume point of `offset=now`.
+ * `eventsource-parser` 3 drops an id without data, which is the first resume point of a read.
  */
 export class EventParser {
   readonly #decoder = new TextDecoder();

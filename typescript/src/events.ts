@@ -14,13 +14,19 @@ export interface PreparedAttempt extends AttemptId {
   reference: string;
 }
 
+interface Records<T> {
+  records: T[];
+  /** The stored records of a text stream, only if one of them is not UTF-8 by itself. */
+  bytes?: Uint8Array[];
+}
+
 /**
  * An event of `GET /v1/events`. `stream` is the name that the read requested. Pass `id` as `lastEventId` to resume
  * after the event, on any node.
  */
 export type StreamEvent<T = unknown> = { stream: string; id: string } & (
-  | ({ type: "records"; offset: number; records: T[]; generation?: string } & AttemptId)
-  | ({ type: "provisional"; sequence: number; records: T[] } & AttemptId)
+  | ({ type: "records"; offset: number; generation?: string } & Records<T> & AttemptId)
+  | ({ type: "provisional"; sequence: number } & Records<T> & AttemptId)
   | ({ type: "commit"; offset: number; recordCount: number } & AttemptId)
   | ({ type: "withdraw" } & AttemptId)
   | { type: "reset" }

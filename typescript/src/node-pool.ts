@@ -261,7 +261,10 @@ export function createStreamPath(stream: string): string {
       `the stream name "${stream}" is a dot segment, which fetch removes from a URL's path`,
     );
   }
-  return `/v1/stream/${encodeURIComponent(stream)}`;
+  // Some proxies refuse %2F, and most merge or remove an empty or a dot segment.
+  const segments = stream.split("/");
+  const separator = segments.some((segment) => /^\.{0,2}$/.test(segment)) ? "%2F" : "/";
+  return `/v1/stream/${segments.map(encodeURIComponent).join(separator)}`;
 }
 
 export function createQuery<Name extends string>(

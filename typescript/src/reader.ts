@@ -4,12 +4,14 @@ import type { StreamEvent } from "./events.js";
 import { fetchHedged, type HedgedRequest } from "./hedged-fetch.js";
 import { type NumberParser, parseJson } from "./json.js";
 import { createHeaders, createQuery, type NodePool, type Target, waitForBackoff } from "./node-pool.js";
+import { ProvisionalPosition } from "./provisional-position.js";
 import {
   createTimeouts,
   getResponseTimeoutMs,
   HEDGE_DELAYS_MS,
   type ReaderTimeouts,
 } from "./reader-timeouts.js";
+import { TextJoiner } from "./text-joiner.js";
 
 export interface ReadOptions {
   /** Default: `committed`. */
@@ -38,6 +40,7 @@ export interface ReadOptions {
 }
 
 const READ_GRACE_MS = 50;
+const PREAMBLE_EVENTS = new Set<string | undefined>(["start", "reset", "generation"]);
 
 export async function* readEvents<T>(
   pool: NodePool,
@@ -48,6 +51,9 @@ export async function* readEvents<T>(
   const timeouts = createTimeouts(options.idleTimeoutMs);
   const query = createEventsQuery(streams, options, timeouts);
   const openStreams = new Set(streams);
+  const textJoiner = new TextJoiner();
+  const position =
+    options.view === "provisional" ? new ProvisionalPosition(options.lastEventId ? streams : []) : undefined;
   let error: EpochStreamError | undefined;
   let failureCount = 0;
   let failedUrl: string | undefined;
@@ -65,6 +71,9 @@ export async function* readEvents<T>(
         target.url === failedUrl,
       );
       const hedge = { hedgeUrl: pool.getNextUrl(), hedgeDelayMs: HEDGE_DELAYS_MS[failureCount] };
+      if (query.get("lastEventId")) {
+        position?.updateQuery(query);
+      }
       const request = { target, ...hedge, path: `/v1/events?${query}`, headers };
       let lastEventType: string | undefined;
       for await (const fields of fetchEvents(request, { ...timeouts, responseTimeoutMs }, signal)) {
@@ -82,14 +91,16 @@ export async function* readEvents<T>(
           query.set("lastEventId", fields.id);
         }
         // A response's initial id is not progress: a node that fails after sending it needs backoff.
-        if (fields.id === undefined || (fields.data !== undefined && fields.event !== "reset")) {
+        if (fields.id === undefined || (fields.data !== undefined && !PREAMBLE_EVENTS.has(fields.event))) {
           failureCount = 0;
         }
-        if (fields.data !== undefined) {
+        if (fields.data !== undefined && fields.event !== "start") {
           isParsing = true;
           const data = parseJson(fields.data, options.parseNumber) as object;
           isParsing = false;
           const event = { ...data, type: fields.event, id: fields.id } as StreamEvent<T>;
+          textJoiner.joinText(event);
+          position?.applyEvent(event);
           yield event;
           if (event.type === "end" && openStreams.delete(event.stream) && openStreams.size === 0) {
             return;

@@ -172,6 +172,7 @@ describe("the reader", () => {
     proxy.closeConnections();
     await appendRecords(writer, ["b"]);
     await expect.poll(() => reader.state.getRecords()).toEqual(["a", "b"]);
+    expect(reader.events.map((event) => event.records)).toEqual([["a"], ["b"]]);
     await commitAttempt(writer, { close: true });
     expect(await reader.finished).toEqual(["a", "b"]);
   });

@@ -65,7 +65,7 @@ test("a reader does not take the proxy's timeout for the end of the stream", asy
   const reader = startReader(new EpochStreamClient({ urls: proxyUrl }), "nginx/timeout", {
     view: "provisional",
   });
-  await expect.poll(() => reader.events.map((event) => event.type)).toContain("reset");
+  await expect.poll(() => reader.retryErrors).not.toEqual([]);
   await appendRecords(writer, ["after"]);
   await commitAttempt(writer, { close: true });
   expect(await reader.finished).toEqual(["before", "after"]);

@@ -3,7 +3,8 @@ import { createServer } from "node:http";
 import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 
-const PROVISIONAL = 'event: provisional\ndata: {"stream":"s","records":[1]}\nid: 0\n\n';
+const PROVISIONAL =
+  'event: provisional\ndata: {"stream":"s","producer":"p","epoch":[0,1,1],"sequence":0,"records":[1]}\nid: 0\n\n';
 const END = 'event: end\ndata: {"stream":"s"}\nid: 1\n\n';
 
 beforeEach(() => {
