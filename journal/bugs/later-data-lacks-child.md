@@ -1,6 +1,6 @@
 # Keeping the later data leaves a split's child without a copy
 
-**Open.** Two independent model-run tests followed the manual's [procedure](../../docs/backup-and-upgrade.md#nodes-that-joined-after-the-backup)
+**Open.** Two independent model-run tests followed the manual's [procedure](../../docs/backup-and-upgrade.md#restore-a-backup)
 on real processes, and ended with unready nodes. The simulator shows two causes. No fix was tried.
 
 | Placement before the restore | Result | Seeds |

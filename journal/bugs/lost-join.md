@@ -15,7 +15,7 @@ lower id is down until an operator removes it.
 a few ancestors in the relay tree.
 
 **Not covered.** Two recoveries from one backup use the same block. A restore of all voters forces nothing, so its later nodes must
-still be [emptied](../../docs/backup-and-upgrade.md#nodes-that-joined-after-the-backup).
+still be [emptied](../../docs/backup-and-upgrade.md#restore-a-backup).
 
 **Test.** `LostMembershipTest` and `PlannerTest.eachForcedRecoveryStartsABlockOfNodeIds`. On real processes, the two nodes had ids 4 and
 4 before the fix, and 4 and 20001 after it.

@@ -8,6 +8,6 @@
 **Cause.** A start restamps the store before the log. `findStoredStamp` reads only
 the log, so a relocation drops the store's stamp.
 
-**Fix.** Open. Complete one start before relocating again. Not tried: open the store and the log before relocating, or refuse if their stamps differ.
+**Fix.** `cluster restore`, which replaced the command, changes no stamp: a directory keeps the stamp of its first cluster. See [restore](../restore.md).
 
-**Test.** `ClusterRelocationTest.relocationAfterAFailedFirstStartKeepsTheDirectoryUsable` is expected to fail.
+**Tests.** The two cases of `ClusterRestoreTest` with a failed start.

@@ -5,7 +5,7 @@ unavailable with one replica, and 4 of 14 with three.
 
 **Cause.** Only the process that the founder has enlisted may create shards, but `ClusterFounder` counted its node forever.
 
-**Fix.** Just before the founding, the founder sends `ConfirmEnlistment` to each node, 64 at a time. It drops those that have stopped or
+**First fix.** Just before the founding, the founder sends `ConfirmEnlistment` to each node, 64 at a time. It drops those that have stopped or
 restarted, and waits until enough have enlisted again. That also drops the old address of a node whose `--advertise` was corrected.
 
 **Regression.** A second independent model-run test gave a node a wrong `--advertise`. It enlisted and was dropped in a loop, and no message
@@ -19,7 +19,11 @@ second request after a timeout, have not been tried; both can lengthen the time 
 
 **Cost.** One request per node. A running node that does not answer within 10 s is dropped too, and enlists again within about 30 s.
 
-**Left open.** Nodes that stop after their confirmation, and before they have stored the first map, cannot be told from emptied ones.
-That file, with a single-use permission that each node must obtain from the founder's process, could cover them; it has not been tried.
+**Final fix.** The confirmation left two bugs: a node that stopped just after it still created nothing, and its timeout dropped running nodes. It is gone.
+Once there are enough candidates, the founder proposes its cluster id in its replies. A node stores that id, returns it, and only then counts. That is
+the file which the first fix rejected. The objection was wrong: a copy of the directory from just after the first start has the same empty shards, and the node now writes its
+`inode` file with the enlistment, so both copies are detected alike. The founder still probes each address once, for 60 s, to catch a wrong `--advertise`.
 
-**Tests.** `FoundingRestartTest`, in which `nodeThatStopsAfterItsConfirmationCreatesItsShards` and `nodeThatConfirmsAfterElevenSecondsStaysEnlisted` are expected failures.
+A flag in the controller that a shard has started would also work. It costs a controller commit before a new cluster's first write, and a state in every descriptor.
+
+**Tests.** `FoundingRestartTest`.

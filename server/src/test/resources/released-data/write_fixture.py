@@ -3,10 +3,10 @@
 
 Usage: write_fixture.py EPOCHSTREAM_COMMAND OUTPUT_ZIP
 
-0.1.0.zip was written by bin/epochstream of commit 6dd22e6, and 0.2.0.zip by that of 9d0ad17a. An
-archive holds the data directories of three nodes. The streams under stored/ were written before a
-graceful stop, so they are in the store. The same streams under logged/ were written just before
-SIGKILL, so they are only in the log.
+0.1.0.zip was written by bin/epochstream of commit 6dd22e6, 0.2.0.zip by that of 9d0ad17a, and
+0.3.0.zip by that of fc6977f6. An archive holds the data directories of three nodes. The streams
+under stored/ were written before a graceful stop, so they are in the store. The same streams under
+logged/ were written just before SIGKILL, so they are only in the log.
 positions.json has an offset token and an event id that readers received for each prefix.
 """
 

@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
     description = "Create and administer a cluster.",
     subcommands = {
       ClusterInitCommand.class,
-      ClusterRelocateCommand.class,
+      ClusterRestoreCommand.class,
       ClusterSalvageCommand.class
     })
 final class ClusterCommand {

@@ -3,96 +3,66 @@ package io.epochstream.controller;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.net.HostAndPort;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
+import io.epochstream.controller.network.Enlistment;
 import io.epochstream.protocol.NodeInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Collects the first nodes of a new cluster, on the one node that an operator has initialized.
  * Owned by one loop.
+ *
+ * <p>A node that asks to join is a <em>candidate</em> once the founder has reached its address.
+ * When there are enough candidates, the founder proposes its cluster id to each that asks again. A
+ * node that has stored that id as its {@link Enlistment} is a founding member. So a node that
+ * stopped earlier is left out, and one that stops later creates its shards after its restart. No
+ * timeout removes a node.
  */
 public final class ClusterFounder implements ControlSession.RequestHandler {
   /** The first map spreads along a tree, in which each node sends it to this many others. */
   private static final int FAN_OUT = 64;
 
-  private static final int MAX_CONCURRENT_CONFIRMATIONS = 64;
+  /** Long, because a founder may be busy with the TLS handshakes of all nodes. */
+  private static final long PROBE_TIMEOUT_NANOS = 60_000_000_000L;
 
+  private final ControlClient client;
+  private final String clusterId;
   private final int nodeCount;
   private final int replicationFactor;
-  private final List<NodeInfo> nodes = new ArrayList<>();
-  private final Map<HostAndPort, Integer> indexesByAddress = new HashMap<>();
-  private final ListMultimap<String, NodeInfo> nodesByMachine = ArrayListMultimap.create();
+  private final NodeList candidates = new NodeList();
+  private final NodeList members = new NodeList();
+  private final Set<HostAndPort> probedAddresses = new HashSet<>();
 
-  /** Names a node that the latest {@link #confirmNodes} removed, or is empty. */
-  private String confirmationFailure = "";
+  /** Names the latest address that the founder could not reach, or is empty. */
+  private String probeFailure = "";
 
   /** Enlists nodes until there are {@code nodeCount} on {@code replicationFactor} machines. */
-  public ClusterFounder(NodeInfo founder, int nodeCount, int replicationFactor) {
+  public ClusterFounder(
+      ControlClient client,
+      String clusterId,
+      NodeInfo founder,
+      int nodeCount,
+      int replicationFactor) {
+    this.client = client;
+    this.clusterId = clusterId;
     this.nodeCount = nodeCount;
     this.replicationFactor = replicationFactor;
-    addCandidate(founder);
+    candidates.addNode(founder);
+    members.addNode(founder);
   }
 
-  /**
-   * Passes the nodes, numbered from the founder as 1, to {@code callback}, or an empty list if
-   * there are too few. It first removes each node that has stopped or restarted since its
-   * enlistment, because only the enlisted process creates that node's shards. Calls must not
-   * overlap.
-   */
-  public void confirmNodes(ControlClient client, Consumer<List<NodeInfo>> callback) {
-    if (hasEnoughNodes()) {
-      confirmBatch(client, 1, new ArrayList<>(nodes.subList(0, 1)), callback);
-    } else {
-      callback.accept(List.of());
-    }
-  }
-
-  private void confirmBatch(
-      ControlClient client,
-      int startIndex,
-      List<NodeInfo> confirmedNodes,
-      Consumer<List<NodeInfo>> callback) {
-    if (startIndex == nodes.size()) {
-      List<NodeInfo> enlistedNodes = List.copyOf(nodes);
-      nodes.clear();
-      indexesByAddress.clear();
-      nodesByMachine.clear();
-      confirmedNodes.forEach(this::addCandidate);
-      confirmationFailure =
-          enlistedNodes.stream()
-              .map(NodeInfo::address)
-              .filter(address -> !indexesByAddress.containsKey(address))
-              .findFirst()
-              .map(
-                  address ->
-                      "; "
-                          + address
-                          + " failed the last confirmation: it had stopped, or the initialized node cannot reach that address")
-              .orElse("");
-      callback.accept(hasEnoughNodes() ? List.copyOf(nodes) : List.of());
-      return;
-    }
-    int endIndex = Math.min(nodes.size(), startIndex + MAX_CONCURRENT_CONFIRMATIONS);
-    List<NodeInfo> batch = List.copyOf(nodes.subList(startIndex, endIndex));
-    client.sendToAll(
-        batch,
-        node -> new ControlMessage.ConfirmEnlistment(),
-        replies -> {
-          batch.stream()
-              .filter(node -> replies.get(node.id()) instanceof ControlMessage.Accepted)
-              .forEach(confirmedNodes::add);
-          confirmBatch(client, endIndex, confirmedNodes, callback);
-        });
-  }
-
-  private boolean hasEnoughNodes() {
-    return nodes.size() >= nodeCount && nodesByMachine.keySet().size() >= replicationFactor;
+  /** Returns the founding members, numbered from the founder as 1, or none if there are too few. */
+  public List<NodeInfo> listMembers() {
+    return members.isComplete() ? List.copyOf(members.nodes) : List.of();
   }
 
   /**
@@ -100,56 +70,108 @@ public final class ClusterFounder implements ControlSession.RequestHandler {
    */
   @Override
   public void handleRequest(ControlMessage request, Consumer<ControlMessage> replyCallback) {
-    if (hasEnoughNodes() || !(request instanceof ControlMessage.Join join)) {
+    if (members.isComplete() || !(request instanceof ControlMessage.Join join)) {
       replyCallback.accept(new ControlMessage.Unavailable("the cluster is being founded"));
       return;
     }
+    HostAndPort address = join.node().address();
+    if (address.equals(members.nodes.get(0).address())) {
+      replyCallback.accept(
+          new ControlMessage.Refused(
+              "the initialized node has the address " + address + "; set another --advertise"));
+    } else if (candidates.indexesByAddress.containsKey(address)) {
+      replyCallback.accept(enlistNode(join));
+    } else if (probedAddresses.add(address)) {
+      probeNode(join, replyCallback);
+    } else {
+      replyCallback.accept(new ControlMessage.Unavailable(describeProgress()));
+    }
+  }
+
+  private void probeNode(ControlMessage.Join join, Consumer<ControlMessage> replyCallback) {
+    HostAndPort address = join.node().address();
+    client.sendRequest(
+        address,
+        new ControlMessage.Identify(),
+        PROBE_TIMEOUT_NANOS,
+        reply -> {
+          probedAddresses.remove(address);
+          if (reply instanceof ControlMessage.Identified) {
+            probeFailure = "";
+            replyCallback.accept(enlistNode(join));
+          } else {
+            probeFailure =
+                "; the initialized node cannot reach " + address + ", which asked to join";
+            replyCallback.accept(new ControlMessage.Unavailable(describeProgress()));
+          }
+        });
+  }
+
+  private ControlMessage enlistNode(ControlMessage.Join join) {
     NodeInfo node = join.node();
-    if (nodesByMachine.get(node.machine()).stream()
+    if (candidates.nodesByMachine.get(node.machine()).stream()
         .anyMatch(
             other ->
                 !other.address().equals(node.address()) && !other.zone().equals(node.zone()))) {
-      replyCallback.accept(
-          new ControlMessage.Refused(
-              "another node of machine "
-                  + node.machine()
-                  + " is not in zone '"
-                  + node.zone()
-                  + "'"));
-      return;
+      return new ControlMessage.Refused(
+          "another node of machine %s is not in zone '%s'".formatted(node.machine(), node.zone()));
     }
-    int index = addCandidate(node);
-    replyCallback.accept(
-        new ControlMessage.Enlisted(
-            describeProgress(), nodes.get((index - 1) / FAN_OUT).address()));
+    int index = candidates.addNode(node);
+    if (join.enlistedClusterId().equals(clusterId) && !members.isComplete()) {
+      members.addNode(node);
+    }
+    return new ControlMessage.Enlisted(
+        describeProgress(),
+        candidates.nodes.get((index - 1) / FAN_OUT).address(),
+        candidates.isComplete() ? clusterId : "");
   }
 
   public String describeProgress() {
-    int machineCount = nodesByMachine.keySet().size();
-    return "the new cluster has %d of %d nodes, on %d of at least %d machines%s%s"
+    NodeList counted = candidates.isComplete() ? members : candidates;
+    int machineCount = counted.nodesByMachine.keySet().size();
+    String silentCandidate =
+        candidates.nodes.stream()
+            .map(NodeInfo::address)
+            .filter(address -> !counted.indexesByAddress.containsKey(address))
+            .findFirst()
+            .map(address -> "; " + address + " has not asked again, so it may have stopped")
+            .orElse("");
+    return "the new cluster has %d of %d nodes, on %d of at least %d machines%s%s%s"
         .formatted(
-            nodes.size(),
+            counted.nodes.size(),
             nodeCount,
             machineCount,
             replicationFactor,
-            machineCount < Math.min(nodes.size(), replicationFactor)
+            machineCount < Math.min(counted.nodes.size(), replicationFactor)
                 ? "; nodes with one advertised host share a machine unless --machine differs"
                 : "",
-            confirmationFailure);
+            silentCandidate,
+            probeFailure);
   }
 
-  /** Adds {@code candidate} or replaces the node at its address, and returns its index. */
-  private int addCandidate(NodeInfo candidate) {
-    int index = indexesByAddress.computeIfAbsent(candidate.address(), unused -> nodes.size());
-    NodeInfo node =
-        new NodeInfo(index + 1, candidate.address(), candidate.machine(), candidate.zone());
-    if (index == nodes.size()) {
-      nodes.add(node);
-    } else {
-      NodeInfo replaced = nodes.set(index, node);
-      nodesByMachine.remove(replaced.machine(), replaced);
+  /** Nodes with distinct addresses, numbered from 1. */
+  private final class NodeList {
+    final List<NodeInfo> nodes = new ArrayList<>();
+    final Map<HostAndPort, Integer> indexesByAddress = new HashMap<>();
+    final ListMultimap<String, NodeInfo> nodesByMachine = ArrayListMultimap.create();
+
+    /** Adds {@code added} or replaces the node at its address, and returns its index. */
+    @CanIgnoreReturnValue
+    int addNode(NodeInfo added) {
+      int index = indexesByAddress.computeIfAbsent(added.address(), unused -> nodes.size());
+      NodeInfo node = new NodeInfo(index + 1, added.address(), added.machine(), added.zone());
+      if (index == nodes.size()) {
+        nodes.add(node);
+      } else {
+        NodeInfo replaced = nodes.set(index, node);
+        nodesByMachine.remove(replaced.machine(), replaced);
+      }
+      nodesByMachine.put(node.machine(), node);
+      return index;
     }
-    nodesByMachine.put(node.machine(), node);
-    return index;
+
+    boolean isComplete() {
+      return nodes.size() >= nodeCount && nodesByMachine.keySet().size() >= replicationFactor;
+    }
   }
 }

@@ -22,11 +22,16 @@ public record LogLoss(Cause cause, LogPosition committed) {
      * The files come from a release that could not detect a copy. They count like {@link #COPIED}
      * beside a lost log, but their suspensions stay valid, so that an upgrade awaits no dead voter.
      */
-    UPGRADED;
+    UPGRADED,
+    /**
+     * The files are the input of a declared restore, whose shards log their own loss. They may
+     * differ in age, so their suspensions prove nothing.
+     */
+    RESTORED;
 
     /** Returns whether the log is intact, but may be an old copy. */
     public boolean mayBeCopy() {
-      return this == COPIED || this == UPGRADED;
+      return this == COPIED || this == UPGRADED || this == RESTORED;
     }
   }
 }

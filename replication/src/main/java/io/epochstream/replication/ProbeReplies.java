@@ -203,7 +203,8 @@ record ProbeReplies(
             .filter(this::hasAnswered)
             .map(nodeId -> getLoss(nodeId).cause())
             .toList();
-    return causes.contains(LogLoss.Cause.COPIED) && !causes.contains(LogLoss.Cause.NONE);
+    return (causes.contains(LogLoss.Cause.COPIED) || causes.contains(LogLoss.Cause.RESTORED))
+        && !causes.contains(LogLoss.Cause.NONE);
   }
 
   /**
@@ -264,6 +265,7 @@ record ProbeReplies(
    */
   private boolean isUnsuspendedCopy(int nodeId) {
     return getLoss(nodeId).cause().mayBeCopy()
+        && getLoss(nodeId).cause() != LogLoss.Cause.RESTORED
         && !findBestReply().getQuorum().hasCommittedSuspension(nodeId);
   }
 

@@ -56,6 +56,14 @@ public interface Disk {
 
   void deleteFile(String name);
 
+  /** Durably deletes the file {@code name}, if there is one. */
+  default void deleteFileIfExists(String name) {
+    if (listFiles().contains(name)) {
+      deleteFile(name);
+      syncDirectory();
+    }
+  }
+
   void syncDirectory();
 
   long getFreeBytes();

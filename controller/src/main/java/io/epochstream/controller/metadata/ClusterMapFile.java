@@ -8,6 +8,7 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.Disk;
 import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,7 @@ public final class ClusterMapFile {
    */
   private static final long DELAY_NANOS_PER_RECORD = 5_000_000;
 
-  private final String clusterId;
-  private final int nodeId;
+  private final Function<List<MetadataRecord>, Contents> contentsFactory;
   private final ClusterMap map;
   private final Disk disk;
   private final BlockingExecutor executor;
@@ -35,10 +35,13 @@ public final class ClusterMapFile {
    * The contents of the file, with the node that wrote it.
    *
    * @param clusterId empty in a file of release 0.1.0
+   * @param stampClusterId the cluster that stamped the node's other files if that is not {@code
+   *     clusterId}, or null
    */
   public record Contents(
       @JsonSetter(nulls = Nulls.AS_EMPTY) String clusterId,
       @JsonSetter(nulls = Nulls.AS_EMPTY) int nodeId,
+      @JsonSetter(nulls = Nulls.SET) @Nullable String stampClusterId,
       List<MetadataRecord> records) {
     /** Returns null if the file is missing or damaged. */
     public static @Nullable Contents readFrom(Disk disk) {
@@ -57,14 +60,12 @@ public final class ClusterMapFile {
 
   /** Starts to save the changes of {@code map} on {@code executor}, which must be serial. */
   public ClusterMapFile(
-      String clusterId,
-      int nodeId,
+      Function<List<MetadataRecord>, Contents> contentsFactory,
       ClusterMap map,
       Disk disk,
       EventLoop loop,
       BlockingExecutor executor) {
-    this.clusterId = clusterId;
-    this.nodeId = nodeId;
+    this.contentsFactory = contentsFactory;
     this.map = map;
     this.disk = disk;
     this.executor = executor;
@@ -87,7 +88,7 @@ public final class ClusterMapFile {
     }
     dirty = false;
     savedNodeCount = map.getNodes().size();
-    Contents contents = new Contents(clusterId, nodeId, map.listRecords());
+    Contents contents = contentsFactory.apply(map.listRecords());
     executor.submit(
         Executors.callable(() -> contents.writeTo(disk), true), unused -> callback.run());
   }

@@ -38,6 +38,10 @@ public record NodeRecord(
     this(version, info, ringSlot, state, down, recovering, 0);
   }
 
+  NodeRecord withInfo(Version newVersion, NodeInfo newInfo) {
+    return new NodeRecord(newVersion, newInfo, ringSlot, state, down, recovering, removalTimeMs);
+  }
+
   public NodeRecord withRemovalTimeMs(long timeMs) {
     return new NodeRecord(version, info, ringSlot, state, down, recovering, timeMs);
   }

@@ -29,10 +29,7 @@ import java.util.function.Function;
 public final class ControlClient {
   private static final long TIMEOUT_NANOS = 2_000_000_000L;
 
-  /**
-   * The reply to a join holds the whole map, and its sender may be answering many joins. So may a
-   * founder that confirms enlistments, with many TLS handshakes at once.
-   */
+  /** The reply to a join holds the whole map, and its sender may be answering many joins. */
   private static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
 
   private static final long HEDGE_DELAY_NANOS = 500_000_000;
@@ -50,7 +47,17 @@ public final class ControlClient {
   /** Passes exactly one reply to {@code callback}, never inline. */
   public void sendRequest(
       HostAndPort address, ControlMessage request, Consumer<ControlMessage> callback) {
-    new Call(address, callback).start(request);
+    boolean carriesMap =
+        request instanceof ControlMessage.Join || request instanceof ControlMessage.RestoreState;
+    sendRequest(address, request, carriesMap ? JOIN_TIMEOUT_NANOS : TIMEOUT_NANOS, callback);
+  }
+
+  public void sendRequest(
+      HostAndPort address,
+      ControlMessage request,
+      long timeoutNanos,
+      Consumer<ControlMessage> callback) {
+    new Call(address, callback).start(request, timeoutNanos);
   }
 
   /**
@@ -193,15 +200,9 @@ public final class ControlClient {
       this.callback = callback;
     }
 
-    void start(ControlMessage request) {
+    void start(ControlMessage request, long timeoutNanos) {
       Connection connection = network.connect(address, Service.CONTROL, this);
-      Cancellable timer =
-          loop.schedule(
-              request instanceof ControlMessage.Join
-                      || request instanceof ControlMessage.ConfirmEnlistment
-                  ? JOIN_TIMEOUT_NANOS
-                  : TIMEOUT_NANOS,
-              this::onClose);
+      Cancellable timer = loop.schedule(timeoutNanos, this::onClose);
       cleanup =
           () -> {
             timer.cancel();

@@ -11,6 +11,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.placement.DiskState;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlMessage.Identified.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmIntact.class),
   @JsonSubTypes.Type(ControlMessage.Join.class),
-  @JsonSubTypes.Type(ControlMessage.ConfirmEnlistment.class),
+  @JsonSubTypes.Type(ControlMessage.RestoreState.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmMachine.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
@@ -101,12 +102,32 @@ public sealed interface ControlMessage {
   record Delta(List<MetadataRecord> records) implements ControlMessage {}
 
   /**
-   * Asks any node for an identity. The id of {@code node} is ignored. Answered by {@link Joined}.
+   * Asks any node for an identity. The id of {@code node} is ignored. Answered by {@link Joined},
+   * or by {@link Enlisted} before the founding.
+   *
+   * @param enlistedClusterId the sender's {@link Enlistment#getClusterId}
    */
-  record Join(NodeInfo node) implements ControlMessage {}
+  record Join(NodeInfo node, String enlistedClusterId) implements ControlMessage {
+    public Join(NodeInfo node) {
+      this(node, "");
+    }
+  }
 
-  /** Accepted only by a joining process that has received {@link Enlisted}. */
-  record ConfirmEnlistment() implements ControlMessage {}
+  /**
+   * The request and the reply between two nodes that await a restore.
+   *
+   * @param clusterId in a request, the sender's {@link Enlistment#getClusterId}. In a reply, the id
+   *     that the founder proposes, or empty
+   * @param records the sender's map, or empty unless the two checksums are known to differ
+   */
+  record RestoreState(
+      RestorePlan plan,
+      int nodeId,
+      String clusterId,
+      List<Integer> lostNodeIds,
+      long mapChecksum,
+      List<MetadataRecord> records)
+      implements ControlMessage {}
 
   /**
    * Accepted by the node {@code nodeId} if its {@code --machine} equals {@code machine}, and
@@ -230,8 +251,12 @@ public sealed interface ControlMessage {
   /**
    * The joining node will be a founding member of a cluster that does not exist yet. It keeps
    * asking, mostly at {@code source}, which receives the first map before it.
+   *
+   * @param proposedClusterId the id that the node must store and return, or empty until the founder
+   *     has enough nodes
    */
-  record Enlisted(String progress, HostAndPort source) implements ControlMessage {}
+  record Enlisted(String progress, HostAndPort source, String proposedClusterId)
+      implements ControlMessage {}
 
   /**
    * The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}.

@@ -35,21 +35,14 @@ public final class JoinClient {
   private final Network network;
   private final NodeInfo node;
   private final List<HostAndPort> seeds;
-  private final Consumer<Result> callback;
+  private final Enlistment enlistment;
+  private final Consumer<ControlMessage> callback;
   private String clusterId;
   private String progress = "they have not answered yet";
   private int attemptCount;
 
   /** The node that the founder named as the source of the first map, or null. */
   private @Nullable HostAndPort source;
-
-  /**
-   * The end of a join.
-   *
-   * @param founding whether this process saw the cluster before its founding, and so may create its
-   *     first shards
-   */
-  public record Result(ControlMessage reply, boolean founding) {}
 
   /**
    * Prepares a join that passes {@link ControlMessage.Joined} or {@link ControlMessage.Refused} to
@@ -63,12 +56,14 @@ public final class JoinClient {
       NodeInfo node,
       String clusterId,
       List<HostAndPort> seeds,
-      Consumer<Result> callback) {
+      Enlistment enlistment,
+      Consumer<ControlMessage> callback) {
     this.loop = loop;
     this.network = network;
     this.node = node;
     this.clusterId = clusterId;
     this.seeds = seeds.stream().filter(seed -> !seed.equals(node.address())).toList();
+    this.enlistment = enlistment;
     this.callback = callback;
     checkArgument(!this.seeds.isEmpty(), "--join must name a node other than %s", node.address());
   }
@@ -81,11 +76,6 @@ public final class JoinClient {
   /** Returns what the join is waiting for. */
   public String describeProgress() {
     return "the node is waiting for the nodes in --join: " + progress;
-  }
-
-  /** Returns whether a founder has enlisted this process. */
-  public boolean isEnlisted() {
-    return source != null;
   }
 
   private void queryNodes(List<HostAndPort> addresses) {
@@ -124,13 +114,19 @@ public final class JoinClient {
     new ControlClient(loop, network, clusterId)
         .sendRequest(
             addresses.get(index),
-            new ControlMessage.Join(node),
+            new ControlMessage.Join(node, enlistment.getClusterId()),
             reply -> {
               if (reply instanceof ControlMessage.Enlisted enlisted) {
                 source = enlisted.source();
-                scheduleRetry(enlisted.progress());
+                String proposedId = enlisted.proposedClusterId();
+                if (proposedId.isEmpty() || proposedId.equals(enlistment.getClusterId())) {
+                  scheduleRetry(enlisted.progress());
+                } else {
+                  enlistment.storeClusterId(proposedId);
+                  sendJoin(addresses, index);
+                }
               } else if (!(reply instanceof ControlMessage.Unavailable unavailable)) {
-                callback.accept(new Result(reply, isEnlisted()));
+                callback.accept(reply);
               } else if (index + 1 < addresses.size()) {
                 sendJoin(addresses, index + 1);
               } else {
@@ -140,7 +136,7 @@ public final class JoinClient {
   }
 
   private void refuseJoin(String reason) {
-    callback.accept(new Result(new ControlMessage.Refused(reason), false));
+    callback.accept(new ControlMessage.Refused(reason));
   }
 
   private void scheduleRetry(String reason) {

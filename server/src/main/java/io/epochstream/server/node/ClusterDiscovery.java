@@ -2,26 +2,22 @@ package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.controller.ClusterFounder;
+import io.epochstream.controller.RestoreFounder;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
-import io.epochstream.controller.metadata.MetadataCodec;
-import io.epochstream.controller.metadata.MetadataRecord;
-import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
+import io.epochstream.controller.network.Enlistment;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.controller.network.SeedQueryResult;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.replication.ForcedRecovery;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
@@ -30,55 +26,56 @@ import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds a starting node's identity: on its disk, by joining a cluster, or by founding one at an
- * operator's request.
+ * Finds a starting node's identity: on its disk, by joining a cluster, or by founding or restoring
+ * one at an operator's request.
  */
 final class ClusterDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
 
   private static final Duration SEED_QUERY_INTERVAL = Duration.ofMillis(200);
-  private static final Duration MAP_REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
+  private final DataDirectory directory;
   private final Disk disk;
   private final ServerOptions options;
   private final Network network;
   private final NodePort port;
 
-  ClusterDiscovery(Disk disk, ServerOptions options, TransportSecurity security, NodePort port) {
+  ClusterDiscovery(
+      DataDirectory directory, ServerOptions options, TransportSecurity security, NodePort port) {
     this.port = port;
     network = new NettyNetwork(port.getLoop(), security);
-    this.disk = disk;
+    this.directory = directory;
+    disk = directory.getDisk();
     this.options = options;
   }
 
   /** Blocks until the node belongs to a cluster. The result has the zone of the options. */
   NodeIdentity loadIdentity() {
     checkAddressIsUnused();
+    RestoreRequest request = RestoreRequest.recoverFrom(disk);
+    NodeIdentity identity = request != null ? restoreCluster(request) : discoverIdentity();
+    port.finishFounding();
+    FoundingRequest.deleteFrom(disk);
+    EnlistmentFile.deleteFrom(disk);
+    return identity.withZone(options.zone);
+  }
+
+  private NodeIdentity discoverIdentity() {
     NodeIdentity identity = NodeIdentity.readFrom(disk);
     ClusterMapFile.Contents mapFile = ClusterMapFile.Contents.readFrom(disk);
     if (identity != null) {
       checkOptions(identity.node());
       if (mapFile == null) {
-        checkState(
-            hasOtherSeeds(),
-            "%s in %s is missing or damaged; restore it from a backup, or name other nodes with --join",
-            ClusterMapFile.FILE_NAME,
-            options.dataDirectory);
+        checkMapIsFetchable();
         NodeIdentity.upgradeFile(disk);
         identity = joinCluster(identity.clusterId(), identity.node());
       } else {
@@ -94,74 +91,43 @@ final class ClusterDiscovery {
         identity = joinCluster("", describeNode());
       }
     }
-    port.finishFounding();
-    FoundingRequest.deleteFrom(disk);
-    return identity.withZone(options.zone);
+    return identity;
   }
 
-  /**
-   * Stores the map of the peer with the latest forced recovery that the local map lacks, if one
-   * answers. A backup precedes both that history and the lost one, and the node joins the history
-   * whose map or logs it receives first. Blocks for at most {@link #MAP_REQUEST_TIMEOUT}.
-   */
-  void mergeForcedMap(NodeIdentity identity) {
-    ClusterMap map = ClusterMapFile.readMap(disk);
-    List<MetadataRecord> forcedRecords =
-        fetchPeerMaps(identity, map).stream()
-            .filter(records -> records.stream().noneMatch(map::hasDivergedFrom))
-            .max(Comparator.comparingLong(ClusterDiscovery::getLatestRecoveryTimeMs))
-            .orElse(List.of());
-    if (getLatestRecoveryTimeMs(forcedRecords) > getLatestRecoveryTimeMs(map.listRecords())) {
-      LOG.info("Joining the history of a forced recovery that followed this node's backup");
-      forcedRecords.forEach(map::mergeRecord);
-      new ClusterMapFile.Contents(identity.clusterId(), identity.nodeId(), map.listRecords())
-          .writeTo(disk);
+  /** Blocks until this node has founded or joined the cluster of {@code request}. */
+  private NodeIdentity restoreCluster(RestoreRequest request) {
+    checkOptions(request.readNode(disk));
+    RestoreFounder.MarkedNode markedNode = request.readMarkedNode(disk);
+    if (markedNode.records().isEmpty()) {
+      checkMapIsFetchable();
     }
-  }
-
-  /** Returns 0 if {@code records} have no forced recovery. */
-  private static long getLatestRecoveryTimeMs(List<MetadataRecord> records) {
-    return records.stream()
-        .filter(ShardDescriptor.class::isInstance)
-        .flatMap(record -> ((ShardDescriptor) record).recoveries().stream())
-        .mapToLong(ForcedRecovery::timeMs)
-        .reduce(0, Math::max);
-  }
-
-  /** Asks the members that share a group with this node in {@code map}. */
-  private List<List<MetadataRecord>> fetchPeerMaps(NodeIdentity identity, ClusterMap map) {
-    Set<Integer> peerIds =
-        map.getShards().stream()
-            .map(ShardDescriptor::membership)
-            .filter(membership -> membership.contains(identity.nodeId()))
-            .flatMap(membership -> membership.without(identity.nodeId()).voters().stream())
-            .collect(Collectors.toSet());
-    List<NodeInfo> peers =
-        map.streamMembers()
-            .map(NodeRecord::info)
-            .filter(node -> peerIds.contains(node.id()))
-            .toList();
-    ControlClient client = new ControlClient(port.getLoop(), network, identity.clusterId());
-    Queue<ControlMessage> replies = new ConcurrentLinkedQueue<>();
-    CountDownLatch pendingReplies = new CountDownLatch(peers.size());
-    for (NodeInfo peer : peers) {
-      // A join of the recipient's own address returns its map, and never adds a node.
-      port.getLoop()
-          .execute(
-              () ->
-                  client.sendRequest(
-                      peer.address(),
-                      new ControlMessage.Join(peer),
-                      reply -> {
-                        replies.add(reply);
-                        pendingReplies.countDown();
-                      }));
+    LOG.info("Restoring {}", request.plan());
+    CompletableFuture<ControlMessage> result = new CompletableFuture<>();
+    RestoreFounder founder =
+        new RestoreFounder(
+            port.getLoop(),
+            network,
+            markedNode,
+            listOtherSeeds(),
+            new EnlistmentFile(disk, () -> {}),
+            result::complete);
+    port.setProgress(founder::describeProgress);
+    serveControlRequests("", founder);
+    port.getLoop().execute(founder::start);
+    ControlMessage reply = result.join();
+    if (reply instanceof ControlMessage.Joined) {
+      // The files are this cluster's originals. The mark stays until the restore has recorded that.
+      directory.markOriginal();
     }
-    var unused = Uninterruptibles.awaitUninterruptibly(pendingReplies, MAP_REQUEST_TIMEOUT);
-    return replies.stream()
-        .filter(ControlMessage.Joined.class::isInstance)
-        .map(reply -> MetadataCodec.decodeRecords(((ControlMessage.Joined) reply).encodedRecords()))
-        .toList();
+    return RestoreRequest.completeRestore(disk, reply);
+  }
+
+  private void checkMapIsFetchable() {
+    checkState(
+        !listOtherSeeds().isEmpty(),
+        "%s in %s is missing or damaged; restore it from a backup, or name other nodes with --join",
+        ClusterMapFile.FILE_NAME,
+        options.dataDirectory);
   }
 
   /**
@@ -180,10 +146,6 @@ final class ClusterDiscovery {
     return !WriteAheadLog.listFileNames(disk).isEmpty();
   }
 
-  private boolean hasOtherSeeds() {
-    return !listOtherSeeds().isEmpty();
-  }
-
   private List<HostAndPort> listOtherSeeds() {
     return options.seeds.stream()
         .filter(seed -> !seed.equals(options.getAdvertisedAddress()))
@@ -194,7 +156,7 @@ final class ClusterDiscovery {
     checkState(
         node.address().equals(options.getAdvertisedAddress())
             && (options.machine == null || NodeIdentity.matchesMachine(node, options.machine)),
-        "%s belongs to the node with --advertise=%s --machine=%s. Use those values, or move the whole cluster to other addresses with 'epochstream cluster relocate'",
+        "%s belongs to the node with --advertise=%s --machine=%s. Use those values, or move the whole cluster to other addresses with 'epochstream cluster restore --move'",
         options.dataDirectory,
         node.address(),
         node.machine());
@@ -206,8 +168,8 @@ final class ClusterDiscovery {
         !mapFile.clusterId().isEmpty(),
         "node.json in %s is missing or damaged, and the other files of release 0.1.0 do not name their cluster. Restore node.json, or start the node with an empty --data-dir and --join",
         options.dataDirectory);
-    NodeInfo node = requireNonNull(ClusterMapFile.readMap(disk).findNode(mapFile.nodeId())).info();
-    checkOptions(node);
+    NodeIdentity identity = NodeIdentity.fromMapFile(mapFile);
+    checkOptions(identity.node());
     Map<String, List<HostAndPort>> clusters = queryNodes(listOtherSeeds()).addressesByClusterId();
     checkState(
         clusters.keySet().stream().allMatch(mapFile.clusterId()::equals),
@@ -216,7 +178,6 @@ final class ClusterDiscovery {
         mapFile.clusterId(),
         clusters);
     LOG.error("node.json was missing or damaged; restoring it from {}", ClusterMapFile.FILE_NAME);
-    NodeIdentity identity = new NodeIdentity(mapFile.clusterId(), node, false);
     identity.writeTo(disk);
     return identity;
   }
@@ -227,21 +188,18 @@ final class ClusterDiscovery {
         "%s belongs to no cluster; create one with 'epochstream cluster init', or name its nodes with --join",
         options.dataDirectory);
     LOG.info("Asking {} to join their cluster", options.seeds);
-    CompletableFuture<JoinClient.Result> reply = new CompletableFuture<>();
+    CompletableFuture<ControlMessage> reply = new CompletableFuture<>();
+    // An enlistment permits the creation of shards, so a restored copy of it must be recognized.
+    Enlistment enlistment = new EnlistmentFile(disk, directory::markOriginal);
     JoinClient client =
-        new JoinClient(port.getLoop(), network, node, clusterId, options.seeds, reply::complete);
+        new JoinClient(
+            port.getLoop(), network, node, clusterId, options.seeds, enlistment, reply::complete);
     ControlMessage unavailable =
         new ControlMessage.Unavailable(
             node.address()
                 + " is waiting to join too; --join must name a member, or the node prepared with 'cluster init'");
     port.setProgress(client::describeProgress);
-    serveControlRequests(
-        clusterId,
-        (request, callback) ->
-            callback.accept(
-                request instanceof ControlMessage.ConfirmEnlistment && client.isEnlisted()
-                    ? new ControlMessage.Accepted()
-                    : unavailable));
+    serveControlRequests(clusterId, (request, callback) -> callback.accept(unavailable));
     client.start();
     return NodeIdentity.storeJoinReply(disk, reply.join());
   }
@@ -256,7 +214,8 @@ final class ClusterDiscovery {
         request.nodeCount(),
         request.replicationFactor(),
         options.getAdvertisedAddress());
-    List<NodeInfo> nodes = collectNodes(request);
+    String clusterId = UUID.randomUUID().toString();
+    List<NodeInfo> nodes = collectNodes(clusterId, request);
     if (nodes == null) {
       LOG.warn("Ignoring 'cluster init', because --join names a node of an existing cluster");
       return null;
@@ -264,19 +223,26 @@ final class ClusterDiscovery {
     ClusterMap map =
         InitialPlacement.createClusterMap(
             nodes, request.replicationFactor(), options.getInitialShardCount(nodes.size()));
-    return new NodeIdentity(UUID.randomUUID().toString(), nodes.get(0), true)
-        .initializeDisk(disk, map.listRecords());
+    return new NodeIdentity(clusterId, nodes.get(0), true).initializeDisk(disk, map.listRecords());
   }
 
-  private @Nullable List<NodeInfo> collectNodes(FoundingRequest request) {
+  private @Nullable List<NodeInfo> collectNodes(String clusterId, FoundingRequest request) {
     ClusterFounder founder =
-        new ClusterFounder(describeNode(), request.nodeCount(), request.replicationFactor());
+        new ClusterFounder(
+            new ControlClient(port.getLoop(), network, ""),
+            clusterId,
+            describeNode(),
+            request.nodeCount(),
+            request.replicationFactor());
     port.setProgress(founder::describeProgress);
     serveControlRequests("", founder);
     for (SeedQueryResult queryResult = queryNodes(listOtherSeeds());
         queryResult.addressesByClusterId().isEmpty();
         queryResult = queryNodes(listOtherSeeds())) {
-      List<NodeInfo> nodes = queryResult.permitsFounding() ? confirmNodes(founder) : List.of();
+      List<NodeInfo> nodes =
+          queryResult.permitsFounding()
+              ? CompletableFuture.supplyAsync(founder::listMembers, port.getLoop()).join()
+              : List.of();
       if (!nodes.isEmpty()) {
         return nodes;
       }
@@ -286,13 +252,6 @@ final class ClusterDiscovery {
       Uninterruptibles.sleepUninterruptibly(SEED_QUERY_INTERVAL);
     }
     return null;
-  }
-
-  private List<NodeInfo> confirmNodes(ClusterFounder founder) {
-    CompletableFuture<List<NodeInfo>> nodes = new CompletableFuture<>();
-    ControlClient client = new ControlClient(port.getLoop(), network, "");
-    port.getLoop().execute(() -> founder.confirmNodes(client, nodes::complete));
-    return nodes.join();
   }
 
   private void serveControlRequests(String clusterId, ControlSession.RequestHandler handler) {

@@ -88,8 +88,7 @@ public final class ControlPlane {
     context.replication().setHistoryStopListener(() -> stopFile.saveStop(relay.findStop()));
     mapFile =
         new ClusterMapFile(
-            clusterId,
-            identity.nodeId(),
+            identity::createMapFile,
             context.map(),
             environment.disk(),
             context.loop(),

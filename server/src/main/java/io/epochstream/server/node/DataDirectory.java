@@ -3,10 +3,8 @@ package io.epochstream.server.node;
 import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.replication.LogLoss;
-import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
@@ -136,12 +134,8 @@ final class DataDirectory implements AutoCloseable {
         damage.getMessage());
   }
 
-  /**
-   * Records a possible loss of entries if the files were copied since the last start, and returns
-   * its cause. Blocks.
-   */
-  @CanIgnoreReturnValue
-  LogLoss.Cause recordCopy(BlockingExecutor executor) {
+  /** Records a possible loss of entries if the files were copied since the last start. Blocks. */
+  void recordCopy() {
     LogLoss.Cause cause;
     try {
       cause = CopyDetector.detectCopy(path, disk);
@@ -154,13 +148,12 @@ final class DataDirectory implements AutoCloseable {
           "The files in {} {}, so they count as old until they have recovered",
           path,
           cause == LogLoss.Cause.COPIED ? "are copies" : "come from an earlier release");
-      new LostLogFile(disk, executor).recordCopy(cause);
+      LostLogFile.recordCopy(disk, cause);
     }
     markOriginal();
-    return cause;
   }
 
-  /** Makes all earlier backups count as copies. Call only after {@link #recordCopy}. Blocks. */
+  /** Makes all earlier backups count as copies. Must not hide an unrecorded copy. Blocks. */
   void markOriginal() {
     try {
       CopyDetector.markOriginal(path);

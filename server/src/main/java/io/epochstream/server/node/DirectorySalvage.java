@@ -208,8 +208,7 @@ public final class DirectorySalvage {
     if (mapFile != null
         && mapFile.clusterId().isEmpty()
         && owner.acceptsStamp(StorageOwner.NO_STAMP)) {
-      new ClusterMapFile.Contents(identity.clusterId(), identity.nodeId(), mapFile.records())
-          .writeTo(disk);
+      identity.createMapFile(mapFile.records()).writeTo(disk);
     }
     identity.withPreviousStamp(owner.stamp()).writeTo(disk);
   }
@@ -264,7 +263,7 @@ public final class DirectorySalvage {
                           directory,
                           readOwner(identity, directory),
                           identity.toStorageOwner().stamp(),
-                          ClusterRelocation.isRelocated(identity.clusterId()),
+                          identity.hasRelocatedStamp(),
                           outputDirectory.resolve("store-" + sources.size()),
                           report)));
       sources.add(source);

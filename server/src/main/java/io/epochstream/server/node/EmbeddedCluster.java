@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.placement.InitialPlacement;
@@ -21,6 +22,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,26 +64,49 @@ public final class EmbeddedCluster implements AutoCloseable {
     return startNodes(nodeDirectories, serverOptions);
   }
 
-  /** Starts a node in each of {@code nodeDirectories}, on the port in its identity file. */
+  /** Starts a node in each of {@code nodeDirectories}, on the port that the directory names. */
   static EmbeddedCluster startNodes(List<Path> nodeDirectories, String... serverOptions)
       throws IOException {
     EmbeddedCluster cluster = new EmbeddedCluster();
     try {
       for (Path nodeDirectory : nodeDirectories) {
-        NodeInfo node = requireNonNull(NodeIdentity.readFrom(new FileDisk(nodeDirectory))).node();
+        FileDisk disk = new FileDisk(nodeDirectory);
+        RestoreRequest request = RestoreRequest.recoverFrom(disk);
+        NodeInfo node =
+            request != null
+                ? request.readNode(disk)
+                : requireNonNull(NodeIdentity.readFrom(disk)).node();
         List<String> arguments =
             new ArrayList<>(
                 List.of("--data-dir=" + nodeDirectory, "--port=" + node.address().getPort()));
         arguments.addAll(List.of(serverOptions));
         cluster.nodeOptions.add(ServerOptions.parse(arguments));
-        cluster.startNode(cluster.nodeOptions.size() - 1);
+        if (request == null) {
+          cluster.startNode(cluster.nodeOptions.size() - 1);
+        }
       }
+      cluster.startMarkedNodes();
       cluster.waitUntilReady();
       return cluster;
     } catch (IOException | RuntimeException e) {
       cluster.stopNodes();
       throw e;
     }
+  }
+
+  /** The start of a marked node returns only once all of them run. */
+  private void startMarkedNodes() {
+    Map<Integer, Future<NodeServer>> starts = new TreeMap<>();
+    for (int index = 0; index < nodeOptions.size(); index++) {
+      if (!servers.containsKey(index)) {
+        int nodeIndex = index;
+        FutureTask<NodeServer> start =
+            new FutureTask<>(() -> startServer(nodeIndex, RuntimeDecorator.NONE));
+        starts.put(index, start);
+        new Thread(start, "restore-" + index).start();
+      }
+    }
+    starts.forEach((index, start) -> servers.put(index, Futures.getUnchecked(start)));
   }
 
   public List<HostAndPort> getAddresses() {
@@ -104,15 +130,17 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   public void startNode(int index, RuntimeDecorator decorator) throws IOException {
     checkState(!servers.containsKey(index), "node %s is already running", index);
-    servers.put(
-        index,
-        NodeServer.start(
-            nodeOptions.get(index),
-            decorator,
-            failure -> {
-              LOG.error("Node {} failed", index, failure);
-              firstFailure.complete(failure);
-            }));
+    servers.put(index, startServer(index, decorator));
+  }
+
+  private NodeServer startServer(int index, RuntimeDecorator decorator) throws IOException {
+    return NodeServer.start(
+        nodeOptions.get(index),
+        decorator,
+        failure -> {
+          LOG.error("Node {} failed", index, failure);
+          firstFailure.complete(failure);
+        });
   }
 
   /** Shuts a node down gracefully. */

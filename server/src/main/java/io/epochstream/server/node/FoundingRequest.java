@@ -34,10 +34,7 @@ public record FoundingRequest(int nodeCount, int replicationFactor) {
   }
 
   static void deleteFrom(Disk disk) {
-    if (disk.listFiles().contains(FILE_NAME)) {
-      disk.deleteFile(FILE_NAME);
-      disk.syncDirectory();
-    }
+    disk.deleteFileIfExists(FILE_NAME);
   }
 
   public void writeTo(Disk disk) {

@@ -17,7 +17,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -27,6 +29,14 @@ import java.util.function.Predicate;
  */
 final class LostLogFile implements LostLog {
   static final String FILE_NAME = "wal.lost";
+
+  private static final BlockingExecutor NO_EXECUTOR =
+      new BlockingExecutor() {
+        @Override
+        public <T> void submit(Callable<T> operation, Consumer<T> callback) {
+          throw new UnsupportedOperationException("the file is opened only for a blocking write");
+        }
+      };
 
   private final Disk disk;
   private final BlockingExecutor executor;
@@ -78,6 +88,10 @@ final class LostLogFile implements LostLog {
   }
 
   /** Records that the log may be old. A loss that the copy already records stays. Blocks. */
+  static void recordCopy(Disk disk, LogLoss.Cause copyCause) {
+    new LostLogFile(disk, NO_EXECUTOR).recordCopy(copyCause);
+  }
+
   void recordCopy(LogLoss.Cause copyCause) {
     if (cause == LogLoss.Cause.NONE || cause.mayBeCopy()) {
       recordLoss(copyCause);

@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.ControllerReplica;
+import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
@@ -64,6 +65,7 @@ public final class Node {
             settings.replica(),
             environment.disk()::getFreeBytes);
 
+    shardContext.setRestoreId(ClusterIds.getRestoreId(identity.clusterId()));
     log.setDelayShareSource(shardContext::getDelayShare);
     replication =
         new ReplicationService(
@@ -114,9 +116,7 @@ public final class Node {
         new ControlPlane(context, environment, identity, replicas, lostLog, shardContext);
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
-      NodeIdentity initialized =
-          new NodeIdentity(
-              identity.clusterId(), identity.node(), false, identity.removalVersion(), null);
+      NodeIdentity initialized = identity.withCreatedShards().withPreviousStamp(null);
       log.whenDurable(
           log.getAppendedPosition(),
           () ->

@@ -3,6 +3,7 @@ package io.epochstream.server.node;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -32,22 +33,25 @@ import org.jspecify.annotations.Nullable;
  * @param removalVersion the version of the node's record if its state was REMOVED when the node
  *     joined, or null
  * @param previousStamp the {@link StorageOwner} stamp that the files may have until the next start,
- *     after an upgrade or a relocation, or null
+ *     after an upgrade, or null
+ * @param stampClusterId the cluster that the node belonged to before its first restore, from which
+ *     its log and its store keep their stamp, or null
  */
 public record NodeIdentity(
     String clusterId,
     NodeInfo node,
     boolean createsShards,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Version removalVersion,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long previousStamp) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long previousStamp,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String stampClusterId) {
   static final String FILE_NAME = "node.json";
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
   private static final int RELEASE_030_FORMAT_VERSION = 4;
   private static final int UNSTAMPED_FORMAT_VERSION = 2;
   private static final ObjectMapper MAPPER = new ObjectMapper().registerModule(new GuavaModule());
 
   public NodeIdentity(String clusterId, NodeInfo node, boolean createsShards) {
-    this(clusterId, node, createsShards, null, null);
+    this(clusterId, node, createsShards, null, null, null);
   }
 
   /** Returns the identity stored on {@code disk}, or null if its file is missing or damaged. */
@@ -100,14 +104,37 @@ public record NodeIdentity(
     }
   }
 
-  /** Stores the result of a {@link JoinClient}, and throws if it is a refusal. Blocks. */
-  public static NodeIdentity storeJoinReply(Disk disk, JoinClient.Result result) {
-    ControlMessage reply = result.reply();
+  /** Returns the identity that wrote {@code mapFile}, which must name its cluster. */
+  static NodeIdentity fromMapFile(ClusterMapFile.Contents mapFile) {
+    NodeInfo node =
+        mapFile.records().stream()
+            .filter(record -> record instanceof NodeRecord && record.id() == mapFile.nodeId())
+            .map(record -> ((NodeRecord) record).info())
+            .findFirst()
+            .orElseThrow();
+    return new NodeIdentity(mapFile.clusterId(), node, false, null, null, mapFile.stampClusterId());
+  }
+
+  /** Throws unless {@code reply} admits the node, under the id of {@code stored} if it has one. */
+  static ControlMessage.Joined checkJoinReply(ControlMessage reply, @Nullable NodeIdentity stored) {
     if (!(reply instanceof ControlMessage.Joined joined)) {
       throw new IllegalStateException(
           "this node cannot join: "
               + (reply instanceof ControlMessage.Refused refused ? refused.reason() : reply));
     }
+    checkState(
+        stored == null || stored.nodeId() == joined.node().id(),
+        "the cluster knows %s as node %s, unlike %s; start the node with an empty --data-dir",
+        joined.node().address(),
+        joined.node().id(),
+        FILE_NAME);
+    return joined;
+  }
+
+  /** Stores the result of a {@link JoinClient}, and throws if it is a refusal. Blocks. */
+  public static NodeIdentity storeJoinReply(Disk disk, ControlMessage reply) {
+    NodeIdentity stored = readFrom(disk);
+    ControlMessage.Joined joined = checkJoinReply(reply, stored);
     List<MetadataRecord> records = MetadataCodec.decodeRecords(joined.encodedRecords());
     Version removalVersion =
         records.stream()
@@ -119,20 +146,14 @@ public record NodeIdentity(
             .map(MetadataRecord::version)
             .findFirst()
             .orElse(null);
-    NodeIdentity stored = readFrom(disk);
-    checkState(
-        stored == null || stored.nodeId() == joined.node().id(),
-        "the cluster knows %s as node %s, unlike %s; start the node with an empty --data-dir",
-        joined.node().address(),
-        joined.node().id(),
-        FILE_NAME);
     StoppedHistoryFile.writeEndedStop(disk, joined.endedStop());
     return new NodeIdentity(
             joined.clusterId(),
             joined.node(),
-            result.founding(),
+            joined.clusterId().equals(EnlistmentFile.readClusterId(disk)),
             removalVersion,
-            stored == null ? null : stored.previousStamp)
+            stored == null ? null : stored.previousStamp,
+            stored == null ? null : stored.stampClusterId)
         .initializeDisk(disk, records);
   }
 
@@ -141,13 +162,29 @@ public record NodeIdentity(
   }
 
   public StorageOwner toStorageOwner() {
-    StorageOwner owner = StorageOwner.of(clusterId, nodeId());
+    return createOwner(getStampClusterId());
+  }
+
+  /**
+   * Returns whether {@code cluster relocate} of release 0.2.0 or 0.3.0 has changed the stamp. It
+   * derived a name-based UUID (version 3), while a founding draws a random one (version 4).
+   */
+  boolean hasRelocatedStamp() {
+    return getStampClusterId().matches("\\w{8}-\\w{4}-3\\w{3}-\\w{4}-\\w{12}");
+  }
+
+  private String getStampClusterId() {
+    return requireNonNullElse(stampClusterId, clusterId);
+  }
+
+  private StorageOwner createOwner(String ownerClusterId) {
+    StorageOwner owner = StorageOwner.of(ownerClusterId, nodeId());
     return previousStamp == null ? owner : new StorageOwner(owner.stamp(), previousStamp);
   }
 
   /** Throws unless this node wrote {@code mapFile}. */
   void checkMapFile(ClusterMapFile.Contents mapFile) {
-    toStorageOwner()
+    createOwner(clusterId)
         .checkStamp(
             ClusterMapFile.FILE_NAME,
             mapFile.clusterId().isEmpty()
@@ -170,16 +207,36 @@ public record NodeIdentity(
         new NodeInfo(node.id(), node.address(), node.machine(), zone),
         createsShards,
         removalVersion,
-        previousStamp);
+        previousStamp,
+        stampClusterId);
+  }
+
+  /** Returns this node's identity in a cluster that was restored from its data. */
+  NodeIdentity withCluster(String restoredClusterId, NodeInfo restoredNode) {
+    return new NodeIdentity(
+        restoredClusterId,
+        restoredNode,
+        createsShards,
+        removalVersion,
+        previousStamp,
+        getStampClusterId());
+  }
+
+  NodeIdentity withCreatedShards() {
+    return new NodeIdentity(clusterId, node, false, removalVersion, previousStamp, stampClusterId);
   }
 
   NodeIdentity withPreviousStamp(@Nullable Long stamp) {
-    return new NodeIdentity(clusterId, node, createsShards, removalVersion, stamp);
+    return new NodeIdentity(clusterId, node, createsShards, removalVersion, stamp, stampClusterId);
+  }
+
+  ClusterMapFile.Contents createMapFile(List<MetadataRecord> records) {
+    return new ClusterMapFile.Contents(clusterId, nodeId(), stampClusterId, records);
   }
 
   /** Writes the first cluster map and then this identity, which it returns. Blocks. */
   public NodeIdentity initializeDisk(Disk disk, List<MetadataRecord> records) {
-    new ClusterMapFile.Contents(clusterId, nodeId(), records).writeTo(disk);
+    createMapFile(records).writeTo(disk);
     writeTo(disk);
     return this;
   }

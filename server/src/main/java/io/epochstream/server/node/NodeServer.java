@@ -9,10 +9,10 @@ import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
 import com.sun.management.OperatingSystemMXBean;
+import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.replication.LogLoss;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -121,9 +121,8 @@ public final class NodeServer implements AutoCloseable {
         new NodePort(
             acceptLoop, HostAndPort.fromParts(options.host, options.port), security.getTransport());
     resources.register(port::close);
-    ClusterDiscovery discovery =
-        new ClusterDiscovery(dataDirectory.getDisk(), options, security.getTransport(), port);
-    NodeIdentity identity = discovery.loadIdentity();
+    NodeIdentity identity =
+        new ClusterDiscovery(dataDirectory, options, security.getTransport(), port).loadIdentity();
     port.setProgress(() -> "the node is opening its data directory");
     KeyValueStore store =
         dataDirectory.openStore(
@@ -148,12 +147,9 @@ public final class NodeServer implements AutoCloseable {
                 createExecutor("read", READ_THREAD_COUNT, shardLoop),
                 createExecutor("bulk-read", BULK_READ_THREAD_COUNT, shardLoop)));
     resources.register(shardLoop::close);
-    LogLoss.Cause copyCause = dataDirectory.recordCopy(environment.storeFlushExecutor());
+    dataDirectory.recordCopy();
     // A backup of this boot may be restored into the existing files, which keep their inodes.
     resources.register(dataDirectory::markOriginal);
-    if (copyCause == LogLoss.Cause.COPIED) {
-      discovery.mergeForcedMap(identity);
-    }
     Supplier<ScannedLog> damagedLog =
         Streams.findLast(
                 dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).stream())
@@ -163,7 +159,7 @@ public final class NodeServer implements AutoCloseable {
         CompletableFuture.supplyAsync(
                 () -> new Node(environment, settings, identity, damagedLog), shardLoop)
             .join();
-    security.setClusterId(identity.clusterId());
+    security.setClusterId(ClusterIds.getBaseId(identity.clusterId()));
     security.setClockLagSource(node.getClockMonitor()::getLagMs);
 
     ControlPlane controlPlane = node.getControlPlane();

@@ -52,6 +52,12 @@ final class StoppedHistoryFile {
     updateFile(disk, RESUMED_FILE_NAME, stop);
   }
 
+  /** A restore selects the directory's history. Blocks. */
+  static void deleteFrom(Disk disk) {
+    disk.deleteFileIfExists(FILE_NAME);
+    disk.deleteFileIfExists(RESUMED_FILE_NAME);
+  }
+
   private @Nullable HistoryStopped readFile(String fileName) {
     byte[] encoded = disk.readFile(fileName);
     try {

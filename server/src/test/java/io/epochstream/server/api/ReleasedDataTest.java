@@ -27,7 +27,14 @@ import org.junit.jupiter.params.provider.CsvSource;
  * failure here calls for a migration, never for a new archive.
  */
 @ParameterizedClass
-@CsvSource({"0.1.0, stored", "0.1.0, logged", "0.2.0, stored", "0.2.0, logged"})
+@CsvSource({
+  "0.1.0, stored",
+  "0.1.0, logged",
+  "0.2.0, stored",
+  "0.2.0, logged",
+  "0.3.0, stored",
+  "0.3.0, logged"
+})
 class ReleasedDataTest {
   /** The start time of every attempt in the archive. */
   private static final long STARTED_AT_MS = 1_700_000_000_000L;

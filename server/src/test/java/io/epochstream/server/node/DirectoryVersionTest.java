@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An earlier release refuses a directory by the version of its identity file, at most 3 there. */
+/** An earlier release refuses a directory by the version of its identity file, at most 4 there. */
 class DirectoryVersionTest {
   @TempDir Path directory;
 
@@ -29,11 +29,11 @@ class DirectoryVersionTest {
 
     DirectorySalvage.salvageDirectory(
         new DirectorySalvage.Request(node, List.of(), false, false), line -> {});
-    assertThat(readVersion(node)).isLessThan(4);
+    assertThat(readVersion(node)).isLessThan(5);
     DirectorySalvage.salvageDirectory(
         new DirectorySalvage.Request(node, List.of(), false, true), line -> {});
 
-    assertThat(readVersion(node)).isEqualTo(4);
+    assertThat(readVersion(node)).isEqualTo(5);
     assertThat(NodeIdentity.readFrom(new FileDisk(node))).isEqualTo(expected);
   }
 
@@ -44,11 +44,11 @@ class DirectoryVersionTest {
       cluster.stopNode(0);
       Path file = node.resolve(NodeIdentity.FILE_NAME);
       Files.writeString(
-          file, Files.readString(file).replace("\"formatVersion\" : 4", "\"formatVersion\" : 3"));
-      assertThat(readVersion(node)).isEqualTo(3);
+          file, Files.readString(file).replace("\"formatVersion\" : 5", "\"formatVersion\" : 4"));
+      assertThat(readVersion(node)).isEqualTo(4);
 
       cluster.startNode(0);
-      assertThat(readVersion(node)).isEqualTo(4);
+      assertThat(readVersion(node)).isEqualTo(5);
     }
   }
 

@@ -2,13 +2,15 @@ package io.epochstream.server.node;
 
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.controller.ClusterFounder;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
+import io.epochstream.controller.network.Enlistment;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.netty.NettyEventLoop;
@@ -16,19 +18,20 @@ import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.epochstream.storage.FileDisk;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class FoundingRestartTest {
@@ -39,129 +42,112 @@ class FoundingRestartTest {
   @TempDir Path directory;
 
   @Test
-  void foundingWaitsForAnEnlistedNodeThatHasStopped() throws Exception {
+  void foundingWaitsForACandidateThatHasStopped() throws Exception {
     new FoundingRequest(3, 1).writeTo(new FileDisk(directory.resolve("0")));
     Future<NodeServer> founderStart = startNode(0);
-    enlistAndStopNode(nodes.get(1));
-    Future<NodeServer> lastStart =
-        startLastNode(founderStart, new ControlMessage.Unavailable("stopped"));
+    runJoinUntil(1, () -> fetchProgress().contains("has 2 of 3"));
+    Future<NodeServer> lastStart = startNode(2);
+    waitUntil(
+        () ->
+            fetchProgress().contains("2 of 3")
+                && fetchProgress().contains(nodes.get(1).address() + " has not asked again"));
 
     try (NodeServer restarted = startNode(1).get();
         NodeServer founder = founderStart.get();
         NodeServer last = lastStart.get()) {
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> founder.isReady() && last.isReady() && restarted.isReady());
+      waitUntil(() -> founder.isReady() && last.isReady() && restarted.isReady());
     }
   }
 
   @Test
-  void nodeThatStopsAfterItsConfirmationCreatesItsShards() throws Exception {
+  void nodeThatStopsAfterItsEnlistmentCreatesItsShards() throws Exception {
     new FoundingRequest(3, 1).writeTo(new FileDisk(directory.resolve("0")));
     Future<NodeServer> founderStart = startNode(0);
-    enlistAndStopNode(nodes.get(1));
+    Future<NodeServer> lastStart = startNode(2);
+    runJoinUntil(1, founderStart::isDone);
 
-    try (NodeServer last = startLastNode(founderStart, new ControlMessage.Accepted()).get();
-        NodeServer founder = founderStart.get();
-        NodeServer restarted = startNode(1).get()) {
-      await().atMost(TIMEOUT).until(() -> founder.isReady() && last.isReady());
-
-      KnownIssues.expectFailure(
-          "A shard never starts if all its nodes stop within seconds of the founding",
-          () ->
-              assertThatCode(() -> await().atMost(Duration.ofSeconds(5)).until(restarted::isReady))
-                  .doesNotThrowAnyException());
+    try (NodeServer last = lastStart.get();
+        NodeServer founder = founderStart.get()) {
+      waitUntil(() -> founder.isReady() && last.isReady());
+      try (NodeServer restarted = startNode(1).get()) {
+        waitUntil(restarted::isReady);
+      }
     }
   }
 
   @Test
-  void progressNamesANodeThatFailedItsConfirmation() throws Exception {
-    ClusterFounder founder = new ClusterFounder(nodes.get(0), 2, 1);
-    founder.handleRequest(new ControlMessage.Join(nodes.get(1)), reply -> {});
-    CompletableFuture<List<NodeInfo>> confirmedNodes = new CompletableFuture<>();
+  void progressNamesANodeThatTheFounderCannotReach() throws Exception {
     try (NettyEventLoop loop = new NettyEventLoop("founder")) {
-      ControlClient client = new ControlClient(loop, new NettyNetwork(loop), "");
-      loop.execute(() -> founder.confirmNodes(client, confirmedNodes::complete));
-      assertThat(confirmedNodes.get()).isEmpty();
+      ClusterFounder founder = createFounder(loop);
+
+      assertThat(sendJoin(loop, founder, "")).isInstanceOf(ControlMessage.Unavailable.class);
+      assertThat(founder.describeProgress()).contains("cannot reach " + nodes.get(1).address());
     }
-
-    assertThat(founder.describeProgress()).contains(nodes.get(1).address().toString());
   }
 
-  @Test
-  void nodeThatConfirmsAfterThreeSecondsStaysEnlisted() throws Exception {
-    assertThat(confirmNodesWithDelay(Duration.ofSeconds(3))).hasSize(2);
-  }
-
-  @Test
-  void nodeThatConfirmsAfterElevenSecondsStaysEnlisted() throws Exception {
-    List<NodeInfo> confirmedNodes = confirmNodesWithDelay(Duration.ofSeconds(11));
-
-    KnownIssues.expectFailure(
-        "A slow founder drops running nodes", () -> assertThat(confirmedNodes).hasSize(2));
-  }
-
-  private List<NodeInfo> confirmNodesWithDelay(Duration replyDelay) throws Exception {
-    ClusterFounder founder = new ClusterFounder(nodes.get(0), 2, 1);
-    founder.handleRequest(new ControlMessage.Join(nodes.get(1)), reply -> {});
-    CompletableFuture<List<NodeInfo>> confirmedNodes = new CompletableFuture<>();
+  @ParameterizedTest
+  @ValueSource(ints = {3, 11})
+  void nodeThatAnswersSlowlyIsEnlisted(int delaySeconds) throws Exception {
     try (NettyEventLoop loop = new NettyEventLoop("founder");
-        NodePort port = new NodePort(loop, nodes.get(1).address(), TransportSecurity.NONE)) {
-      ControlSession.RequestHandler handler =
-          (request, callback) ->
-              loop.schedule(
-                  replyDelay.toNanos(), () -> callback.accept(new ControlMessage.Accepted()));
-      port.startFounding(
-          Endpoint.ofFramed(
-              loop, connection -> new ControlSession(loop, connection, "", handler, null)));
-      ControlClient client = new ControlClient(loop, new NettyNetwork(loop), "");
-      loop.execute(() -> founder.confirmNodes(client, confirmedNodes::complete));
-      return confirmedNodes.get();
+        NettyEventLoop slowLoop = new NettyEventLoop("node");
+        NodePort port = new NodePort(slowLoop, nodes.get(1).address(), TransportSecurity.NONE)) {
+      serveIdentify(port);
+      slowLoop.execute(
+          () -> Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(delaySeconds)));
+      ClusterFounder founder = createFounder(loop);
+
+      var proposal = (ControlMessage.Enlisted) sendJoin(loop, founder, "");
+      assertThat(founder.listMembers()).isEmpty();
+      sendJoin(loop, founder, proposal.proposedClusterId());
+
+      assertThat(founder.listMembers()).hasSize(2);
     }
   }
 
-  /**
-   * Starts the last node, and answers the founder's confirmation of the second with {@code reply}.
-   */
-  private Future<NodeServer> startLastNode(Future<NodeServer> founderStart, ControlMessage reply)
-      throws IOException {
-    AtomicBoolean isAnswered = new AtomicBoolean();
-    ControlSession.RequestHandler handler =
-        (request, callback) -> {
-          callback.accept(reply);
-          isAnswered.set(true);
-        };
-    try (NettyEventLoop loop = new NettyEventLoop("enlisted");
-        NodePort port = new NodePort(loop, nodes.get(1).address(), TransportSecurity.NONE)) {
-      port.startFounding(
-          Endpoint.ofFramed(
-              loop, connection -> new ControlSession(loop, connection, "", handler, null)));
-      Future<NodeServer> lastStart = startNode(2);
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  founderStart.isDone()
-                      || (isAnswered.get() && reply instanceof ControlMessage.Unavailable));
-      return lastStart;
-    }
+  private ClusterFounder createFounder(NettyEventLoop loop) {
+    return new ClusterFounder(
+        new ControlClient(loop, new NettyNetwork(loop), ""), "cluster", nodes.get(0), 2, 1);
   }
 
-  /** Runs only the join, because {@link NodeServer#start} cannot be interrupted. */
-  private void enlistAndStopNode(NodeInfo node) {
-    NettyEventLoop loop = new NettyEventLoop("join", failure -> {});
-    try {
-      new JoinClient(
-              loop, new NettyNetwork(loop), node, "", List.of(nodes.get(0).address()), result -> {})
+  private ControlMessage sendJoin(NettyEventLoop loop, ClusterFounder founder, String enlistedId)
+      throws Exception {
+    CompletableFuture<ControlMessage> reply = new CompletableFuture<>();
+    loop.execute(
+        () ->
+            founder.handleRequest(
+                new ControlMessage.Join(nodes.get(1), enlistedId), reply::complete));
+    return reply.get();
+  }
+
+  private static void serveIdentify(NodePort port) {
+    NettyEventLoop loop = port.getLoop();
+    port.startFounding(
+        Endpoint.ofFramed(
+            loop,
+            connection -> new ControlSession(loop, connection, "", (request, reply) -> {}, null)));
+  }
+
+  /** Runs only a node's join, because {@link NodeServer#start} cannot be interrupted. */
+  private void runJoinUntil(int index, Callable<Boolean> condition) throws IOException {
+    NodeInfo node = nodes.get(index);
+    Enlistment enlistment =
+        new EnlistmentFile(new FileDisk(directory.resolve(Integer.toString(index))), () -> {});
+    try (NettyEventLoop loop = new NettyEventLoop("join", failure -> {});
+        NodePort port = new NodePort(loop, node.address(), TransportSecurity.NONE)) {
+      serveIdentify(port);
+      List<HostAndPort> seeds = List.of(nodes.get(0).address());
+      new JoinClient(loop, new NettyNetwork(loop), node, "", seeds, enlistment, reply -> {})
           .start();
-      URI url = URI.create("http://" + nodes.get(0).address());
-      await()
-          .atMost(TIMEOUT)
-          .ignoreExceptions()
-          .until(() -> sendRequest(url, "GET", "/readyz", "").body().contains("has 2 of 3"));
-    } finally {
-      loop.close();
+      waitUntil(condition);
     }
+  }
+
+  private String fetchProgress() {
+    return sendRequest(URI.create("http://" + nodes.get(0).address()), "GET", "/readyz", "").body();
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(TIMEOUT).ignoreExceptions().until(condition);
   }
 
   private Future<NodeServer> startNode(int index) {

@@ -2,6 +2,8 @@ package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.RestorePlan;
+import io.epochstream.controller.metadata.RestorePlan.AddressChange;
 import io.epochstream.storage.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,25 +19,44 @@ import java.util.zip.ZipInputStream;
 public final class ReleasedData {
   private ReleasedData() {}
 
-  /** Extracts the archive into {@code directory}, and starts its three nodes on free ports. */
+  /** Extracts the archive into {@code directory}, and moves its three nodes to free ports. */
   public static EmbeddedCluster startCluster(String release, Path directory) throws IOException {
-    List<Path> nodeDirectories = extractArchive(release, directory);
-    relocateToFreePorts(nodeDirectories);
+    return restoreAtFreePorts(extractArchive(release, directory), RestorePlan.Kind.MOVE);
+  }
+
+  /** Like {@link #startCluster}, but takes the archive for a backup. */
+  public static EmbeddedCluster restoreCluster(String release, Path directory) throws IOException {
+    return restoreAtFreePorts(extractArchive(release, directory), RestorePlan.Kind.BACKUP);
+  }
+
+  static EmbeddedCluster restoreAtFreePorts(List<Path> nodeDirectories, RestorePlan.Kind kind)
+      throws IOException {
+    List<AddressChange> changes = toChanges(reserveNewAddresses(nodeDirectories.get(0)));
+    for (Path nodeDirectory : nodeDirectories) {
+      RestoreRequest.markDirectory(nodeDirectory, kind, changes, List.of());
+    }
     return EmbeddedCluster.startNodes(nodeDirectories);
   }
 
-  static void relocateToFreePorts(List<Path> nodeDirectories) throws IOException {
-    Map<HostAndPort, HostAndPort> newAddresses =
-        ClusterMapFile.readMap(new FileDisk(nodeDirectories.get(0)))
-            .streamMembers()
-            .collect(
-                Collectors.toMap(
-                    node -> node.info().address(),
-                    node -> HostAndPort.fromParts("127.0.0.1", LoopbackPorts.reserveFreePort())));
-    for (Path nodeDirectory : nodeDirectories) {
-      ClusterRelocation.relocateDirectory(
-          nodeDirectory, newAddresses, /* allowsUnknownAddresses= */ false);
-    }
+  /** Changes the addresses without a restore, so that a start is an ordinary upgrade. */
+  static void relocateToFreePorts(List<Path> nodeDirectories) {
+    Map<HostAndPort, HostAndPort> newAddresses = reserveNewAddresses(nodeDirectories.get(0));
+    nodeDirectories.forEach(path -> ReleasedRelocation.relocateDirectory(path, newAddresses));
+  }
+
+  static Map<HostAndPort, HostAndPort> reserveNewAddresses(Path nodeDirectory) {
+    return ClusterMapFile.readMap(new FileDisk(nodeDirectory))
+        .streamMembers()
+        .collect(
+            Collectors.toMap(
+                node -> node.info().address(),
+                node -> HostAndPort.fromParts("127.0.0.1", LoopbackPorts.reserveFreePort())));
+  }
+
+  static List<AddressChange> toChanges(Map<HostAndPort, HostAndPort> newAddresses) {
+    return newAddresses.entrySet().stream()
+        .map(entry -> new AddressChange(entry.getKey(), entry.getValue()))
+        .toList();
   }
 
   /** Returns the nodes' data directories, by node id. */

@@ -15,6 +15,7 @@ import com.google.common.primitives.Bytes;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.replication.Membership;
 import io.epochstream.storage.FileDisk;
@@ -220,14 +221,14 @@ class SalvageHistoryTest {
 
   /** A salvage by release 0.2.0 left {@code previousStamp} unchanged. */
   @Test
-  void relocationReplacesAStalePreviousStamp() throws IOException {
+  void restoreAcceptsAStalePreviousStamp() throws IOException {
     relocateNode(1);
     FileDisk disk = new FileDisk(node);
     NodeIdentity identity = requireNonNull(NodeIdentity.readFrom(disk));
     salvageNode();
     identity.writeTo(disk);
 
-    relocateNode(LoopbackPorts.reserveFreePort());
+    ReleasedData.restoreAtFreePorts(List.of(node), RestorePlan.Kind.MOVE).close();
 
     assertFirstRecordIsServed();
   }
@@ -238,24 +239,6 @@ class SalvageHistoryTest {
     relocateNode(LoopbackPorts.reserveFreePort());
 
     assertFirstRecordIsServed();
-  }
-
-  @Test
-  void repeatedRelocationAfterASalvageChangesNothing() throws IOException {
-    HostAndPort address =
-        requireNonNull(NodeIdentity.readFrom(new FileDisk(node))).node().address();
-    Map<HostAndPort, HostAndPort> addresses =
-        Map.of(address, HostAndPort.fromParts("127.0.0.1", 1));
-    String clusterId =
-        ClusterRelocation.relocateDirectory(node, addresses, /* allowsUnknownAddresses= */ false)
-            .clusterId();
-    salvageNode();
-
-    assertThat(
-            ClusterRelocation.relocateDirectory(
-                    node, addresses, /* allowsUnknownAddresses= */ false)
-                .clusterId())
-        .isEqualTo(clusterId);
   }
 
   /** A start replaces the store's stamp before it finds the damage in the log. */
@@ -304,10 +287,8 @@ class SalvageHistoryTest {
   private void relocateNode(int port) throws IOException {
     HostAndPort address =
         requireNonNull(NodeIdentity.readFrom(new FileDisk(node))).node().address();
-    ClusterRelocation.relocateDirectory(
-        node,
-        Map.of(address, HostAndPort.fromParts("127.0.0.1", port)),
-        /* allowsUnknownAddresses= */ false);
+    ReleasedRelocation.relocateDirectory(
+        node, Map.of(address, HostAndPort.fromParts("127.0.0.1", port)));
   }
 
   @Test

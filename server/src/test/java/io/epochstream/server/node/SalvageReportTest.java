@@ -66,10 +66,8 @@ class SalvageReportTest {
     salvageNode(node, /* installsResult= */ true);
     Path entry = new Quarantine(node).listEntries().get(0);
     Files.delete(entry.resolve(NodeIdentity.FILE_NAME));
-    ClusterRelocation.relocateDirectory(
-        node,
-        Map.of(address, HostAndPort.fromParts("127.0.0.1", 1)),
-        /* allowsUnknownAddresses= */ false);
+    ReleasedRelocation.relocateDirectory(
+        node, Map.of(address, HostAndPort.fromParts("127.0.0.1", 1)));
     // Like a start, this drops the previous stamp.
     salvageNode(node, /* installsResult= */ true);
 

@@ -230,9 +230,6 @@ class SalvageTest {
       cluster.stopNode(staleIndex);
       replacePath(backups.get(staleIndex), nodes.get(staleIndex));
       cluster.startNode(staleIndex);
-      // Without the forced map from its start on, the node could first copy a lost history.
-      assertThat(ClusterMapFile.readMap(new FileDisk(nodes.get(staleIndex))).getHistoryChecksum())
-          .isNotZero();
       waitUntilReady(cluster.getUrls().get(staleIndex));
       waitForShards(url, 12);
       cluster.waitUntilReady();

@@ -17,6 +17,7 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.epochstream.server.node.ControlPlane;
+import io.epochstream.server.node.EnlistmentFile;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
@@ -279,6 +280,7 @@ final class SimulatedNode {
                     info,
                     "",
                     cluster.seeds,
+                    new EnlistmentFile(storage.disk(), () -> {}),
                     reply -> starter.accept(NodeIdentity.storeJoinReply(storage.disk(), reply)))
                 .start();
           }

@@ -298,7 +298,7 @@ class LostLogTest {
   private static void replaceMapFile(SimulatedNode node, ClusterMap map) {
     var disk = node.getStorage().disk();
     var contents = requireNonNull(ClusterMapFile.Contents.readFrom(disk));
-    new ClusterMapFile.Contents(contents.clusterId(), contents.nodeId(), map.listRecords())
+    new ClusterMapFile.Contents(contents.clusterId(), contents.nodeId(), null, map.listRecords())
         .writeTo(disk);
   }
 
