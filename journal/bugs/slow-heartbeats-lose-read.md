@@ -19,3 +19,5 @@ lost streams, and those that began 200 ms before it lost none. By the code, the 
 
 **Tests.** `TtlOverloadTest.pageReadsOutliveAPauseDuringSlowHeartbeats` and `pageReadsOutliveAPauseAcrossTheEndOfTheirTtl`. `pageReadsOutliveAPauseThatStartsWithinTheDetectionTime` expects the
 remaining failure. On ten real processes, a pause of 1.5 s that began 0.5 s before the end of a TTL of 9 s lost 13 of 40 streams without the fix, and none with it.
+
+**Fixed** by [lazy expiry](../lazy-expiry.md), which replaces the mechanism above. A read carries the time of its arrival, so no pause has to be detected. Test: `TtlOverloadTest.pageReadsOutliveAPauseThatStartsJustBeforeTheEndOfTheirTtl`.

@@ -37,3 +37,5 @@ On real processes with 40,000 idle readers, 10 of 24 streams expired without the
 **Tried and undone.** A Bloom filter of 2 MiB recorded the refused standbys, and postponed their streams' expiry by up to 6.5 minutes. It passed in the simulation.
 A third independent model-run test saturated it with 12 million standbys from one read token. Then 90 of 100 streams outside that token's grant outlived
 a TTL of 2 s by five minutes. A limit on the set bits prevents that, but the filter then covers only about 175,000 more streams.
+
+**Fixed** by [lazy expiry](../lazy-expiry.md), which replaces the mechanism above. A reader takes no memory on the other replicas, so there is no standby to refuse. Test: `TtlOverloadTest.backloggedReaderKeepsItsStreamOnlyWhileTheClientIsLive`.

@@ -18,3 +18,5 @@ to move, and no leader knows which streams they read. A slow reader of streams w
 
 **Tests.** `TtlOverloadTest`, from `tailedStreamsOutliveAPauseOfTheirNode` to `firstTailOfAnIdleLoopOutlivesAStall`,
 `SessionGuardTest.discardedPagesCauseAGracePeriodOnlyForAShortTtl` and `RequestDelayProbeTest`.
+
+**Fixed** by [lazy expiry](../lazy-expiry.md), which replaces the mechanism above. No node delays the expiry of a stream that it does not read. Test: `TtlOverloadTest.unreadStreamExpiresWithinFiveSecondsAfterALongPause`.

@@ -27,3 +27,5 @@ Each I/O loop with requests wakes itself and the shard loop ten times per second
 **Tests.** `TtlOverloadTest`, `GracePeriodExchangeTest`, `SessionGuardTest.renewalsHaveABoundedReserveWhileTheRequestMemoryIsFull` and `refusedReadsCauseAGracePeriodThatEnds`.
 On real processes with large batches, fsyncs of 80 ms and a TTL of 2 s, 24 of 24 streams under tails, long polls and page reads expired in one run before the fix.
 None did in three runs after it, with reads of up to 6.5 s.
+
+**Fixed** by [lazy expiry](../lazy-expiry.md), which replaces the mechanism above. The grace period and its probes are deleted. Test: `TtlOverloadTest`.

@@ -2,7 +2,9 @@ package io.epochstream.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.epochstream.client.cluster.BindingGuard;
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailPosition;
@@ -25,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Inspects and administers streams and attempts. Thread-safe. Futures complete on the client's
@@ -114,9 +117,11 @@ public final class StreamAdmin {
 
   CompletableFuture<RecordPage> readRecords(String stream, TailPosition start, int limit) {
     CompletableFuture<RecordPage> page = new CompletableFuture<>();
+    // The read is created here, so that an invalid limit throws, but has its caller on the loop.
+    Supplier<Caller> caller = Suppliers.memoize(channel::createCaller);
     var read =
         new PageRead(
-            channel::send,
+            (request, callback) -> channel.send(request, caller.get(), callback),
             stream,
             limit,
             page::complete,
@@ -227,7 +232,7 @@ public final class StreamAdmin {
         converter.apply(response.thenApply(reply -> requireSuccess(reply, responseType)));
     BindingGuard guard = () -> result.isDone() ? ABANDONED : null;
     var unused =
-        runOnLoop(() -> channel.send(request, guard, response::complete))
+        runOnLoop(() -> channel.send(request, Caller.DEFAULT.withGuard(guard), response::complete))
             .whenComplete(
                 (sent, error) -> {
                   if (error != null) {

@@ -132,6 +132,12 @@ public final class RequestValidator {
       checkSeed(seed);
     } else if (command instanceof Command.Redirect redirect) {
       checkRedirect(redirect);
+    } else if (command instanceof Command.RenewTtl renewal) {
+      checkSafeInteger("readerId", renewal.readerId());
+      if (renewal.leaseMs() < 0 || renewal.leaseMs() > Command.RenewTtl.MAX_LEASE_MS) {
+        throw new ViolationException(
+            "leaseMs is " + renewal.leaseMs() + ", expected 0 to " + Command.RenewTtl.MAX_LEASE_MS);
+      }
     }
   }
 

@@ -38,6 +38,9 @@ public final class RowCodec {
   /** The first version that has a shard's {@link DataLoss} and a stream's visible incarnation. */
   static final int DATA_LOSS_VERSION = 7;
 
+  /** The first version in which a stream with a TTL has its {@link TailLeases}. */
+  static final int TAIL_LEASES_VERSION = 7;
+
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 7;
   private static final int LOWEST_OFFSET_VERSION = 5;

@@ -48,6 +48,7 @@ final class StreamHeader {
   String contentType = ContentKind.DEFAULT_CONTENT_TYPE;
   ContentKind contentKind = ContentKind.JSON;
   Expiry expiry = Expiry.NEVER;
+  TailLeases tailLeases = TailLeases.NONE;
   String reference = "";
   @Nullable String streamSequence;
   long firstOffset;
@@ -100,6 +101,7 @@ final class StreamHeader {
     copy.contentType = contentType;
     copy.contentKind = contentKind;
     copy.expiry = expiry;
+    copy.tailLeases = tailLeases;
     copy.reference = reference;
     copy.streamSequence = streamSequence;
     copy.firstOffset = firstOffset;
@@ -129,11 +131,10 @@ final class StreamHeader {
         || ContentKind.getMediaType(value).equals(ContentKind.getMediaType(contentType));
   }
 
-  long getExpiryDeadlineMs(long ttlRenewedAtMs) {
-    long ttlDeadlineMs =
-        expiry.ttlMs() == Expiry.UNSET
-            ? StreamState.NO_DEADLINE
-            : LongMath.saturatedAdd(ttlRenewedAtMs, expiry.ttlMs());
-    return Math.min(ttlDeadlineMs, fixedExpiryDeadlineMs);
+  long getTtlDeadlineMs(long ttlRenewedAtMs) {
+    return expiry.ttlMs() == Expiry.UNSET
+        ? StreamState.NO_DEADLINE
+        : LongMath.saturatedAdd(
+            Math.max(ttlRenewedAtMs, tailLeases.getLatestEndMs()), expiry.ttlMs());
   }
 }

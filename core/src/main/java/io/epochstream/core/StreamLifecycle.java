@@ -292,12 +292,28 @@ final class StreamLifecycle {
     return new Response.Described(stream.getInfo(shard.getTimeMs()));
   }
 
-  Response executeRenewTtl(StreamState stream) {
+  Response executeRenewTtl(Command.RenewTtl command, StreamState stream) {
     if (!stream.exists()) {
       return Refusals.refuseNotFound(stream);
     }
-    if (stream.header.expiry.ttlMs() != Expiry.UNSET && stream.ttlRenewedAtMs < shard.getTimeMs()) {
-      stream.ttlRenewedAtMs = shard.getTimeMs();
+    if (!stream.hasTtl()) {
+      return StreamStateMachine.DONE;
+    }
+    long nowMs = shard.getTimeMs();
+    TailLeases leases = stream.header.tailLeases;
+    if (command.readerId() == Command.RenewTtl.NO_READER) {
+      if (stream.ttlRenewedAtMs < nowMs) {
+        stream.ttlRenewedAtMs = nowMs;
+        stream.markChanged();
+      }
+    } else if (command.leaseMs() > 0) {
+      stream.header.tailLeases =
+          leases.withLease(command.readerId(), nowMs + command.leaseMs(), nowMs);
+      stream.markChanged();
+    } else if (leases.findEndMs(command.readerId()) != 0) {
+      long readUntilMs = Math.min(nowMs, leases.findEndMs(command.readerId()));
+      stream.ttlRenewedAtMs = Math.max(stream.ttlRenewedAtMs, readUntilMs);
+      stream.header.tailLeases = leases.withoutLease(command.readerId());
       stream.markChanged();
     }
     return StreamStateMachine.DONE;

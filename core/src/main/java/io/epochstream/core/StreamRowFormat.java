@@ -50,6 +50,9 @@ final class StreamRowFormat {
     if (header.expiry.expiresAtMs() != Expiry.UNSET) {
       writeVarLong(output, header.fixedExpiryDeadlineMs);
     }
+    if (stream.hasTtl()) {
+      header.tailLeases.writeTo(output);
+    }
     writeString(output, header.reference);
     writeOptionalString(output, header.streamSequence);
     writeVarLong(output, header.firstOffset);
@@ -105,6 +108,9 @@ final class StreamRowFormat {
     if (expiry.expiresAtMs() != Expiry.UNSET) {
       header.fixedExpiryDeadlineMs =
           version < RowCodec.WALL_CLOCK_VERSION ? expiry.expiresAtMs() : readVarLong(input);
+    }
+    if (stream.hasTtl() && version >= RowCodec.TAIL_LEASES_VERSION) {
+      header.tailLeases = TailLeases.readFrom(input);
     }
     header.reference = readString(input);
     header.streamSequence = readBoolean(input) ? readString(input) : null;

@@ -212,6 +212,7 @@ public final class StreamState {
     return STREAM_BYTES
         + 2L * characterCount
         + outcomeBytes
+        + header.tailLeases.estimateBytes()
         + getActiveProducerBytes()
         + producers.getIdleBytes();
   }
@@ -259,13 +260,13 @@ public final class StreamState {
     return hasEnded() ? Math.min(header.retentionDeadlineMs, getExpiryDeadlineMs()) : NO_DEADLINE;
   }
 
-  /** Returns the part of the TTL that is left at the shard time {@code nowMs}. Requires a TTL. */
-  public long getRemainingTtlMs(long nowMs) {
-    return header.expiry.ttlMs() - Math.max(0, nowMs - ttlRenewedAtMs);
+  /** Returns the shard time at which the TTL passes, or {@link #NO_DEADLINE}. */
+  public long getTtlDeadlineMs() {
+    return header.getTtlDeadlineMs(ttlRenewedAtMs);
   }
 
   long getExpiryDeadlineMs() {
-    return header.getExpiryDeadlineMs(ttlRenewedAtMs);
+    return Math.min(getTtlDeadlineMs(), header.fixedExpiryDeadlineMs);
   }
 
   /** Returns the metadata of a stream that exists. Needs no producer row. */

@@ -69,8 +69,8 @@ public final class StreamStateMachine {
     } else if (command instanceof Command.Trim trim) {
       return lifecycle.executeTrim(trim, stream);
     }
-    return command instanceof Command.RenewTtl
-        ? lifecycle.executeRenewTtl(stream)
+    return command instanceof Command.RenewTtl renewal
+        ? lifecycle.executeRenewTtl(renewal, stream)
         : new Response.Refused(
             ErrorCode.INVALID_REQUEST,
             "this node cannot execute " + command.getClass().getSimpleName());

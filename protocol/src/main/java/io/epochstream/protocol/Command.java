@@ -174,8 +174,21 @@ public sealed interface Command extends Request {
     }
   }
 
-  /** Restarts a stream's TTL. Answered by {@link Response.Done}. */
-  record RenewTtl(String stream) implements Command {}
+  /**
+   * Restarts a stream's TTL. Answered by {@link Response.Done}.
+   *
+   * @param readerId identifies the tail whose lease this command replaces, or is {@link #NO_READER}
+   * @param leaseMs how long that tail counts as reading, so that the TTL starts only afterwards. 0
+   *     releases the lease
+   */
+  record RenewTtl(String stream, long readerId, long leaseMs) implements Command {
+    public static final long NO_READER = 0;
+    public static final long MAX_LEASE_MS = 10_000;
+
+    public RenewTtl(String stream) {
+      this(stream, NO_READER, 0);
+    }
+  }
 
   /**
    * Creates a stream, unless an identically configured one exists. Answered by {@link

@@ -114,11 +114,6 @@ final class FailureDetector {
     return silenceNanos;
   }
 
-  /** Returns the unannounced silence of the peer's loop, which its watchdog does not end. */
-  long getLoopSilenceNanos() {
-    return Math.max(0, stallNanos + silenceNanos - expectedSilenceNanos);
-  }
-
   /** Returns whether the announced heartbeat interval has passed without a frame. */
   boolean isFrameOverdue() {
     return silenceNanos - expectedSilenceNanos >= PeerLink.HEARTBEAT_NANOS;

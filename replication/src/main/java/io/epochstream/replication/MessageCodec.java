@@ -19,7 +19,6 @@ import io.epochstream.replication.PeerMessage.CommitNotice;
 import io.epochstream.replication.PeerMessage.FetchLog;
 import io.epochstream.replication.PeerMessage.FetchPage;
 import io.epochstream.replication.PeerMessage.FollowerReport;
-import io.epochstream.replication.PeerMessage.GracePeriodReport;
 import io.epochstream.replication.PeerMessage.LeaderlessReport;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
 import io.epochstream.replication.PeerMessage.LeadershipRequest;
@@ -85,7 +84,6 @@ final class MessageCodec {
   private static final int VOTER_REPORT = 34;
   private static final int ROLLBACK_NOTICE = 35;
   private static final int CLOSE_SNAPSHOT = 36;
-  private static final int GRACE_PERIOD_REPORT = 40;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -127,8 +125,6 @@ final class MessageCodec {
           loss.committed().index());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
-    } else if (message instanceof GracePeriodReport report) {
-      writeNumbers(output, GRACE_PERIOD_REPORT, report.durationMs(), report.hopCount());
     } else if (message instanceof VoterReport report) {
       writeNumbers(output, VOTER_REPORT);
       Membership.writeNodeIds(output, report.voters().nodeIds());
@@ -233,8 +229,7 @@ final class MessageCodec {
               Membership.readNodeIds(input),
               readLogLoss(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
-      case GRACE_PERIOD_REPORT ->
-          new GracePeriodReport(Fields.readVarInt(input), Fields.readVarInt(input));
+
       case VOTER_REPORT ->
           new VoterReport(
               new CommittedVoters(

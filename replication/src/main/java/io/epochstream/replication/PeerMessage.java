@@ -82,9 +82,6 @@ sealed interface PeerMessage {
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 
-  /** A node that is {@code hopCount} sessions away needs TTLs to end {@code durationMs} later. */
-  record GracePeriodReport(int durationMs, int hopCount) implements PeerMessage {}
-
   /** A message of the {@link LeadershipTransferScheduler}. It is only a hint, so it has no term. */
   sealed interface BalanceMessage extends PeerMessage {}
 

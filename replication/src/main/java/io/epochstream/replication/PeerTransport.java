@@ -69,7 +69,6 @@ final class PeerTransport {
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
   private long lastTickNanos;
-  private long endedSessionStallNanos;
   private long nextRefusalLogNanos;
   private boolean closed;
 
@@ -254,24 +253,6 @@ final class PeerTransport {
     return highestNanos;
   }
 
-  /** Returns the longest unannounced silence of the loop of a peer that has a session. */
-  long getLongestStallNanos() {
-    long longestNanos = 0;
-    for (Peer peer : peers.values()) {
-      if (peer.link != null && peer.link.hasReceivedFrame()) {
-        longestNanos = Math.max(longestNanos, peer.detector.getLoopSilenceNanos());
-      }
-    }
-    return longestNanos;
-  }
-
-  /** Returns the longest stall with which a session has ended since the previous call. */
-  long pollEndedSessionStallNanos() {
-    long stallNanos = endedSessionStallNanos;
-    endedSessionStallNanos = 0;
-    return stallNanos;
-  }
-
   /** Runs the timers, and returns the time until the next tick is due. */
   long runTick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();
@@ -416,9 +397,6 @@ final class PeerTransport {
         link.close();
       }
       if (link != newLink) {
-        if (link != null && link.hasReceivedFrame()) {
-          endedSessionStallNanos = Math.max(endedSessionStallNanos, detector.getLoopSilenceNanos());
-        }
         link = newLink;
         closedLastSession = false;
         refusedDial = false;
@@ -503,18 +481,14 @@ final class PeerTransport {
      */
     private void dispatchMessages(int peerId, ByteBuf frame) {
       List<Envelope> envelopes = new ArrayList<>();
-      boolean usesSession = false;
+
       while (frame.isReadable()) {
         Envelope envelope = new Envelope(Fields.readVarInt(frame), MessageCodec.read(frame));
         tickInterval.recordMessage(envelope.message());
         envelopes.add(envelope);
-        // Reports go to every session, so they would keep an unused one open.
-        usesSession |= !(envelope.message() instanceof PeerMessage.GracePeriodReport);
       }
       if (!envelopes.isEmpty()) {
-        if (usesSession) {
-          usePeer(peerId);
-        }
+        usePeer(peerId);
         loop.execute(() -> envelopes.forEach(envelope -> deliverMessage(peerId, envelope)));
       }
     }

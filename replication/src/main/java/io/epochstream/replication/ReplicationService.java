@@ -49,7 +49,6 @@ public final class ReplicationService {
   private final Consumer<ShardLeader> leaderListener;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
-  private final GracePeriodExchange gracePeriods;
   private final LoopUtilization utilization = new LoopUtilization();
   private final StarvationDetector starvation = new StarvationDetector();
   private final LeadershipTransferScheduler leadershipTransfers;
@@ -126,7 +125,7 @@ public final class ReplicationService {
             settings);
     lastTickNanos = loop.nanoTime();
     catchUpDeadlineNanos = lastTickNanos;
-    gracePeriods = new GracePeriodExchange(loop::nanoTime, transport::broadcast);
+
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addLoop(loop);
     leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization, starvation);
@@ -179,21 +178,6 @@ public final class ReplicationService {
     pressureSource = source;
   }
 
-  /** Sets the source of the milliseconds by which other nodes should postpone the end of TTLs. */
-  public void setGracePeriodSource(LongSupplier source) {
-    gracePeriods.setSource(source);
-  }
-
-  /** Sets the receiver of the values from the other nodes' {@link #setGracePeriodSource}. */
-  public void setGracePeriodListener(LongConsumer listener) {
-    gracePeriods.setListener(listener);
-  }
-
-  /** While {@code condition} holds, each peer must answer a message every 100 ms. */
-  public void setFastHeartbeatCondition(BooleanSupplier condition) {
-    gracePeriods.setFastHeartbeatCondition(condition);
-  }
-
   /**
    * Returns whether one fsync of the log has run for {@link ReplicationSettings#diskStallTimeout}.
    */
@@ -204,16 +188,6 @@ public final class ReplicationService {
   /** Runs {@code callback} when the log's next fsync completes, also if the log is idle. */
   public void probeDisk(Runnable callback) {
     node.wal().probeDisk(callback);
-  }
-
-  /** Returns the longest peer stall with which a session has ended since the previous call. */
-  public long pollEndedSessionStallNanos() {
-    return node.transport().pollEndedSessionStallNanos();
-  }
-
-  /** Returns the longest time for which the loop of a connected peer has been overdue. */
-  public long getLongestPeerStallNanos() {
-    return node.transport().getLongestStallNanos();
   }
 
   /**
@@ -714,7 +688,7 @@ public final class ReplicationService {
     }
     long intervalNanos = node.transport().runTick();
     tickTimer = node.loop().schedule(intervalNanos, this::runTick);
-    gracePeriods.runTick();
+
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
       forEachReplica(Replica::runTick);
       leadershipTransfers.runTick();
@@ -757,8 +731,6 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
-      } else if (message instanceof PeerMessage.GracePeriodReport report) {
-        gracePeriods.handleReport(report);
       } else if (replica != null && message instanceof PeerMessage.BalanceMessage hint) {
         leadershipTransfers.handleMessage(peerId, replica, hint);
       } else if (replica != null) {

@@ -52,7 +52,6 @@ class PeerInputTest {
           new PeerMessage.LeaderlessReport(8, 2),
           new Probe(-1),
           new PeerMessage.PressureReport(Pressure.DISK_FULL),
-          new PeerMessage.GracePeriodReport(30_000, 1),
           new ProbeReply(
               -1,
               8,

@@ -29,19 +29,6 @@ public interface MemoryAccount {
     return true;
   }
 
-  /**
-   * Like {@link #tryAddSharedBytes}, in the separate pool of standby subscriptions. The charge
-   * never causes the refusal or eviction of anything else.
-   */
-  default boolean tryAddStandbyBytes(long byteCount) {
-    return true;
-  }
-
-  /** Like {@link #tryAddStandbyBytes}, in the pool for the standbys that do not fit there. */
-  default boolean tryAddCompactStandbyBytes(long byteCount) {
-    return true;
-  }
-
   default boolean isAuthenticated() {
     return true;
   }

@@ -1,6 +1,5 @@
 package io.epochstream.shard;
 
-import io.epochstream.protocol.ReservedNames;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.Deadline;
 import java.util.List;
@@ -29,14 +28,9 @@ final class DeadlineScanner {
   /** The number of scans and maintenance runs in progress. */
   private int pendingCount;
 
-  // The earliest postponed deadline, and the shard time at which the cursor returns to it.
+  // The earliest deadline to which the cursor must return, and the latest that it must reach.
   private long postponedDeadlineMs = Long.MAX_VALUE;
-  private long rescanTimeMs = Long.MAX_VALUE;
-
   private long latestPostponedDeadlineMs = Long.MIN_VALUE;
-
-  /** The first row of the last scan that was not due and may have a grace period. */
-  private long upcomingDeadlineMs = Long.MAX_VALUE;
 
   /** {@code maintainer} runs a stream's maintenance, and calls back once it is applied. */
   DeadlineScanner(
@@ -58,42 +52,27 @@ final class DeadlineScanner {
     scanIfDue();
   }
 
-  /**
-   * Handles the rows from {@code deadlineMs} on again, by the shard time {@code timeMs} plus {@link
-   * #delayMs}.
-   */
-  void scheduleRescan(long deadlineMs, long timeMs) {
+  /** Handles the rows at {@code deadlineMs} once {@link #delayMs} has passed after it. */
+  void scheduleRescan(long deadlineMs) {
     postponedDeadlineMs = Math.min(postponedDeadlineMs, deadlineMs);
-    rescanTimeMs = Math.min(rescanTimeMs, timeMs);
     latestPostponedDeadlineMs = Math.max(latestPostponedDeadlineMs, deadlineMs);
-  }
-
-  /** Returns whether a TTL may end before {@code timeMs}. Rows do not store a deadline's kind. */
-  boolean hasDeadlineBefore(long timeMs) {
-    return upcomingDeadlineMs < timeMs || state.writer.hasUnwrittenDeadlineBefore(timeMs);
   }
 
   private void scanIfDue() {
     if (pendingCount > 0) {
       return;
     }
-    long writtenDeadlineMs =
-        delayMs == 0 ? state.writer.pollEarliestWrittenDeadlineMs() : Long.MAX_VALUE;
-    if (writtenDeadlineMs <= cursor.timeMs()) {
-      cursor = new Deadline(writtenDeadlineMs, "");
+    long restartMs =
+        delayMs == 0 ? state.writer.pollEarliestWrittenDeadlineMs() : postponedDeadlineMs;
+    postponedDeadlineMs = Long.MAX_VALUE;
+    if (restartMs <= cursor.timeMs()) {
+      cursor = new Deadline(restartMs, "");
     }
     long nowMs = state.clock.getTimeMs() - delayMs;
-    if (rescanTimeMs <= nowMs) {
-      if (postponedDeadlineMs <= cursor.timeMs()) {
-        cursor = new Deadline(postponedDeadlineMs, "");
-      }
-      postponedDeadlineMs = Long.MAX_VALUE;
-      rescanTimeMs = Long.MAX_VALUE;
-    }
     Deadline from = cursor;
     if (from.timeMs() <= nowMs && (delayMs == 0 || from.timeMs() <= latestPostponedDeadlineMs)) {
       pendingCount++;
-      long endMs = nowMs + LOOKAHEAD_MS + TtlGracePeriod.PROBE_LEAD_MS;
+      long endMs = nowMs + LOOKAHEAD_MS;
       readExecutor.submit(
           () -> Deadline.scan(state.context.store, state.route, from, endMs, PAGE_ROWS),
           page -> maintainStreams(page, nowMs));
@@ -107,17 +86,8 @@ final class DeadlineScanner {
       cursor = due.get(PAGE_ROWS - 1);
     } else {
       cursor =
-          due.size() < page.size() && page.get(due.size()).timeMs() < nowMs + LOOKAHEAD_MS
-              ? page.get(due.size())
-              : new Deadline(nowMs + LOOKAHEAD_MS, "");
+          due.size() < page.size() ? page.get(due.size()) : new Deadline(nowMs + LOOKAHEAD_MS, "");
     }
-    upcomingDeadlineMs =
-        page.stream()
-            .skip(due.size())
-            .filter(deadline -> !deadline.streamName().startsWith(ReservedNames.PREFIX))
-            .mapToLong(Deadline::timeMs)
-            .findFirst()
-            .orElse(page.size() == PAGE_ROWS ? page.get(PAGE_ROWS - 1).timeMs() : Long.MAX_VALUE);
     List<Deadline> owned =
         due.stream().filter(deadline -> deadline.belongsTo(state.route)).toList();
     pendingCount = owned.size();

@@ -13,7 +13,6 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
-import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.replication.ReplicaGroup;
@@ -38,7 +37,6 @@ final class Leader {
   private final AppliedState state;
   private final ShardContext context;
   private final ReplicaGroup group;
-  private final TtlProtection ttlProtection;
   private final Proposer proposer;
   private final Admission admission;
   private final PendingRequests pendingRequests;
@@ -46,11 +44,7 @@ final class Leader {
   private final ScopedExecutor readExecutor;
   private final ScopedExecutor bulkReadExecutor;
   private final QueryHandler queryHandler;
-  private final DeadlineScanner deadlineScanner;
-
-  /** Visits each postponed deadline once more, when the longest grace period has passed. */
-  private final DeadlineScanner overdueScanner;
-
+  private final ExpiryScheduler expiryScheduler;
   private final LeaderDelayMonitor delayMonitor;
   private final ResolverQueue resolverQueue;
 
@@ -71,12 +65,11 @@ final class Leader {
   /**
    * A request that waits for the rows of {@code command}, or only for the stream if that is null.
    */
-  record BlockedRequest(@Nullable Command command, Runnable action) {}
+  record BlockedRequest(@Nullable Command command, RequestContext context, Runnable action) {}
 
-  Leader(AppliedState state, ReplicaGroup group, TtlProtection ttlProtection) {
+  Leader(AppliedState state, ReplicaGroup group) {
     this.state = state;
     this.group = group;
-    this.ttlProtection = ttlProtection;
     context = state.context;
     pendingRequests = new PendingRequests(context);
     admission = new Admission(context, group);
@@ -84,12 +77,8 @@ final class Leader {
     readExecutor = new ScopedExecutor(context.readExecutor);
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
     queryHandler = new QueryHandler(state, bulkReadExecutor);
-    deadlineScanner =
-        new DeadlineScanner(state, readExecutor, /* delayMs= */ 0, this::maintainStream);
-    overdueScanner =
-        new DeadlineScanner(
-            state, readExecutor, TtlGracePeriod.MAX_DURATION_MS, this::maintainStream);
     resolverQueue = new ResolverQueue(context.loop, state.route.endHash());
+    expiryScheduler = new ExpiryScheduler(state, readExecutor, this::maintainStream);
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
@@ -99,6 +88,7 @@ final class Leader {
       return;
     }
     state.clock.setLeading(true);
+    expiryScheduler.start();
     ShardState speculativeShard = state.shard.copy();
     ShardSettings settings = context.settings.shardSettings();
     if (!settings.equals(speculativeShard.getSettings())) {
@@ -135,12 +125,7 @@ final class Leader {
     if (machine != null) {
       requireNonNull(wallClockRecorder).recordIfDue();
       requireNonNull(dataLossRecorder).runTick();
-      deadlineScanner.runTick();
-      overdueScanner.runTick();
-      if (deadlineScanner.hasDeadlineBefore(
-          state.clock.getTimeMs() + TtlGracePeriod.PROBE_LEAD_MS)) {
-        ttlProtection.gracePeriod().recordUpcomingDeadline();
-      }
+      expiryScheduler.runTick();
     }
   }
 
@@ -166,6 +151,7 @@ final class Leader {
       Request request,
       @Nullable AttemptHandle handle,
       boolean isValidatedJson,
+      RequestContext requestContext,
       Consumer<Response> callback) {
     Response refusal =
         admission.checkRequest(
@@ -175,15 +161,19 @@ final class Leader {
       callback.accept(refusal);
     } else if (machine == null) {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
-      earlyRequests.add(() -> dispatchRequest(request, reply.untrack()));
+      earlyRequests.add(() -> dispatchRequest(request, requestContext, reply.untrack()));
     } else if (request instanceof Command command) {
-      submitCommand(command, handle, isValidatedJson, callback);
+      submitCommand(command, handle, isValidatedJson, requestContext, callback);
     } else {
-      dispatchRequest(request, callback);
+      dispatchRequest(request, requestContext, callback);
     }
   }
 
-  Cancellable subscribe(String name, boolean provisional, ShardService.Subscriber subscriber) {
+  Cancellable subscribe(
+      String name,
+      boolean provisional,
+      RequestContext requestContext,
+      ShardService.Subscriber subscriber) {
     Subscriptions.Subscription subscription =
         state.subscriptions.new Subscription(name, provisional, subscriber);
     CachedStream stream = state.cache.getStream(name, null);
@@ -194,6 +184,7 @@ final class Leader {
         () ->
             whenReadable(
                 stream,
+                requestContext,
                 () -> {
                   reply.untrack();
                   subscription.start(stream.getState(), state.clock.getTimeMs());
@@ -212,7 +203,8 @@ final class Leader {
     if (blocked == null) {
       return;
     }
-    while (!blocked.isEmpty() && prepareStream(stream, blocked.element().command())) {
+    while (!blocked.isEmpty()
+        && prepareStream(stream, blocked.element().command(), blocked.element().context())) {
       blocked.remove().action().run();
     }
     if (blocked.isEmpty()) {
@@ -220,9 +212,10 @@ final class Leader {
     }
   }
 
-  private void dispatchRequest(Request request, Consumer<Response> callback) {
+  private void dispatchRequest(
+      Request request, RequestContext requestContext, Consumer<Response> callback) {
     if (request instanceof Command command) {
-      submitCommand(command, null, /* isValidatedJson= */ false, callback);
+      submitCommand(command, null, /* isValidatedJson= */ false, requestContext, callback);
     } else if (request instanceof Query.AwaitResolverRequests wait) {
       resolverQueue.awaitRequests(wait, callback);
     } else if (request instanceof Query.ReportRunning report) {
@@ -233,9 +226,9 @@ final class Leader {
     } else if (request instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
       Reply reply = pendingRequests.trackRequest(read, null, callback);
       queryHandler.readColdAttempt(
-          read, reply::send, () -> queryCachedStream(read, reply.untrack()));
+          read, reply::send, () -> queryCachedStream(read, requestContext, reply.untrack()));
     } else if (request instanceof Query.StreamQuery query) {
-      queryCachedStream(query, callback);
+      queryCachedStream(query, requestContext, callback);
     } else {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       proposer.awaitBarrier(() -> queryHandler.answerScan((Query.ScanQuery) request, reply::send));
@@ -247,24 +240,28 @@ final class Leader {
     Reply reply = pendingRequests.trackRequest(query, stream, callback);
     whenReadable(
         stream,
+        RequestContext.NON_OBSERVING,
         () ->
             reply.send(
                 requireNonNull(resolverGate)
                     .notifyResolver(query, stream.getState(), state.clock.getTimeMs())));
   }
 
-  private void queryCachedStream(Query.StreamQuery query, Consumer<Response> callback) {
+  private void queryCachedStream(
+      Query.StreamQuery query, RequestContext requestContext, Consumer<Response> callback) {
     CachedStream stream = state.cache.getStream(query.stream(), null);
     Reply reply = pendingRequests.trackRequest(query, stream, callback);
     if (machine != null && QueryHandler.readsAppliedRecords(query, stream)) {
-      answerAfterRenewal(query, stream, reply);
+      answerAfterRenewal(query, requestContext, stream, reply);
     } else {
-      whenReadable(stream, () -> answerAfterRenewal(query, stream, reply));
+      whenReadable(
+          stream, requestContext, () -> answerAfterRenewal(query, requestContext, stream, reply));
     }
   }
 
   /** Commits the TTL renewal that {@code query} needs first, so that no page waits in memory. */
-  private void answerAfterRenewal(Query.StreamQuery query, CachedStream stream, Reply reply) {
+  private void answerAfterRenewal(
+      Query.StreamQuery query, RequestContext requestContext, CachedStream stream, Reply reply) {
     if (!queryHandler.requiresTtlRenewal(query, stream.getState())) {
       queryHandler.answerQuery(query, stream, reply::send);
       return;
@@ -273,6 +270,7 @@ final class Leader {
         new Command.RenewTtl(stream.name),
         null,
         /* isValidatedJson= */ false,
+        requestContext,
         renewal -> {
           if (closed) {
             // PendingRequests.close answers the query.
@@ -290,6 +288,7 @@ final class Leader {
       Command command,
       @Nullable AttemptHandle handle,
       boolean isValidatedJson,
+      RequestContext requestContext,
       Consumer<Response> callback) {
     if (command instanceof Command.Append append) {
       context.counters.addCount(
@@ -299,11 +298,15 @@ final class Leader {
       }
     }
     CachedStream stream = getStream(command, handle);
-    if (stream.blockedRequests == null && prepareStream(stream, command)) {
+    if (stream.blockedRequests == null && prepareStream(stream, command, requestContext)) {
       executeCommand(stream, command, handle, callback);
     } else {
       Reply reply = pendingRequests.trackRequest(command, stream, callback);
-      blockRequest(stream, command, () -> executeCommand(stream, command, handle, reply.untrack()));
+      blockRequest(
+          stream,
+          command,
+          requestContext,
+          () -> executeCommand(stream, command, handle, reply.untrack()));
     }
   }
 
@@ -341,28 +344,33 @@ final class Leader {
 
   /** Runs the stream's due maintenance, and {@code callback} once that is applied. */
   private void maintainStream(String name, Runnable callback) {
-    dispatchRequest(new Query.Describe(name), response -> callback.run());
+    dispatchRequest(
+        new Query.Describe(name), ExpiryScheduler.BACKGROUND, response -> callback.run());
   }
 
   /** Runs {@code action} once the stream's applied state is linearizable. */
-  private void whenReadable(CachedStream stream, Runnable action) {
-    if (stream.blockedRequests == null && prepareStream(stream, null)) {
+  private void whenReadable(CachedStream stream, RequestContext requestContext, Runnable action) {
+    if (stream.blockedRequests == null && prepareStream(stream, null, requestContext)) {
       proposer.awaitBarrier(action);
     } else {
-      blockRequest(stream, null, () -> proposer.awaitBarrier(action));
+      blockRequest(stream, null, requestContext, () -> proposer.awaitBarrier(action));
     }
   }
 
   private static void blockRequest(
-      CachedStream stream, @Nullable Command command, Runnable action) {
+      CachedStream stream,
+      @Nullable Command command,
+      RequestContext requestContext,
+      Runnable action) {
     if (stream.blockedRequests == null) {
       stream.blockedRequests = new ArrayDeque<>(2);
     }
-    stream.blockedRequests.add(new BlockedRequest(command, action));
+    stream.blockedRequests.add(new BlockedRequest(command, requestContext, action));
   }
 
   /** Runs due maintenance, and returns whether the rows for {@code command} are in memory. */
-  private boolean prepareStream(CachedStream stream, @Nullable Command command) {
+  private boolean prepareStream(
+      CachedStream stream, @Nullable Command command, RequestContext requestContext) {
     if (stream.state == null || machine == null) {
       return false;
     }
@@ -374,46 +382,12 @@ final class Leader {
       proposeOperation(
           new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
     }
-    if (speculative.getNextDeadlineMs() <= nowMs && !tryPostponeExpiry(stream, nowMs)) {
+    if (expiryScheduler.isMaintenanceDue(speculative, requestContext, nowMs)) {
       machine.runMaintenance(speculative, nowMs);
       proposeOperation(
           new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
     }
     return state.cache.requireProducer(stream, speculative, command);
-  }
-
-  /**
-   * Keeps a TTL from ending while a reader may be unable to restart it. Returns whether the
-   * stream's maintenance, which applies all due deadlines together, must not run at {@code nowMs}.
-   */
-  private boolean tryPostponeExpiry(CachedStream stream, long nowMs) {
-    StreamState speculative = stream.getSpeculativeState();
-    if (!speculative.hasTtl() || speculative.getRemainingTtlMs(nowMs) > 0) {
-      return false;
-    }
-    if (ttlProtection.standbyIndex().containsStream(stream.name)) {
-      Command renewal = new Command.RenewTtl(stream.name);
-      long changeCount = speculative.getChangeCount();
-      Response unused = requireNonNull(machine).executeNewCommand(renewal, speculative, nowMs);
-      if (speculative.getChangeCount() != changeCount) {
-        proposeOperation(
-            new StreamOperation(stream.name, stream.getHash(), renewal), stream, renewal, null);
-      }
-      return speculative.getNextDeadlineMs() > nowMs;
-    }
-    // The early end of a resolver's lease only repeats work, but a late end delays outcomes.
-    if (stream.name.startsWith(ReservedNames.PREFIX)) {
-      return false;
-    }
-    long graceMs = ttlProtection.gracePeriod().measureDurationMs();
-    if (speculative.getRemainingTtlMs(nowMs) + graceMs <= 0) {
-      return false;
-    }
-    // Without a further delay, the grace period decreases as fast as the overdue time increases.
-    long deadlineMs = speculative.getNextDeadlineMs();
-    deadlineScanner.scheduleRescan(deadlineMs, nowMs + graceMs / 2);
-    overdueScanner.scheduleRescan(deadlineMs, deadlineMs);
-    return true;
   }
 
   private void executeCommand(
@@ -443,11 +417,6 @@ final class Leader {
       countRefusal(refusal.code());
     }
     if (speculative.getChangeCount() != changeCount) {
-      if (speculative.hasTtl()) {
-        ttlProtection
-            .gracePeriod()
-            .recordTtlRestart(speculative.getRemainingTtlMs(state.clock.getTimeMs()));
-      }
       Operation operation =
           attempt == null
               ? null

@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
-import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -21,7 +20,6 @@ import io.epochstream.shard.store.SnapshotPageReader;
 import io.epochstream.shard.store.SnapshotPageWriter;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +40,6 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   private ShardRow row;
 
   private AppliedState state;
-  private TtlProtection ttlProtection;
 
   /** Whether the store matches {@link #row}, so that the state may start. */
   private boolean storeReady;
@@ -64,7 +61,6 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     this.storeReady = storeReady;
     storeTasks = new StoreTaskQueue(context.writeExecutor);
     state = new AppliedState(context, row, this::resumeAfterLoad);
-    ttlProtection = new TtlProtection(context.loop);
     logGate = new LogGate(row.appliedIndex());
   }
 
@@ -114,11 +110,6 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public void delete(Runnable callback) {
     close();
     deleteRows(/* keepsRange= */ false, callback);
-  }
-
-  /** Must be called before the replica leads. By default, no TTL is postponed. */
-  public void setTtlProtection(TtlProtection protection) {
-    ttlProtection = protection;
   }
 
   /** Returns the shard's id and current range. The node ids are not maintained. */
@@ -184,7 +175,13 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   @Override
   public void submit(Request request, Consumer<Response> callback) {
-    submit(request, request.getRoutingHash(), null, /* isValidatedJson= */ false, callback);
+    submit(
+        request,
+        request.getRoutingHash(),
+        null,
+        /* isValidatedJson= */ false,
+        RequestContext.IMMEDIATE,
+        callback);
   }
 
   @Override
@@ -193,6 +190,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
       long routingHash,
       @Nullable AttemptHandle handle,
       boolean isValidatedJson,
+      RequestContext requestContext,
       Consumer<Response> callback) {
     if (leader == null || !getRoute().containsHash(routingHash)) {
       callback.accept(new Response.NotLeader(false));
@@ -202,6 +200,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
           request,
           handle,
           isValidatedJson,
+          requestContext,
           response -> {
             if (response instanceof Response.Committed) {
               context.counters.getCommitLatency().recordNanos(context.loop.nanoTime() - startNanos);
@@ -209,7 +208,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
             callback.accept(response);
           });
     } else {
-      leader.submit(request, handle, isValidatedJson, callback);
+      leader.submit(request, handle, isValidatedJson, requestContext, callback);
     }
   }
 
@@ -223,41 +222,35 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   }
 
   @Override
-  public void submitToAnyReplica(Query.StreamQuery query, Consumer<Response> callback) {
+  public void submitToAnyReplica(
+      Query.StreamQuery query, RequestContext requestContext, Consumer<Response> callback) {
     FollowerReads reads = findFollowerReads(query.getRoutingHash());
     if (reads != null) {
       reads.submitQuery(query, callback);
     } else {
-      submit(query, callback);
+      submit(
+          query,
+          query.getRoutingHash(),
+          null,
+          /* isValidatedJson= */ false,
+          requestContext,
+          callback);
     }
   }
 
   @Override
-  public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+  public Cancellable subscribe(
+      String stream, boolean provisional, RequestContext requestContext, Subscriber subscriber) {
     long hash = StreamHash.hashName(stream);
     FollowerReads reads = findFollowerReads(hash);
     if (reads != null) {
       return reads.subscribe(stream, provisional, subscriber);
     }
     if (leader != null && getRoute().containsHash(hash)) {
-      return leader.subscribe(stream, provisional, subscriber);
+      return leader.subscribe(stream, provisional, requestContext, subscriber);
     }
     subscriber.onNotLeader();
     return () -> {};
-  }
-
-  @Override
-  public OptionalLong findRemainingTtlMs(String name) {
-    if (!storeReady
-        || group == null
-        || state.isClosed()
-        || !getRoute().containsHash(StreamHash.hashName(name))) {
-      return OptionalLong.empty();
-    }
-    StreamState stream = state.cache.getStream(name, null).state;
-    return stream == null || !stream.hasTtl()
-        ? OptionalLong.empty()
-        : OptionalLong.of(stream.getRemainingTtlMs(state.clock.getTimeMs()));
   }
 
   private @Nullable FollowerReads findFollowerReads(long hash) {
@@ -307,8 +300,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public void onLeadershipGained() {
     checkState(leader == null, "shard %s leads already", getRoute().id());
     stopFollowerReads();
-    Leader newLeader =
-        new Leader(state, requireNonNull(group, "the replica is not attached"), ttlProtection);
+    Leader newLeader = new Leader(state, requireNonNull(group, "the replica is not attached"));
     leader = newLeader;
     logGate.addTask(() -> state.applier.whenApplied(newLeader::start));
   }

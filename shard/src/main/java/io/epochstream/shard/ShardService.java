@@ -6,7 +6,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +38,7 @@ public interface ShardService {
       long routingHash,
       @Nullable AttemptHandle handle,
       boolean isValidatedJson,
+      RequestContext context,
       Consumer<Response> callback) {
     submit(request, callback);
   }
@@ -54,21 +54,14 @@ public interface ShardService {
    * Like {@link #submit(Request, Consumer)}, but a follower that is in contact with the leader also
    * answers. The query is not ordered after earlier commands that have no response yet.
    */
-  default void submitToAnyReplica(Query.StreamQuery query, Consumer<Response> callback) {
+  default void submitToAnyReplica(
+      Query.StreamQuery query, RequestContext context, Consumer<Response> callback) {
     submit(query, callback);
   }
 
-  /**
-   * Returns the remaining TTL of {@code stream} in this replica's applied state, which may be
-   * stale. The result is empty if the stream has no TTL or is not in memory, in which case its load
-   * starts.
-   */
-  default OptionalLong findRemainingTtlMs(String stream) {
-    return OptionalLong.empty();
-  }
-
   /** Follows {@code stream} on the leader, or on a follower that is in contact with it. */
-  Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber);
+  Cancellable subscribe(
+      String stream, boolean provisional, RequestContext context, Subscriber subscriber);
 
   /**
    * Receives the changes of one stream while a command is being applied, and must not call the

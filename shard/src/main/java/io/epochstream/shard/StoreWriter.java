@@ -220,10 +220,6 @@ final class StoreWriter {
     return deadlineMs;
   }
 
-  boolean hasUnwrittenDeadlineBefore(long timeMs) {
-    return openBatch.deadlines.hasDeadlineBefore(timeMs);
-  }
-
   /** Writes the open batch if the deadline index lacks a deadline before {@code timeMs}. */
   void writeDeadlinesBefore(long timeMs) {
     if (openBatch.deadlines.hasDeadlineBefore(timeMs)) {

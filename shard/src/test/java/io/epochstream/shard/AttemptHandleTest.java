@@ -145,6 +145,7 @@ class AttemptHandleTest {
             command.getRoutingHash(),
             handle,
             /* isValidatedJson= */ false,
+            RequestContext.IMMEDIATE,
             responses::add);
     return responses;
   }

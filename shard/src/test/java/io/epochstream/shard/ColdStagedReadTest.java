@@ -109,6 +109,7 @@ class ColdStagedReadTest {
     node.replica.submitToAnyReplica(
         new Query.ReadStaged(
             STREAM, readIncarnation, attempt.id().producer(), attempt.id().epoch(), sequence, 1024),
+        RequestContext.IMMEDIATE,
         responses::add);
     return responses;
   }

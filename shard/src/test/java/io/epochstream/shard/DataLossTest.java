@@ -181,7 +181,8 @@ class DataLossTest {
 
   private Response describeOnFollower(TestReplica follower) {
     List<Response> responses = new ArrayList<>();
-    follower.replica.submitToAnyReplica(new Query.Describe(STREAM), responses::add);
+    follower.replica.submitToAnyReplica(
+        new Query.Describe(STREAM), RequestContext.IMMEDIATE, responses::add);
     while (!follower.readIndexRequests.isEmpty()) {
       follower.readIndexRequests.remove().run();
     }

@@ -154,7 +154,7 @@ class FollowerReadsTest {
 
   private List<Response> submitToFollower(Query.StreamQuery query) {
     List<Response> responses = new ArrayList<>();
-    follower.replica.submitToAnyReplica(query, responses::add);
+    follower.replica.submitToAnyReplica(query, RequestContext.IMMEDIATE, responses::add);
     shard.runUntilIdle();
     return responses;
   }

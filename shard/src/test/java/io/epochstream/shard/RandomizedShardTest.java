@@ -73,6 +73,8 @@ class RandomizedShardTest {
       model.catchUp(shard.log);
     }
     resumeDisks();
+    shard.runFor(ExpiryScheduler.UNOBSERVED_EXPIRY_DELAY_MS);
+    model.catchUp(shard.log);
     // A follower may apply the last entry one tick late, and does not count that tick.
     long minTimeMs = model.shard.getTimeMs() + 10_000 - ShardContext.TICK_MS;
     shard.runFor(10_000);
@@ -106,6 +108,7 @@ class RandomizedShardTest {
             request.getRoutingHash(),
             handle,
             /* isValidatedJson= */ false,
+            RequestContext.IMMEDIATE,
             response -> {
               responseCount++;
               if (response instanceof Response.Written written) {

@@ -22,7 +22,7 @@ final class RecordingSubscriber implements ShardService.Subscriber {
   RecordingSubscriber(TestReplica node, String stream, boolean provisional) {
     this.stream = stream;
     this.provisional = provisional;
-    subscription = node.replica.subscribe(stream, provisional, this);
+    subscription = node.replica.subscribe(stream, provisional, RequestContext.NON_OBSERVING, this);
   }
 
   @Override

@@ -169,6 +169,7 @@ public final class ShardBenchmark {
           call.routingHash(),
           call.handle(),
           /* isValidatedJson= */ false,
+          RequestContext.IMMEDIATE,
           callback);
     }
   }

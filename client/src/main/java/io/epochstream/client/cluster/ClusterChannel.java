@@ -7,6 +7,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests and subscriptions to shard leaders. It owns routing, batching and resends, for the
@@ -27,12 +28,16 @@ public interface ClusterChannel {
   @InternalApi
   void send(Request request, Consumer<Response> callback);
 
-  /**
-   * Like {@link #send(Request, Consumer)}. A channel that binds incarnations asks {@code guard}.
-   */
+  /** Like {@link #send(Request, Consumer)}, for a request of {@code caller}. */
   @InternalApi
-  default void send(Request request, BindingGuard guard, Consumer<Response> callback) {
+  default void send(Request request, Caller caller, Consumer<Response> callback) {
     send(request, callback);
+  }
+
+  /** Returns the caller for all requests that the loop's current input or task causes. */
+  @InternalApi
+  default Caller createCaller() {
+    return Caller.DEFAULT;
   }
 
   /** Sends the requests that wait to share a packet, because a caller now waits for them. */
@@ -73,12 +78,9 @@ public interface ClusterChannel {
   interface Subscriber {
     void onChange(StreamChange change);
 
-    /**
-     * Returns whether this subscriber renews the TTL that a snapshot reports. The nodes then renew
-     * it whenever that snapshot or a renewal is delayed.
-     */
-    default boolean renewsTtl() {
-      return false;
+    /** Returns null for a subscriber that lets the TTL pass. The result must not change. */
+    default @Nullable TailReader getReader() {
+      return null;
     }
 
     /**

@@ -1,7 +1,8 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -10,8 +11,8 @@ import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.ServerMessageDecoder;
-import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
@@ -22,16 +23,10 @@ import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to one node: the handshake, batching and the send window. */
@@ -45,7 +40,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** With this many TTL renewals in flight, further ones overtake no other request. */
   private static final int RENEWAL_WINDOW_REQUESTS = WireProtocol.WINDOW_REQUESTS / 4;
 
-  private record IdSample(long nextRequestId, long timeNanos) {}
+  /** A node answers a ping or a heartbeat with its clock at least every 2.5 s. */
+  private static final long MAX_LAG_MS = 3_500;
+
+  /** Beyond this unsent output, a further lease renewal would only wait behind the others. */
+  private static final int MAX_RENEWAL_BACKLOG_BYTES = 1 << 20;
 
   private static final long HANDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
@@ -58,6 +57,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final FlushTimer flushTimer;
   private final HeldAppends heldAppends;
   private final LivenessMonitor liveness;
+  private final NodeClock nodeClock = new NodeClock();
 
   /** By id. The unsent ones from {@link #nextUnsentId} on form the send queue. */
   private final Long2ObjectMap<PendingRequest> requests = new Long2ObjectOpenHashMap<>(16);
@@ -65,19 +65,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** The TTL renewals in the send queue, oldest first. */
   private final Set<PendingRequest> queuedRenewals = new LinkedHashSet<>(0);
 
-  /** The page reads in the send queue, oldest first. */
-  private final Map<PendingRequest, String> streamsByQueuedRead = new LinkedHashMap<>(0);
-
-  /** The calls of {@link #measureLongestWaitNanos} since {@link #oldestRequestId} was enqueued. */
-  private final ArrayDeque<IdSample> idSamples = new ArrayDeque<>(0);
-
   private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>(0);
-  private final LongSet standbyIds = new LongOpenHashSet(0);
   private long nextRequestId;
   private long nextUnsentId;
-
-  /** No request other than a scan has a lower id. */
-  private long oldestRequestId;
 
   private long nextSubscriptionId;
   private int inFlightCount;
@@ -143,29 +133,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         .orElse(0);
   }
 
-  /** Returns the time since the first call after the oldest unanswered request was enqueued. */
-  long measureLongestWaitNanos() {
-    for (; oldestRequestId < nextRequestId; oldestRequestId++) {
-      PendingRequest request = requests.get(oldestRequestId);
-      if (request != null && !(request.sent && request.buildRequest() instanceof Query.ScanQuery)) {
-        break;
-      }
-    }
-    long nowNanos = loop.nanoTime();
-    idSamples.add(new IdSample(nextRequestId, nowNanos));
-    while (!idSamples.isEmpty() && idSamples.element().nextRequestId() <= oldestRequestId) {
-      idSamples.remove();
-    }
-    return idSamples.isEmpty() ? 0 : nowNanos - idSamples.element().timeNanos();
-  }
-
-  /** Returns the streams of the unsent page reads that started by {@code maxStartNanos}. */
-  Stream<String> findQueuedReadStreams(long maxStartNanos) {
-    return streamsByQueuedRead.entrySet().stream()
-        .filter(entry -> maxStartNanos - entry.getKey().startNanos >= 0)
-        .map(Map.Entry::getValue);
-  }
-
   /** Explains, for a log line, what {@code request} waits for on this connection. */
   String describeWait(PendingRequest request) {
     return "%s %s, which has %d unanswered requests of %d bytes"
@@ -196,10 +163,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     requests.put(request.id, request);
     if (request.isTtlRenewal()) {
       queuedRenewals.add(request);
-    } else if (request.getPayloadBytes() == 0
-        && request.buildRequest() instanceof Query.Read read
-        && !read.live()) {
-      streamsByQueuedRead.put(request, read.stream());
     }
     flushTimer.addRequest(request.startNanos, mayLinger);
     flushTimer.addQueuedBytes(request.getCostBytes());
@@ -235,7 +198,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         queuedRenewals.remove(request);
       }
     }
-    removeQueuedRead(request);
+
     if (request.sent) {
       inFlightBytes -= request.getCostBytes();
       if (--inFlightCount == 0) {
@@ -248,68 +211,73 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     }
   }
 
-  private void removeQueuedRead(PendingRequest request) {
-    // The check saves each append its identity hash.
-    if (!streamsByQueuedRead.isEmpty()) {
-      streamsByQueuedRead.remove(request);
-    }
-  }
-
   long addSubscription(Subscription subscription, String stream, boolean provisional) {
     long id = nextSubscriptionId++;
     subscriptions.put(id, subscription);
-    sendSubscribe(
+    TailReader reader = subscription.getReader();
+    if (!encoder.writeSubscribe(
         id,
         stream,
         provisional,
-        subscription.renewsTtl() ? SubscriptionKind.READER : SubscriptionKind.OBSERVER);
+        reader == null ? Command.RenewTtl.NO_READER : reader.id(),
+        reader == null ? 0 : nodeClock.toIssueTimeMs(reader.startNanos()))) {
+      loop.execute(() -> onSubscriptionEnd(id, createOversizeRefusal()));
+    }
+    flushTimer.scheduleImmediateFlush();
     return id;
   }
 
-  long addStandby(String stream) {
-    long id = nextSubscriptionId++;
-    standbyIds.add(id);
-    sendSubscribe(id, stream, /* provisional= */ false, SubscriptionKind.STANDBY);
-    return id;
+  /** Returns whether the node's messages are so late that it may have failed unnoticed. */
+  boolean isLagging() {
+    return isReady() && nodeClock.getLagMs(loop.nanoTime()) > MAX_LAG_MS;
   }
 
-  /** Returns false once the standby subscription is removed or refused. */
-  boolean hasStandby(long id) {
-    return standbyIds.contains(id);
-  }
-
-  void removeStandby(long id) {
-    if (standbyIds.remove(id) && isReady()) {
-      encoder.writeUnsubscribe(id);
+  /** Has the node forward a renewal of the lease of {@code reader}. Its response is ignored. */
+  void relayLeaseRenewal(String stream, TailReader reader) {
+    if (connection.getPendingBytes() > MAX_RENEWAL_BACKLOG_BYTES) {
+      return;
+    }
+    Request renewal = new Command.RenewTtl(stream, reader.id(), Command.RenewTtl.MAX_LEASE_MS);
+    RequestOptions options =
+        new RequestOptions(
+            /* relayed= */ true,
+            nodeClock.toIssueTimeMs(reader.startNanos()),
+            RequestOptions.NO_TIME,
+            null);
+    if (encoder.writeRequest(
+        nextRequestId++, renewal, renewal.getRoutingHash(), WireProtocol.NO_PREDECESSOR, options)) {
+      liveness.expectReply();
       flushTimer.scheduleImmediateFlush();
     }
   }
 
-  private void sendSubscribe(long id, String stream, boolean provisional, SubscriptionKind kind) {
-    if (!encoder.writeSubscribe(id, stream, provisional, kind)) {
-      loop.execute(() -> onSubscriptionEnd(id, createOversizeRefusal()));
+  /** Ends the leases before a close, which a node cannot tell from a reset. */
+  void releaseLeases() {
+    if (isReady() && !subscriptions.isEmpty()) {
+      subscriptions.keySet().forEach(id -> encoder.writeUnsubscribe(id, /* releasesLease= */ true));
+      encoder.flush();
     }
-    flushTimer.scheduleImmediateFlush();
   }
 
   Collection<Subscription> getSubscriptions() {
     return subscriptions.values();
   }
 
-  void removeSubscription(long id) {
+  void removeSubscription(long id, boolean releasesLease) {
     if (subscriptions.remove(id) != null && isReady()) {
-      encoder.writeUnsubscribe(id);
+      encoder.writeUnsubscribe(id, releasesLease);
       flushTimer.scheduleImmediateFlush();
     }
   }
 
   private void flushMessages() {
-    encoder.setTime(flushTimer.startFlush());
+    long nowNanos = flushTimer.startFlush();
+    encoder.setTime(nowNanos);
     // A renewal has no order with other requests, and the send queue can outlast its TTL.
     while (!queuedRenewals.isEmpty()
         && inFlightRenewalCount < RENEWAL_WINDOW_REQUESTS
         && isReady()) {
-      writeRequest(queuedRenewals.iterator().next());
+      writeRequest(queuedRenewals.iterator().next(), nowNanos);
     }
     for (; nextUnsentId < nextRequestId && isReady(); nextUnsentId++) {
       windowFull =
@@ -320,24 +288,31 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       }
       PendingRequest request = requests.get(nextUnsentId);
       if (request != null && !request.sent) {
-        writeRequest(request);
+        writeRequest(request, nowNanos);
       }
     }
     encoder.flush();
   }
 
-  private void writeRequest(PendingRequest request) {
+  private void writeRequest(PendingRequest request, long nowNanos) {
     if (request.isTtlRenewal()) {
       queuedRenewals.remove(request);
     }
-    removeQueuedRead(request);
+
     RequestPipeline pipeline = request.pipeline;
     liveness.expectReply();
     if (!encoder.writeRequest(
         request.id,
         request.buildRequest(),
         pipeline.getRoutingHash(),
-        pipeline.needsForwarding())) {
+        WireProtocol.NO_PREDECESSOR,
+        RequestOptions.of(
+            pipeline.needsForwarding(),
+            request.sendsIssueTime(nowNanos)
+                ? nodeClock.toIssueTimeMs(request.issuedNanos)
+                : RequestOptions.NO_TIME,
+            RequestOptions.NO_TIME,
+            null))) {
       refuseOversizedRequest(request.id);
       return;
     }
@@ -394,11 +369,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         subscriptions.isEmpty()
             ? maxPingDelayNanos
             : Math.min(maxPingDelayNanos, subscriptionTimeoutNanos / 4));
-    // The node renews TTLs only for a live client. Unlike a ping, a heartbeat has no response that
-    // a backlog could delay. It also draws a TCP reset from a node that has stopped.
-    if ((!subscriptions.isEmpty() || !standbyIds.isEmpty())
-        && isReady()
-        && ++ticksSinceHeartbeat >= HEARTBEAT_AFTER_TICKS) {
+    // The node renews leases only for a live client. Unlike a ping, a heartbeat awaits no response
+    // that a backlog could delay. It also draws a TCP reset from a node that has stopped.
+    if (!subscriptions.isEmpty() && isReady() && ++ticksSinceHeartbeat >= HEARTBEAT_AFTER_TICKS) {
       ticksSinceHeartbeat = 0;
       encoder.writeHeartbeat();
       flushTimer.scheduleImmediateFlush();
@@ -458,6 +431,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   }
 
   @Override
+  public void onClock(long clockMs) {
+    nodeClock.recordReading(clockMs, loop.nanoTime());
+  }
+
+  @Override
   public void onClose() {
     if (handleTimer != null) {
       handleTimer.cancel();
@@ -487,6 +465,8 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onWelcome(String clusterId) {
     if (topology.acceptWelcome(clusterId)) {
       handshakeComplete = true;
+      // The clock started when the node accepted the connection.
+      onClock(0);
       endpoint.recordWelcome();
     } else {
       close("member of another cluster, " + clusterId);
@@ -549,11 +529,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   @Override
   public void onSubscriptionEnd(long subscriptionId, Response cause) {
-    standbyIds.remove(subscriptionId);
+
     Subscription subscription = subscriptions.remove(subscriptionId);
     if (subscription != null) {
-      if (cause instanceof Response.NotLeader && subscription.renewsTtl()) {
-        encoder.writeUnsubscribe(subscriptionId);
+      if (cause instanceof Response.NotLeader && subscription.getReader() != null) {
+        encoder.writeUnsubscribe(subscriptionId, /* releasesLease= */ false);
         flushTimer.scheduleImmediateFlush();
       }
       subscription.onEnd(cause);

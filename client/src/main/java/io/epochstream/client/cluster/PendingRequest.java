@@ -16,18 +16,23 @@ import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that awaits its final response, with any later appends that were merged into it. */
 final class PendingRequest {
+  /** A younger append has only had its batching delay, and omits its issue time. */
+  private static final long MIN_APPEND_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   final RequestPipeline pipeline;
+  final long issuedNanos;
   long startNanos;
 
   /** Whether the {@link IncarnationBinder} chooses the command's incarnation. */
   final boolean bound;
 
-  final BindingGuard guard;
+  final Caller caller;
 
   /** The link of the {@link RequestQueue}. */
   @Nullable PendingRequest nextInQueue;
@@ -64,14 +69,15 @@ final class PendingRequest {
       RequestPipeline pipeline,
       IncarnationBinder binder,
       Request request,
-      BindingGuard guard,
+      Caller caller,
       Consumer<Response> callback,
       long startNanos,
       long timeoutNanos) {
     this.pipeline = pipeline;
     this.bound = IncarnationBinder.needsBinding(request);
     this.request = bound ? binder.bindCommand((IncarnationCommand) request) : request;
-    this.guard = guard;
+    this.caller = caller;
+    this.issuedNanos = caller.issuedNanos() == Caller.UNSET ? startNanos : caller.issuedNanos();
     this.callback = callback;
     this.startNanos = startNanos;
     this.deadlineNanos = startNanos + timeoutNanos;
@@ -137,6 +143,13 @@ final class PendingRequest {
       mergedBatches = null;
     }
     return isLookup() ? IncarnationBinder.stripPayload(request) : request;
+  }
+
+  boolean sendsIssueTime(long nowNanos) {
+    if (request instanceof Command.Append) {
+      return nowNanos - issuedNanos >= MIN_APPEND_AGE_NANOS;
+    }
+    return caller.issuedNanos() != Caller.UNSET || !(request instanceof Query.Describe);
   }
 
   String describeRequest() {

@@ -118,7 +118,7 @@ final class RequestPipeline {
   }
 
   /** Queues {@code request}, and returns false if it was merged into the previous one. */
-  boolean addRequest(Request request, BindingGuard guard, Consumer<Response> callback) {
+  boolean addRequest(Request request, Caller caller, Consumer<Response> callback) {
     PendingRequest last = requests.peekLast();
     if (last != null
         && request instanceof Command.Append append
@@ -136,7 +136,7 @@ final class RequestPipeline {
             this,
             tracker.binder,
             request,
-            guard,
+            caller,
             callback,
             tracker.loop.nanoTime(),
             tracker.options.requestTimeout().toNanos());
@@ -449,7 +449,7 @@ final class RequestPipeline {
    */
   void abandonRequest(PendingRequest request, Response.Refused refusal) {
     failRequest(request, refusal);
-    if (request.guard instanceof RelayedCaller && request.isAttemptCommand()) {
+    if (request.caller.guard() instanceof RelayedCaller && request.isAttemptCommand()) {
       failRelayedSuccessors(request);
     }
     PendingRequest last = requireNonNull(requests.peekLast());
@@ -484,7 +484,7 @@ final class RequestPipeline {
       for (PendingRequest next = failed.nextInQueue; next != null; next = next.nextInQueue) {
         if (next.finalResponse == null
             && next.isAttemptCommand()
-            && next.guard.equals(failed.guard)) {
+            && next.caller.guard().equals(failed.caller.guard())) {
           failRequest(next, refusal);
         }
       }

@@ -55,8 +55,8 @@ final class RequestTracker implements RequestQueue.Listener {
     return pipelines.isEmpty();
   }
 
-  void addRequest(Request request, BindingGuard guard, Consumer<Response> callback) {
-    Response.Refused refusal = checkAdmission(request, guard);
+  void addRequest(Request request, Caller caller, Consumer<Response> callback) {
+    Response.Refused refusal = checkAdmission(request, caller.guard());
     if (refusal != null) {
       loop.execute(() -> callback.accept(refusal));
       return;
@@ -73,7 +73,8 @@ final class RequestTracker implements RequestQueue.Listener {
     }
     int payloadBytes = WireProtocol.getPayloadBytes(request);
     pendingBytes +=
-        payloadBytes + (pipeline.addRequest(request, guard, callback) ? REQUEST_OVERHEAD_BYTES : 0);
+        payloadBytes
+            + (pipeline.addRequest(request, caller, callback) ? REQUEST_OVERHEAD_BYTES : 0);
   }
 
   private Response.@Nullable Refused checkAdmission(Request request, BindingGuard guard) {

@@ -70,7 +70,7 @@ final class ResponseHandler {
   private void rebindRequest(PendingRequest request, long incarnation) {
     Response.Refused refusal =
         request.tryRebind(incarnation)
-            ? request.guard.findRefusal()
+            ? request.caller.guard().findRefusal()
             : new Response.Refused(
                 ErrorCode.STREAM_REPLACED,
                 "the stream was deleted while the request was unanswered");

@@ -10,6 +10,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.InputClock;
 import io.epochstream.runtime.Network;
 import java.util.List;
 import java.util.OptionalLong;
@@ -38,19 +39,18 @@ public final class RoutingChannel implements ClusterChannel {
       LivenessMonitor.CLOSE_UNUSED_AFTER_TICKS * TICK_NANOS;
 
   private final EventLoop loop;
+  private final @Nullable InputClock inputClock;
   private final Topology topology;
   private final RequestTracker requests;
   private final SubscriptionTracker subscriptions;
-  private final QueuedReadRenewer queuedReadRenewer;
   private @Nullable Cancellable tickTimer;
   private Cancellable idleTimer = () -> {};
-  private volatile Runnable activityListener = () -> {};
   private boolean rerouteScheduled;
 
   /** May be called on any thread. Nothing connects before the first request or subscription. */
   public RoutingChannel(
       EventLoop loop, Network network, List<HostAndPort> seeds, ChannelOptions options) {
-    this(loop, network, seeds, options, ChannelRole.CLIENT);
+    this(loop, network, seeds, options, ChannelRole.CLIENT, null);
   }
 
   /**
@@ -59,15 +59,20 @@ public final class RoutingChannel implements ClusterChannel {
    */
   @InternalApi
   public static RoutingChannel createForGateway(
-      EventLoop loop, Network network, HostAndPort ownAddress, ChannelOptions options) {
-    return new RoutingChannel(loop, network, List.of(ownAddress), options, ChannelRole.GATEWAY);
+      EventLoop loop,
+      Network network,
+      HostAndPort ownAddress,
+      ChannelOptions options,
+      InputClock inputClock) {
+    return new RoutingChannel(
+        loop, network, List.of(ownAddress), options, ChannelRole.GATEWAY, inputClock);
   }
 
   /** Like {@link #createForGateway}, for relayed requests. It never sends through a follower. */
   @InternalApi
   public static RoutingChannel createForRelay(
       EventLoop loop, Network network, HostAndPort ownAddress, ChannelOptions options) {
-    return new RoutingChannel(loop, network, List.of(ownAddress), options, ChannelRole.RELAY);
+    return new RoutingChannel(loop, network, List.of(ownAddress), options, ChannelRole.RELAY, null);
   }
 
   private RoutingChannel(
@@ -75,27 +80,38 @@ public final class RoutingChannel implements ClusterChannel {
       Network network,
       List<HostAndPort> seeds,
       ChannelOptions options,
-      ChannelRole role) {
+      ChannelRole role,
+      @Nullable InputClock inputClock) {
     checkArgument(!seeds.isEmpty(), "seeds must contain at least one address");
     this.loop = loop;
+    this.inputClock = inputClock;
     this.topology =
         new Topology(loop, network, List.copyOf(seeds), options, role, new TopologyListener());
     this.requests = new RequestTracker(loop, topology, options, role != ChannelRole.CLIENT);
     this.subscriptions = new SubscriptionTracker(loop, topology, options);
-    this.queuedReadRenewer = new QueuedReadRenewer(topology, requests, loop.nanoTime());
   }
 
   @Override
   @InternalApi
   public void send(Request request, Consumer<Response> callback) {
-    send(request, BindingGuard.NONE, callback);
+    send(request, Caller.DEFAULT, callback);
   }
 
   @Override
   @InternalApi
-  public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
-    requests.addRequest(request, guard, callback);
+  public void send(Request request, Caller caller, Consumer<Response> callback) {
+    requests.addRequest(
+        request,
+        inputClock == null ? caller : caller.resolveIssueTime(request, inputClock),
+        callback);
     scheduleTick();
+  }
+
+  @Override
+  @InternalApi
+  public Caller createCaller() {
+    return Caller.issuedAt(
+        inputClock == null ? loop.nanoTime() : inputClock.getEarliestArrivalNanos());
   }
 
   @Override
@@ -132,25 +148,6 @@ public final class RoutingChannel implements ClusterChannel {
     return requests.options.requestTimeout().toNanos();
   }
 
-  /**
-   * Returns the longest time that an unanswered request has spent on its current connection. Scans
-   * and requests that wait for a leader do not count. The result is short by up to the time between
-   * two calls.
-   */
-  @InternalApi
-  public long measureLongestWaitNanos() {
-    return topology.measureLongestWaitNanos();
-  }
-
-  /**
-   * Runs {@code listener} when the channel gets a request or subscription, and on each tick with
-   * one.
-   */
-  @InternalApi
-  public void setActivityListener(Runnable listener) {
-    activityListener = listener;
-  }
-
   @Override
   public void close() {
     topology.close();
@@ -170,7 +167,6 @@ public final class RoutingChannel implements ClusterChannel {
     if (tickTimer == null && !topology.isClosed()) {
       idleTimer.cancel();
       tickTimer = loop.schedule(TICK_NANOS, this::onTick);
-      activityListener.run();
     }
   }
 
@@ -179,7 +175,7 @@ public final class RoutingChannel implements ClusterChannel {
     long nowNanos = loop.nanoTime();
     boolean stalled = requests.checkProgress(nowNanos);
     subscriptions.checkProgress(nowNanos);
-    queuedReadRenewer.sendDueRenewals(nowNanos);
+
     topology.checkConnections(stalled, !subscriptions.isEmpty());
     if (!requests.isEmpty() || !subscriptions.isEmpty()) {
       scheduleTick();

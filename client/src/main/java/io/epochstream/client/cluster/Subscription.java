@@ -2,10 +2,13 @@ package io.epochstream.client.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.runtime.Cancellable;
 import java.util.List;
@@ -15,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One subscription, which follows its shard's leader from connection to connection. */
 final class Subscription implements Cancellable {
-  /** After this long without a first snapshot, the stream is assumed to have a TTL. */
-  private static final long STANDBY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final long MAX_RELAYED_RENEWAL_INTERVAL_MS = 60_000;
 
   private final SubscriptionTracker tracker;
   private final String stream;
@@ -25,8 +28,11 @@ final class Subscription implements Cancellable {
   private final ClusterChannel.Subscriber subscriber;
   private final Consumer<StreamChange> changeCallback;
   private @Nullable NodeConnection connection;
-  private @Nullable StandbySubscriptions standbys;
-  private boolean hasReceivedSnapshot;
+
+  /** The TTL in the last snapshot, {@link Expiry#UNSET}, or 0 if the stream may yet get one. */
+  private long ttlMs;
+
+  private long nextRelayedRenewalNanos;
   private long id;
   private boolean established;
   private long waitingSinceNanos;
@@ -48,6 +54,7 @@ final class Subscription implements Cancellable {
     this.changeCallback = subscriber::onChange;
     this.waitingSinceNanos = tracker.loop.nanoTime() - waitNanos;
     this.earlierWaitNanos = waitNanos;
+    this.nextRelayedRenewalNanos = waitingSinceNanos;
   }
 
   long getRoutingHash() {
@@ -59,42 +66,21 @@ final class Subscription implements Cancellable {
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
     tracker.topology.watchShard(hash);
     if (leader != connection) {
-      leaveConnection();
+      leaveConnection(/* releasesLease= */ false);
       if (leader != null) {
         connection = leader;
         id = leader.addSubscription(this, stream, provisional);
       }
     }
-    updateStandbys();
   }
 
-  private void startStandbys() {
-    if (standbys == null && renewsTtl()) {
-      standbys = new StandbySubscriptions(stream);
-      updateStandbys();
-    }
-  }
-
-  private void updateStandbys() {
-    if (standbys != null) {
-      standbys.setConnections(tracker.topology.listReplicaConnections(hash, connection));
-    }
-  }
-
-  private void stopStandbys() {
-    if (standbys != null) {
-      standbys.setConnections(List.of());
-      standbys = null;
-    }
-  }
-
-  private void leaveConnection() {
+  private void leaveConnection(boolean releasesLease) {
     NodeConnection previous = connection;
     if (previous == null) {
       return;
     }
     connection = null;
-    previous.removeSubscription(id);
+    previous.removeSubscription(id, releasesLease);
     if (established) {
       established = false;
       waitingSinceNanos = tracker.loop.nanoTime() - previous.getSilenceNanos();
@@ -102,8 +88,39 @@ final class Subscription implements Cancellable {
     }
   }
 
-  boolean renewsTtl() {
-    return subscriber.renewsTtl();
+  @Nullable TailReader getReader() {
+    return subscriber.getReader();
+  }
+
+  /** A create can still configure a stream that only an abort has created. */
+  private static boolean mayGetTtl(@Nullable StreamInfo info) {
+    return info == null
+        || (info.expiry().ttlMs() == Expiry.UNSET
+            && info.nextOffset() == 0
+            && info.undecidedAttemptCount() == 0
+            && !info.closed()
+            && info.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE));
+  }
+
+  /**
+   * Renews the lease through the other replicas, while a backlog could hide that the serving node
+   * has failed or who leads now.
+   */
+  void renewLeaseIfLagging(long nowNanos) {
+    TailReader reader = getReader();
+    if (reader == null || ttlMs == Expiry.UNSET || nowNanos - nextRelayedRenewalNanos < 0) {
+      return;
+    }
+    List<NodeConnection> replicas = tracker.topology.listReplicaConnections(hash, connection);
+    if (connection != null
+        ? connection.isLagging()
+        : replicas.stream().anyMatch(NodeConnection::isLagging)) {
+      nextRelayedRenewalNanos =
+          nowNanos
+              + TimeUnit.MILLISECONDS.toNanos(
+                  Math.min(ttlMs / 10, MAX_RELAYED_RENEWAL_INTERVAL_MS));
+      replicas.forEach(replica -> replica.relayLeaseRenewal(stream, reader));
+    }
   }
 
   void onChange(StreamChange change) {
@@ -113,12 +130,7 @@ final class Subscription implements Cancellable {
       tracker.setWaiting(this, false);
     }
     if (change instanceof StreamChange.Snapshot snapshot) {
-      hasReceivedSnapshot = true;
-      if (StandbySubscriptions.areNeededFor(snapshot.stream())) {
-        startStandbys();
-      } else {
-        stopStandbys();
-      }
+      ttlMs = mayGetTtl(snapshot.stream()) ? 0 : snapshot.getTtlMs();
     }
     RoutingChannel.invokeCallback(tracker.loop, changeCallback, change);
   }
@@ -132,18 +144,13 @@ final class Subscription implements Cancellable {
     if (cause instanceof Response.NotLeader) {
       tracker.topology.onNotLeader(hash, requireNonNull(connection));
     }
-    leaveConnection();
+    leaveConnection(/* releasesLease= */ false);
   }
 
   /** Applies the timeouts to a subscription that awaits its snapshot. */
   void checkProgress(long nowNanos) {
     long waitNanos = nowNanos - waitingSinceNanos;
     reportWait(nowNanos, waitNanos - earlierWaitNanos);
-    if (!hasReceivedSnapshot
-        && waitNanos - earlierWaitNanos >= STANDBY_DELAY_NANOS
-        && isRouteBlocked()) {
-      startStandbys();
-    }
     if (connection != null && connection.isReceivingFrame()) {
       // The snapshot is in that frame or behind it. The silence timeout bounds a stalled transfer.
       return;
@@ -156,13 +163,6 @@ final class Subscription implements Cancellable {
       tracker.topology.searchLeader(hash, waitNanos - earlierWaitNanos);
       updateRoute();
     }
-  }
-
-  /** Returns false if the leader is only overloaded, which standby subscriptions would worsen. */
-  private boolean isRouteBlocked() {
-    return connection == null
-        ? tracker.topology.findLeaderConnection(hash) == null
-        : connection.isReceivingFrame();
   }
 
   /** Applies the timeout to a subscription that has its snapshot. */
@@ -197,8 +197,7 @@ final class Subscription implements Cancellable {
   }
 
   void failSubscription(Response.Refused refusal) {
-    leaveConnection();
-    stopStandbys();
+    leaveConnection(/* releasesLease= */ false);
     if (tracker.removeSubscription(this)) {
       RoutingChannel.invokeCallback(tracker.loop, subscriber::onFailure, refusal);
     }
@@ -206,8 +205,7 @@ final class Subscription implements Cancellable {
 
   @Override
   public void cancel() {
-    leaveConnection();
-    stopStandbys();
+    leaveConnection(/* releasesLease= */ true);
     tracker.removeSubscription(this);
   }
 }

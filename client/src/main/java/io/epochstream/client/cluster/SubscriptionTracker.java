@@ -21,6 +21,8 @@ final class SubscriptionTracker {
 
   private static final long MIN_SNAPSHOT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long LAG_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
   final EventLoop loop;
   final Topology topology;
   final DelayLog delayLog = new DelayLog();
@@ -31,9 +33,11 @@ final class SubscriptionTracker {
 
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
   private final Set<Subscription> waitingSubscriptions = new LinkedHashSet<>();
+  private long lastLagCheckNanos;
 
   SubscriptionTracker(EventLoop loop, Topology topology, ChannelOptions options) {
     this.loop = loop;
+    this.lastLagCheckNanos = loop.nanoTime();
     this.topology = topology;
     this.timeoutNanos = options.subscriptionTimeout().toNanos();
     this.snapshotTimeoutNanos = Math.max(timeoutNanos, MIN_SNAPSHOT_TIMEOUT_NANOS);
@@ -79,6 +83,12 @@ final class SubscriptionTracker {
   }
 
   void checkProgress(long nowNanos) {
+    if (nowNanos - lastLagCheckNanos >= LAG_CHECK_INTERVAL_NANOS) {
+      lastLagCheckNanos = nowNanos;
+      if (!subscriptions.isEmpty() && topology.hasLaggingConnection()) {
+        subscriptions.forEach(subscription -> subscription.renewLeaseIfLagging(nowNanos));
+      }
+    }
     for (Subscription subscription :
         topology.listSilentSubscriptions(Math.min(timeoutNanos, LOGGED_SILENCE_NANOS))) {
       subscription.checkSilence(nowNanos);

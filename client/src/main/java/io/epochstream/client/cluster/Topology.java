@@ -20,7 +20,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -489,13 +488,8 @@ final class Topology {
     return shard == null || shard.leader == null || shard.leader.getConnection() == null;
   }
 
-  long measureLongestWaitNanos() {
-    return connections.stream().mapToLong(NodeConnection::measureLongestWaitNanos).max().orElse(0);
-  }
-
-  Stream<String> findQueuedReadStreams(long maxStartNanos) {
-    return connections.stream()
-        .flatMap(connection -> connection.findQueuedReadStreams(maxStartNanos));
+  boolean hasLaggingConnection() {
+    return connections.stream().anyMatch(NodeConnection::isLagging);
   }
 
   boolean hasSurplusConnections() {
@@ -518,7 +512,10 @@ final class Topology {
 
   void close() {
     closed = true;
-    connections.forEach(connection -> connection.close(RoutingChannel.CLOSED.detail()));
+    for (NodeConnection connection : connections) {
+      connection.releaseLeases();
+      connection.close(RoutingChannel.CLOSED.detail());
+    }
   }
 
   /**

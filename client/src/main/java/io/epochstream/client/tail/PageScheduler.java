@@ -1,5 +1,6 @@
 package io.epochstream.client.tail;
 
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
@@ -92,12 +93,17 @@ public final class PageScheduler {
 
   /** Sends {@code query} at once, and reserves {@code expectedBytes} until its response. */
   public void sendQuery(
-      ClusterChannel channel, Query query, long expectedBytes, Consumer<Response> callback) {
+      ClusterChannel channel,
+      Caller caller,
+      Query query,
+      long expectedBytes,
+      Consumer<Response> callback) {
     RunningRead read = new RunningRead(query, expectedBytes);
     runningReads.add(read);
     scheduleTick();
     channel.send(
         query,
+        caller,
         response -> {
           runningReads.remove(read);
           read.releaseReservation();

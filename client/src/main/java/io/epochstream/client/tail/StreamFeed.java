@@ -1,6 +1,8 @@
 package io.epochstream.client.tail;
 
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.TailReader;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
@@ -23,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One subscription and its cursors. It tracks the tail offset and each visible attempt's record
- * count, and keeps no records: a cursor that misses an event reads it from the shard. It renews the
- * stream's TTL for as long as it has a cursor.
+ * count, and keeps no records: a cursor that misses an event reads it from the shard. Its
+ * subscription holds a lease on the stream's TTL.
  */
 final class StreamFeed implements ClusterChannel.Subscriber {
   /** The events that a read returned, or its refusal. */
@@ -36,11 +38,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private static final Response.Refused MEMORY_EXHAUSTED =
       new Response.Refused(ErrorCode.OVERLOADED, MemoryAccount.EXHAUSTED_DETAIL);
 
-  private final EventLoop loop;
   private final ClusterChannel channel;
   private final PageScheduler pageScheduler;
   private final String stream;
   private final Runnable onClosed;
+  private final TailReader reader;
+  private final Caller caller;
   private final Cancellable subscription;
   private final Set<TailCursor> cursors = new LinkedHashSet<>(2);
   private final AttemptCounts stagedCounts = new AttemptCounts();
@@ -49,7 +52,6 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   /** A copy of {@link #cursors} to iterate over, since listeners open and cancel cursors. */
   private @Nullable List<TailCursor> cursorList;
 
-  private Cancellable ttlRenewer = () -> {};
   private @Nullable StreamInfo snapshotInfo;
   private long incarnation;
   private long replacedIncarnation;
@@ -67,11 +69,16 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       String stream,
       TailView view,
       Runnable onClosed) {
-    this.loop = loop;
+
     this.channel = channel;
     this.pageScheduler = pageScheduler;
     this.stream = stream;
     this.onClosed = onClosed;
+    this.caller = channel.createCaller();
+    this.reader =
+        TailReader.create(
+            loop.getRandom(),
+            caller.issuedNanos() == Caller.UNSET ? loop.nanoTime() : caller.issuedNanos());
     this.subscription = channel.subscribe(stream, view == TailView.PROVISIONAL, this);
   }
 
@@ -140,9 +147,14 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   void describeStream(Query query, Consumer<Response> callback) {
     pageScheduler.sendQuery(
         channel,
+        caller,
         query,
         /* expectedBytes= */ 0,
-        response -> TtlRenewer.deliverAfterRenewal(channel::send, response, callback));
+        response ->
+            TtlRenewer.deliverAfterRenewal(
+                (renewal, onRenewal) -> channel.send(renewal, caller, onRenewal),
+                response,
+                callback));
   }
 
   boolean isReading(Query query) {
@@ -157,6 +169,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     if (callbacks.size() == 1) {
       pageScheduler.sendQuery(
           channel,
+          caller,
           query,
           expectedBytes,
           response -> {
@@ -272,10 +285,6 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       stagedCounts.setCount(attempt.producer(), attempt.epoch(), attempt.recordCount());
     }
     updateCharge();
-    ttlRenewer.cancel();
-    if (info != null && !closed) {
-      ttlRenewer = TtlRenewer.start(loop, channel, info);
-    }
     getCursors().forEach(TailCursor::onSnapshot);
   }
 
@@ -320,8 +329,8 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   }
 
   @Override
-  public boolean renewsTtl() {
-    return true;
+  public TailReader getReader() {
+    return reader;
   }
 
   @Override
@@ -341,7 +350,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     if (!closed) {
       closed = true;
       subscription.cancel();
-      ttlRenewer.cancel();
+
       onClosed.run();
     }
   }

@@ -88,7 +88,7 @@ class RequestQueueTest {
             /* pipeline= */ null,
             new IncarnationBinder(),
             APPEND,
-            BindingGuard.NONE,
+            Caller.DEFAULT,
             unused -> {},
             0,
             1);

@@ -6,7 +6,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.Hello;
-import io.epochstream.protocol.wire.SubscriptionKind;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.runtime.Connection;
 import io.epochstream.testsupport.ManualLoop;
 import io.netty.buffer.ByteBuf;
@@ -63,9 +63,10 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   }
 
   @Override
-  public void onRequest(long requestId, Request request, int handle, boolean relayed) {
+  public void onRequest(
+      long requestId, Request request, int handle, long predecessorId, RequestOptions options) {
     unanswered.add(new Transmission(requestId, request));
-    relayedRequestCount += relayed ? 1 : 0;
+    relayedRequestCount += options.relayed() ? 1 : 0;
   }
 
   @Override
@@ -88,10 +89,10 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
 
   @Override
   public void onSubscribe(
-      long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {}
+      long subscriptionId, String stream, boolean provisional, long readerId, long startMs) {}
 
   @Override
-  public void onUnsubscribe(long subscriptionId) {}
+  public void onUnsubscribe(long subscriptionId, boolean releasesLease) {}
 
   @Override
   public void onPing() {}

@@ -182,6 +182,7 @@ final class AttemptEndpoint {
     private void sendAfterDescription(String stream, List<Step> waitingSteps) {
       kindCache.describeStream(
           stream,
+          exchange.getCaller(),
           exchange.trackClusterRequest(
               response -> {
                 descriptions.put(stream, response);

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the time per poll in which one loop starts large batches. A poll reads all ready sockets,
- * so their batches would otherwise delay timers, such as TTL renewals, without a bound.
+ * so their batches would otherwise delay timers without a bound.
  *
  * <p>A late start is safe because each operation has an epoch, and a connection starts no request
  * before it has answered the previous one.

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
@@ -95,7 +96,7 @@ final class ContentKindCache {
   }
 
   /** Asks the cluster on behalf of a writer, which needs no read access. */
-  void describeStream(String stream, Consumer<Response> callback) {
-    channel.send(new Query.Describe(stream), callback);
+  void describeStream(String stream, Caller caller, Consumer<Response> callback) {
+    channel.send(new Query.Describe(stream), caller, callback);
   }
 }

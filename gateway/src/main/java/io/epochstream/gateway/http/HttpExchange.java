@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.protocol.Command;
@@ -70,6 +71,7 @@ public final class HttpExchange {
   private final HttpGateway gateway;
   private final HttpConnection connection;
   private final IncomingRequest request;
+  private final Caller caller;
   private final List<Cancellable> resources = new ArrayList<>(0);
 
   /** Null before their first use, and while a response streams. */
@@ -88,6 +90,11 @@ public final class HttpExchange {
     this.gateway = gateway;
     this.connection = connection;
     this.request = request;
+    // HEAD restarts no TTL, so it need not be in time for one.
+    this.caller =
+        request.getMethod().equals(HttpMethod.HEAD)
+            ? Caller.DEFAULT
+            : gateway.getChannel().createCaller();
   }
 
   public IncomingRequest getRequest() {
@@ -339,6 +346,10 @@ public final class HttpExchange {
     return false;
   }
 
+  Caller getCaller() {
+    return caller;
+  }
+
   MemoryAccount getAccount() {
     return connection.getAccount();
   }
@@ -414,12 +425,12 @@ public final class HttpExchange {
                               .getChannel()
                               .send(
                                   clusterRequest,
-                                  this::findStaleRefusal,
+                                  caller.withGuard(this::findStaleRefusal),
                                   trackClusterRequest(handler))));
     } else if (clusterRequest instanceof Query query) {
       scheduleQuery(query, /* expectedBytes= */ 0, handler);
     } else {
-      gateway.getChannel().send(clusterRequest, trackClusterRequest(handler));
+      gateway.getChannel().send(clusterRequest, caller, trackClusterRequest(handler));
     }
   }
 
@@ -436,6 +447,7 @@ public final class HttpExchange {
     PageScheduler scheduler = gateway.getOutputBudget().getPageScheduler();
     scheduler.sendQuery(
         gateway.getChannel(),
+        caller,
         query,
         expectedBytes,
         trackClusterRequest(

@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.client.tail.TailCursor;
@@ -201,13 +202,24 @@ final class TailRegistry {
     }
 
     @Override
-    @SuppressWarnings("ReferenceEquality")
     public void send(Request request, Consumer<Response> callback) {
+      send(request, Caller.DEFAULT, callback);
+    }
+
+    @Override
+    public Caller createCaller() {
+      return delegate.createCaller();
+    }
+
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public void send(Request request, Caller caller, Consumer<Response> callback) {
       Long hash = request.getRoutingHash();
       List<Cancellable> charges = new ArrayList<>(0);
       pendingCharges.put(hash, charges);
       delegate.send(
           request,
+          caller,
           response -> {
             pendingCharges.computeIfPresent(
                 hash, (unused, newest) -> newest == charges ? null : newest);

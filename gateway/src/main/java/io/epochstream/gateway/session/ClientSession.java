@@ -1,5 +1,6 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.client.cluster.TailReader;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -14,10 +15,10 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
-import io.epochstream.protocol.wire.SubscriptionKind;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
@@ -48,7 +49,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private static final int MAX_HELLO_FRAME_BYTES = 32 << 10;
   private static final long HELLO_TIMEOUT_MS = 30_000;
-  private static final long HEARTBEAT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
 
@@ -72,8 +72,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private final SessionOutput output;
   private final MemoryAccount account;
   private final Map<Long, ChargedSubscription> subscriptions = new HashMap<>();
-  private final Map<Long, StandbySubscription> standbys = new HashMap<>();
-  private final CompactStandbys compactStandbys;
   private final Function<String, Permissions> authenticator;
   private final BitSet requestedRegions = new BitSet(0);
 
@@ -83,13 +81,22 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   private SessionRequests requests;
   private Cancellable closeTimer = () -> {};
   private @Nullable RoutingTable pushedTable;
+
   private long frameReceivedNanos;
   private long bytesReceivedNanos;
   private boolean frameUrgent;
   private boolean handshakeComplete;
   private boolean closed;
 
-  private record ChargedSubscription(Cancellable subscription, int sizeBytes) {}
+  private record ChargedSubscription(
+      Cancellable subscription, @Nullable TailLease lease, int sizeBytes) {
+    void cancel(boolean releasesLease) {
+      subscription.cancel();
+      if (lease != null) {
+        lease.stopRenewals(releasesLease);
+      }
+    }
+  }
 
   ClientSession(
       SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
@@ -98,8 +105,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.connection = connection;
     this.decoder = new ClientMessageDecoder(this, group.limits);
     this.account = connection.getMemoryAccount();
-    this.compactStandbys =
-        new CompactStandbys(group.ioLoop, group.standbyIndex, account, this::isClientSilent);
     this.output =
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
@@ -162,11 +167,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     requests.close();
     group.removeSession(this);
     group.responseBudget.removeConnection(connection);
-    subscriptions.values().forEach(entry -> entry.subscription().cancel());
+    subscriptions.values().forEach(entry -> entry.cancel(/* releasesLease= */ false));
     subscriptions.clear();
-    standbys.values().forEach(StandbySubscription::cancel);
-    standbys.clear();
-    compactStandbys.removeAll();
   }
 
   @Override
@@ -185,12 +187,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       return;
     }
     requests =
-        new SessionRequests(
-            group,
-            output,
-            granted,
-            account,
-            decoder.getClientVersion() > WireProtocol.OLDEST_VERSION);
+        new SessionRequests(group, output, granted, account, /* acknowledgesRefusals= */ true);
     connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
     closeTimer.cancel();
     if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
@@ -206,9 +203,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     rejectConnection(
         "the client speaks protocol version "
             + version
-            + ", but the server supports only versions "
-            + WireProtocol.OLDEST_VERSION
-            + " to "
+            + ", but the server supports only version "
             + WireProtocol.VERSION);
   }
 
@@ -241,21 +236,20 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   @Override
-  public void onRequest(long requestId, Request request, int handle, boolean relayed) {
+  public void onRequest(
+      long requestId, Request request, int handle, long predecessorId, RequestOptions options) {
     if (request instanceof Command.Append append) {
       group.advisor.countAppend(append.records().getRecordCount());
     } else {
       frameUrgent |= request instanceof Command;
     }
-    requests.submitRequest(requestId, request, handle, relayed, frameReceivedNanos);
+    requests.submitRequest(requestId, request, handle, options, frameReceivedNanos);
   }
 
   @Override
   public void onSubscribe(
-      long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {
-    if (subscriptions.containsKey(subscriptionId)
-        || standbys.containsKey(subscriptionId)
-        || compactStandbys.containsId(subscriptionId)) {
+      long subscriptionId, String stream, boolean provisional, long readerId, long startMs) {
+    if (subscriptions.containsKey(subscriptionId)) {
       throw new MalformedDataException("subscription id " + subscriptionId + " is in use");
     }
     Response.Refused refusal =
@@ -266,10 +260,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
                 "the connection already has " + MAX_SUBSCRIPTIONS + " subscriptions");
     if (refusal == null) {
       refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
-    }
-    if (refusal == null && kind == SubscriptionKind.STANDBY) {
-      addStandby(subscriptionId, stream);
-      return;
     }
     if (refusal == null && group.budget.isSubscriptionQueueFull()) {
       refusal = SUBSCRIPTION_QUEUE_FULL;
@@ -282,86 +272,66 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       endSubscription(subscriptionId, refusal);
       return;
     }
-    SubscriptionTtlRenewer ttlRenewer =
-        kind == SubscriptionKind.READER
-            ? new SubscriptionTtlRenewer(group, stream, this::isClientSilent)
-            : null;
+    TailReader reader =
+        readerId == Command.RenewTtl.NO_READER
+            ? null
+            : new TailReader(readerId, output.toIssueNanos(startMs));
+    TailLease lease =
+        reader == null ? null : new TailLease(group, stream, reader, this::measureSilenceNanos);
     ReplicaSubscription subscription =
         new ReplicaSubscription(group) {
           @Override
           void deliverChange(StreamChange change) {
-            if (ttlRenewer != null) {
-              ttlRenewer.onChange(change);
+            if (lease != null) {
+              lease.onChange(change);
             }
             pushChange(subscriptionId, change);
           }
 
           @Override
           void onReplicaLost() {
-            super.cancel();
-            if (ttlRenewer == null) {
+            cancel();
+            if (lease == null) {
               endSubscription(subscriptionId, NOT_LEADER);
             } else {
               // The entry stays until the client's UNSUBSCRIBE, which stops the renewals.
-              ttlRenewer.scheduleSubscription();
+              lease.followStream();
               output.getUrgentEncoder().writeSubscriptionEnd(subscriptionId, NOT_LEADER);
             }
           }
-
-          @Override
-          public void cancel() {
-            super.cancel();
-            if (ttlRenewer != null) {
-              ttlRenewer.cancel();
-            }
-          }
         };
-    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, sizeBytes));
-    subscription.start(stream, provisional);
+    subscriptions.put(subscriptionId, new ChargedSubscription(subscription, lease, sizeBytes));
+    subscription.start(stream, provisional, reader);
   }
 
-  private void addStandby(long subscriptionId, String stream) {
-    if (closed) {
-      throw new SessionClosedException();
-    }
-    if (standbys.size() >= MAX_SUBSCRIPTIONS
-        || !account.tryAddStandbyBytes(ReplicaSubscription.estimateBytes(stream))) {
-      if (!compactStandbys.tryAddStandby(subscriptionId, stream)) {
-        endSubscription(subscriptionId, MEMORY_EXHAUSTED);
-      }
-      return;
-    }
-    var renewer = new SubscriptionTtlRenewer(group, stream, this::isClientSilent);
-    var standby = new StandbySubscription(group, stream, renewer, account);
-    standbys.put(subscriptionId, standby);
-    standby.subscribeToReplica();
-  }
-
-  private boolean isClientSilent() {
-    return group.ioLoop.nanoTime() - bytesReceivedNanos > HEARTBEAT_TIMEOUT_NANOS;
+  private long measureSilenceNanos() {
+    return group.ioLoop.nanoTime() - bytesReceivedNanos;
   }
 
   @Override
-  public void onUnsubscribe(long subscriptionId) {
-    Cancellable subscription = removeSubscription(subscriptionId);
-    if (subscription != null) {
-      subscription.cancel();
+  public void onUnsubscribe(long subscriptionId, boolean releasesLease) {
+    ChargedSubscription entry = removeSubscription(subscriptionId);
+    if (entry != null) {
+      entry.cancel(releasesLease);
     }
   }
 
-  private @Nullable Cancellable removeSubscription(long subscriptionId) {
+  private @Nullable ChargedSubscription removeSubscription(long subscriptionId) {
     ChargedSubscription entry = subscriptions.remove(subscriptionId);
-    if (entry == null) {
-      compactStandbys.removeStandby(subscriptionId);
-      return standbys.remove(subscriptionId);
+    if (entry != null) {
+      account.releaseBytes(entry.sizeBytes());
     }
-    account.releaseBytes(entry.sizeBytes());
-    return entry.subscription();
+    return entry;
   }
 
   @Override
   public void onRefusalAck(long requestId) {
     requests.acknowledgeRefusal(requestId);
+  }
+
+  @Override
+  public void onHeartbeat() {
+    output.requestClock();
   }
 
   @Override
@@ -391,7 +361,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     Response.Refused refusal =
         change instanceof StreamChange.Snapshot snapshot ? findSnapshotRefusal(snapshot) : null;
     if (refusal != null) {
-      onUnsubscribe(subscriptionId);
+      onUnsubscribe(subscriptionId, /* releasesLease= */ false);
       endSubscription(subscriptionId, refusal);
       return;
     }
@@ -402,14 +372,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
                 FlushPriority.PROVISIONAL,
                 DelayBudget.computePushDelayMs(group.advisor.getBaseAdvice().lingerMs()))
             : output.getUrgentEncoder();
-    encoder.writeChange(subscriptionId, convertToClientVersion(change));
-  }
-
-  private StreamChange convertToClientVersion(StreamChange change) {
-    return change instanceof StreamChange.Snapshot snapshot
-            && decoder.getClientVersion() == WireProtocol.OLDEST_VERSION
-        ? new StreamChange.Snapshot(snapshot.stream(), snapshot.attempts())
-        : change;
+    encoder.writeChange(subscriptionId, change);
   }
 
   private Response.@Nullable Refused findSnapshotRefusal(StreamChange.Snapshot snapshot) {

@@ -1,11 +1,14 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.TailReader;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import java.util.function.Consumer;
 
@@ -24,36 +27,56 @@ final class LocalReplicaChannel implements ClusterChannel {
     this.leaderChannel = leaderChannel;
   }
 
-  /** Unlike in other channels, a query may overtake a command that has no response yet. */
   @Override
   public void send(Request request, Consumer<Response> callback) {
+    send(request, Caller.DEFAULT, callback);
+  }
+
+  @Override
+  public Caller createCaller() {
+    return leaderChannel.createCaller();
+  }
+
+  /** Unlike in other channels, a query may overtake a command that has no response yet. */
+  @Override
+  public void send(Request request, Caller caller, Consumer<Response> callback) {
     if (request instanceof Query.StreamQuery query) {
+      Caller timedCaller = caller.resolveIssueTime(query, group.inputClock);
       group.toShardLoop.execute(
           () ->
               submitToReplica(
                   query,
+                  timedCaller,
                   response -> {
                     Response admitted = group.responseBudget.startHandOff(response);
-                    group.toIoLoop.execute(() -> finishQuery(query, admitted, callback));
+                    group.toIoLoop.execute(
+                        () -> finishQuery(query, timedCaller, admitted, callback));
                   }));
     } else {
-      leaderChannel.send(request, callback);
+      leaderChannel.send(request, caller, callback);
     }
   }
 
-  private void submitToReplica(Query.StreamQuery query, Consumer<Response> callback) {
+  private void submitToReplica(
+      Query.StreamQuery query, Caller caller, Consumer<Response> callback) {
     ShardService replica = group.directory.findReplica(query.getRoutingHash());
     if (replica == null) {
       callback.accept(ClientSession.NOT_LEADER);
     } else {
-      replica.submitToAnyReplica(query, callback);
+      replica.submitToAnyReplica(
+          query,
+          caller.issuedNanos() == Caller.UNSET
+              ? RequestContext.IMMEDIATE
+              : RequestContext.issuedAt(caller.issuedNanos()),
+          callback);
     }
   }
 
-  private void finishQuery(Query query, Response response, Consumer<Response> callback) {
+  private void finishQuery(
+      Query query, Caller caller, Response response, Consumer<Response> callback) {
     group.responseBudget.finishHandOff(response);
     if (response instanceof Response.NotLeader) {
-      leaderChannel.send(query, callback);
+      leaderChannel.send(query, caller, callback);
     } else {
       callback.accept(response);
     }
@@ -61,6 +84,8 @@ final class LocalReplicaChannel implements ClusterChannel {
 
   @Override
   public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    TailReader reader = subscriber.getReader();
+    TailLease lease = reader == null ? null : new TailLease(group, stream, reader, () -> 0);
     ReplicaSubscription subscription =
         new ReplicaSubscription(group) {
           private Cancellable leaderSubscription = () -> {};
@@ -69,11 +94,17 @@ final class LocalReplicaChannel implements ClusterChannel {
           @Override
           void deliverChange(StreamChange change) {
             started = true;
+            if (lease != null) {
+              lease.onChange(change);
+            }
             subscriber.onChange(change);
           }
 
           @Override
           void onReplicaLost() {
+            if (lease != null) {
+              lease.stopRenewals(/* releases= */ false);
+            }
             leaderSubscription =
                 leaderChannel.resubscribe(
                     stream,
@@ -85,10 +116,13 @@ final class LocalReplicaChannel implements ClusterChannel {
           @Override
           public void cancel() {
             super.cancel();
+            if (lease != null) {
+              lease.stopRenewals(/* releases= */ true);
+            }
             leaderSubscription.cancel();
           }
         };
-    subscription.start(stream, provisional);
+    subscription.start(stream, provisional, reader);
     return subscription;
   }
 

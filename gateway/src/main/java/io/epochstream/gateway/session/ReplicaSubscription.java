@@ -1,8 +1,10 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.client.cluster.TailReader;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import org.jspecify.annotations.Nullable;
 
@@ -33,23 +35,22 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Called on the I/O loop, once no local replica serves the stream. No change follows. */
   abstract void onReplicaLost();
 
-  /** Accounts for the wait for the shard loop. Called on both loops. */
-  void addQueuedBytes(int sizeBytes) {
-    group.budget.addQueuedSubscriptionBytes(sizeBytes);
-  }
-
   /** Must be called on the I/O loop. */
-  final void start(String stream, boolean provisional) {
+  final void start(String stream, boolean provisional, @Nullable TailReader reader) {
+    RequestContext context =
+        reader == null
+            ? RequestContext.NON_OBSERVING
+            : RequestContext.issuedAt(reader.startNanos());
     long hash = StreamHash.hashName(stream);
-    addQueuedBytes(estimateBytes(stream));
+    group.budget.addQueuedSubscriptionBytes(estimateBytes(stream));
     group.toShardLoop.execute(
         () -> {
-          addQueuedBytes(-estimateBytes(stream));
+          group.budget.addQueuedSubscriptionBytes(-estimateBytes(stream));
           ShardService replica = group.directory.findReplica(hash);
           if (replica == null) {
             onNotLeader();
           } else {
-            registration = replica.subscribe(stream, provisional, this);
+            registration = replica.subscribe(stream, provisional, context, this);
           }
         });
   }

@@ -3,16 +3,16 @@ package io.epochstream.gateway.session;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Ints;
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.AttemptHandle;
 import io.epochstream.shard.CachePrefetcher;
+import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +21,7 @@ import org.jspecify.annotations.Nullable;
  * One request in flight. It runs twice: on the shard loop to submit the request, and on the
  * session's loop once it has the response.
  */
-final class SessionCall implements Consumer<Response>, Runnable {
-  /** Twice the longest grace period. A longer TTL that has just restarted needs none. */
-  private static final long MAX_PROTECTED_TTL_MS = 60_000;
+final class SessionCall implements Consumer<Response>, RequestContext, Runnable {
 
   /** Bounds the time for which the JSON check of one append delays the session's loop. */
   private static final int MAX_VALIDATED_BYTES = 16 << 10;
@@ -33,14 +31,15 @@ final class SessionCall implements Consumer<Response>, Runnable {
   private final Request request;
   final long requestId;
   final long receivedNanos;
+
+  /** See {@link Caller#issuedNanos}. */
+  final long issuedNanos;
+
   final int costBytes;
   final int payloadBytes;
   final boolean isOutcome;
   final long endSequence;
   boolean usesRenewalReserve;
-
-  /** Whether the leader's page shows that no TTL can end before the client has resent this read. */
-  private boolean isSafeToRefuse;
 
   private long routingHash;
   private @Nullable AttemptHandle shardHandle;
@@ -53,6 +52,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
       SessionRequests owner,
       long requestId,
       Request request,
+      long issuedNanos,
       long receivedNanos,
       int minPayloadBytes) {
     this.group = group;
@@ -60,6 +60,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
     this.requestId = requestId;
     this.request = request;
     this.receivedNanos = receivedNanos;
+    this.issuedNanos = issuedNanos;
     costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
     payloadBytes = estimatePayloadBytes(request, minPayloadBytes);
     isOutcome = request instanceof Command.Commit || request instanceof Command.Abort;
@@ -103,18 +104,9 @@ final class SessionCall implements Consumer<Response>, Runnable {
     return request instanceof Command.RenewTtl;
   }
 
-  /** Returns whether a reader relies on this request to restart a TTL. */
-  boolean restartsTtlForReader() {
-    return isTtlRenewal()
-        || (request instanceof Query.Read read && !read.live() && !isSafeToRefuse);
-  }
-
-  /** Must be called before a refusal replaces {@code result}. */
-  void recordResult(Response result) {
-    if (result instanceof Response.Records page) {
-      long ttlMs = page.stream().expiry().ttlMs();
-      isSafeToRefuse = ttlMs == Expiry.UNSET || ttlMs > MAX_PROTECTED_TTL_MS;
-    }
+  @Override
+  public long getAgeNanos(long nowNanos) {
+    return issuedNanos == Caller.UNSET ? 0 : nowNanos - issuedNanos;
   }
 
   void addToPrefetcher(CachePrefetcher prefetcher) {
@@ -149,7 +141,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
     } else if (owner.shardBarrier.blocksRequest(request)) {
       accept(WireProtocol.PREDECESSOR_REFUSED);
     } else {
-      replica.submit(request, routingHash, shardHandle, isValidatedJson, this);
+      replica.submit(request, routingHash, shardHandle, isValidatedJson, this, this);
     }
   }
 
@@ -161,7 +153,7 @@ final class SessionCall implements Consumer<Response>, Runnable {
       addedToBarrier = true;
       owner.shardBarrier.addRefusal(computeStreamKey());
     }
-    recordResult(result);
+
     response =
         result instanceof Response.Appended ? result : group.responseBudget.startHandOff(result);
     group.toIoLoop.execute(this);

@@ -14,11 +14,9 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.InputClock;
 import io.epochstream.runtime.Network;
 import io.epochstream.shard.ShardService;
-import io.epochstream.shard.StandbyIndex;
-import io.epochstream.shard.TtlGracePeriod;
-import io.epochstream.shard.TtlProtection;
 import io.epochstream.shard.overload.AttemptRateLimiter;
 import io.epochstream.shard.overload.LoopDelayProbe;
 import io.epochstream.shard.overload.SaturationMonitor;
@@ -64,11 +62,10 @@ public final class SessionGroup {
 
   final BatchingExecutor toShardLoop;
   final Executor toIoLoop;
-  final RequestDelayProbe requestDelayProbe;
+  final InputClock inputClock;
 
   // Owned by the I/O loop.
   @Nullable ClusterChannel relayChannel;
-  StandbyIndex standbyIndex = new StandbyIndex();
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private final SaturationMonitor saturation;
@@ -91,7 +88,7 @@ public final class SessionGroup {
     PrefetchingRunner runner = new PrefetchingRunner();
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, runner::runOnShardLoop);
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop, runner::runOnIoLoop);
-    this.requestDelayProbe = new RequestDelayProbe(ioLoop, toShardLoop);
+    this.inputClock = new InputClock(ioLoop);
     shardLoop.execute(this::followDirectory);
   }
 
@@ -206,25 +203,14 @@ public final class SessionGroup {
    * accepted.
    */
   public void enableRelay(Network network, HostAndPort ownAddress) {
-    RoutingChannel channel =
-        RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
-    relayChannel = channel;
-    requestDelayProbe.addChannel(channel);
+    relayChannel = RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
   }
 
-  /**
-   * Reports the compact standbys and the request delays of this loop, including those of its {@code
-   * gatewayChannel}, to {@code protection}. Must be called before the first connection is accepted.
-   */
-  public void enableTtlProtection(TtlProtection protection, RoutingChannel gatewayChannel) {
-    TtlGracePeriod gracePeriod = protection.gracePeriod();
-    standbyIndex = protection.standbyIndex();
-    requestDelayProbe.addChannel(gatewayChannel);
-    ioLoop.execute(
-        () -> {
-          toShardLoop.execute(() -> gracePeriod.addDelaySource(requestDelayProbe::getDelayNanos));
-          requestDelayProbe.sendSample();
-        });
+  /** Creates the channel for the loop's HTTP clients, and starts to measure the age of input. */
+  public RoutingChannel createGatewayChannel(
+      Network network, HostAndPort ownAddress, ChannelOptions options) {
+    inputClock.start();
+    return RoutingChannel.createForGateway(ioLoop, network, ownAddress, options, inputClock);
   }
 
   private void followDirectory() {

@@ -5,6 +5,7 @@ import io.epochstream.gateway.flush.FlushTarget;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.runtime.Connection;
@@ -12,15 +13,22 @@ import java.util.concurrent.TimeUnit;
 
 /** The messages that a session has yet to send, and their deadline. Owned by the I/O loop. */
 final class SessionOutput extends FlushTarget {
+  /** Below the interval of the pings, so that each pong has a reading. */
+  private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
   private final SessionGroup group;
   private final Connection connection;
   private final ServerMessageEncoder encoder;
+  private final long startNanos;
+  private long clockSentNanos;
   private int maxDelayMs;
   private BatchingAdvice sentAdvice = BatchingAdvice.NONE;
 
   SessionOutput(SessionGroup group, Connection connection, FrameWriter frames) {
     this.connection = connection;
     this.group = group;
+    this.startNanos = group.ioLoop.nanoTime();
+    this.clockSentNanos = startNanos;
     this.encoder = new ServerMessageEncoder(frames);
   }
 
@@ -69,13 +77,40 @@ final class SessionOutput extends FlushTarget {
     return encoder;
   }
 
+  /** Sends a frame, so that the client gets a reading of the clock if one is due. */
+  void requestClock() {
+    if (isClockDue(group.ioLoop.nanoTime())) {
+      group.flushScheduler.scheduleFlush(this, FlushPriority.PROVISIONAL);
+    }
+  }
+
+  /** Converts a time on the connection's clock to the monotonic clock. */
+  long toNanoTime(long clockMs) {
+    return startNanos + TimeUnit.MILLISECONDS.toNanos(clockMs);
+  }
+
+  /**
+   * Returns {@code issuedMs} on the monotonic clock, or the arrival of the input if that is
+   * earlier.
+   */
+  long toIssueNanos(long issuedMs) {
+    long arrivalNanos = group.inputClock.getEarliestArrivalNanos();
+    return issuedMs == RequestOptions.NO_TIME || toNanoTime(issuedMs) - arrivalNanos > 0
+        ? arrivalNanos
+        : toNanoTime(issuedMs);
+  }
+
+  private boolean isClockDue(long nowNanos) {
+    return nowNanos - clockSentNanos >= CLOCK_INTERVAL_NANOS;
+  }
+
   /** Sends {@code refusal} at once, because the connection is about to close. */
   void sendReject(Response.Refused refusal) {
     encoder.writeReject(refusal);
     encoder.flush();
   }
 
-  /** Changed advice joins the frame, so that it never costs a packet of its own. */
+  /** Changed advice and the clock join the frame, so that they cost no packet of their own. */
   @Override
   protected void flushOutput(long nowNanos) {
     BatchingAdvice advice = getAdvice();
@@ -83,6 +118,10 @@ final class SessionOutput extends FlushTarget {
       encoder.writeBatchingAdvice(advice);
     }
     sentAdvice = advice;
+    if (isClockDue(nowNanos)) {
+      clockSentNanos = nowNanos;
+      encoder.writeClock(TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos));
+    }
     encoder.flush();
   }
 }

@@ -1,16 +1,18 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.RelayedCaller;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
-import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.shard.overload.AttemptRateLimiter;
@@ -103,10 +105,15 @@ final class SessionRequests {
   }
 
   void submitRequest(
-      long requestId, Request request, int handle, boolean relayed, long receivedNanos) {
+      long requestId, Request request, int handle, RequestOptions options, long receivedNanos) {
+    long issuedNanos =
+        options.issuedMs() == RequestOptions.NO_TIME && request instanceof Query.Describe
+            ? Caller.UNSET
+            : output.toIssueNanos(options.issuedMs());
     SessionCall call =
-        new SessionCall(group, this, requestId, request, receivedNanos, minPayloadBytes);
-    group.requestDelayProbe.recordActivity();
+        new SessionCall(
+            group, this, requestId, request, issuedNanos, receivedNanos, minPayloadBytes);
+
     Response.Refused refusal = findRefusal(request, handle);
     if (refusal == null && !tryAcquireBudget(call)) {
       refusal =
@@ -115,18 +122,20 @@ final class SessionRequests {
               "the node's request buffers cannot hold another " + call.payloadBytes + " bytes");
     }
     if (refusal != null) {
-      recordOverload(call, refusal);
+
       output.getUrgentEncoder().writeResponse(requestId, refusal);
       return;
     }
     inFlightCount++;
     inFlightBytes += call.costBytes;
-    if (relayed && group.relayChannel != null) {
+    if (options.relayed() && group.relayChannel != null) {
       if (relayBarrier.blocksRequest(request)) {
         finishRelayedCall(call, WireProtocol.PREDECESSOR_REFUSED);
       } else {
         group.relayChannel.send(
-            request, relayedCaller, response -> finishRelayedCall(call, response));
+            request,
+            new Caller(call.issuedNanos, relayedCaller),
+            response -> finishRelayedCall(call, response));
       }
     } else if (handle == WireProtocol.NO_HANDLE) {
       call.sendToShard(request.getRoutingHash(), null);
@@ -136,7 +145,7 @@ final class SessionRequests {
   }
 
   private void finishRelayedCall(SessionCall call, Response response) {
-    call.recordResult(response);
+
     if (WireProtocol.requiresRefusalAck(response) && call.usesBarrier()) {
       relayBarrier.addRefusal(call.computeStreamKey());
       trackRefusal(call, /* relayed= */ true);
@@ -191,14 +200,6 @@ final class SessionRequests {
 
   private boolean areBytesExhausted() {
     return inFlightBytes >= MAX_IN_FLIGHT_BYTES || group.budget.isFull();
-  }
-
-  private void recordOverload(SessionCall call, Response response) {
-    if (response instanceof Response.Refused refusal
-        && refusal.code() == ErrorCode.OVERLOADED
-        && call.restartsTtlForReader()) {
-      group.requestDelayProbe.recordRefusal();
-    }
   }
 
   long loadState() {
@@ -277,10 +278,9 @@ final class SessionRequests {
     if (isAck) {
       output.getEncoder(priority, delayMs).writeAppendAck(call.requestId);
     } else {
-      ServerMessageEncoder encoder = output.getEncoder(priority, delayMs);
-      Response admitted = output.admitResponse(response);
-      recordOverload(call, admitted);
-      encoder.writeResponse(call.requestId, admitted);
+      output
+          .getEncoder(priority, delayMs)
+          .writeResponse(call.requestId, output.admitResponse(response));
     }
     if (response instanceof Response.Committed) {
       group.advisor.recordResponseTime(group.ioLoop.nanoTime() - call.receivedNanos);

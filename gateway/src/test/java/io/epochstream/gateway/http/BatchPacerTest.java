@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.StreamChange;
-import io.epochstream.protocol.StreamInfo;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
@@ -20,11 +17,10 @@ import org.junit.jupiter.api.Test;
 /** Each batch advances the manual clock by {@link #batchDuration} when it starts. */
 class BatchPacerTest extends HttpConnectionFixture {
   private static final int LARGE_PADDING_BYTES = 17 << 10;
-  private static final long TTL_MS = 2_000;
+  private static final long TIMER_DELAY_MS = 1_000;
 
   private final List<EmbeddedChannel> writerSockets = new ArrayList<>();
   private final List<String> startedStreams = new ArrayList<>();
-  private final List<Long> renewalTimesMs = new ArrayList<>();
   private Duration batchDuration = Duration.ofMillis(10);
 
   @BeforeEach
@@ -34,8 +30,6 @@ class BatchPacerTest extends HttpConnectionFixture {
           if (request instanceof Command.Abort abort) {
             startedStreams.add(abort.stream());
             cluster.advanceClocks(batchDuration.toNanos());
-          } else if (request instanceof Command.RenewTtl) {
-            renewalTimesMs.add(cluster.currentTimeMillis());
           }
         };
   }
@@ -46,8 +40,17 @@ class BatchPacerTest extends HttpConnectionFixture {
   }
 
   @Test
-  void tailRenewsDuringABurstOfLargeBatches() {
-    assertThat(measureRenewalIntervalMs(LARGE_PADDING_BYTES)).isLessThan(TTL_MS / 2 + 100);
+  void timerRunsDuringABurstOfLargeBatches() {
+    List<Long> timesMs = new ArrayList<>();
+    cluster.schedule(
+        Duration.ofMillis(TIMER_DELAY_MS).toNanos(),
+        () -> timesMs.add(cluster.currentTimeMillis()));
+
+    sendBatches(300, LARGE_PADDING_BYTES);
+    cluster.advanceTime(Duration.ZERO);
+
+    assertThat(startedStreams).isEqualTo(IntStream.range(0, 300).mapToObj(i -> "w" + i).toList());
+    assertThat(timesMs).singleElement().matches(timeMs -> timeMs < TIMER_DELAY_MS + 100);
   }
 
   @Test
@@ -88,18 +91,6 @@ class BatchPacerTest extends HttpConnectionFixture {
         .contains("UNAVAILABLE")
         .doesNotContain("OVERLOADED");
     assertThat(startedStreams).doesNotContain("pipelined");
-  }
-
-  private long measureRenewalIntervalMs(int paddingBytes) {
-    Expiry expiry = new Expiry(TTL_MS, Expiry.UNSET);
-    var stream = new StreamInfo("s", 1, "application/json", 0, 0, false, null, expiry, "", 0, 0);
-    openTail().onChange(new StreamChange.Snapshot(stream, List.of()));
-
-    sendBatches(300, paddingBytes);
-    cluster.advanceTime(Duration.ZERO);
-
-    assertThat(startedStreams).isEqualTo(IntStream.range(0, 300).mapToObj(i -> "w" + i).toList());
-    return renewalTimesMs.stream().filter(timeMs -> timeMs > 0).findFirst().orElseThrow();
   }
 
   /** Delivers each batch on its own connection, and like one poll runs no timer meanwhile. */

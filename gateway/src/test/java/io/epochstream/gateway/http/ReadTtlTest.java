@@ -7,7 +7,6 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,45 +37,13 @@ class ReadTtlTest extends HttpConnectionFixture {
   }
 
   @Test
-  void longPollRenewsTheTtlWhileItWaits() {
+  void longPollHoldsALeaseWhileItWaits() {
     sendText("GET /v1/stream/s?offset=-1&live=long-poll&timeoutMs=30000 HTTP/1.1\r\n\r\n");
     cluster.sendResponse(new Response.Records(EXPIRING, List.of()));
     cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(EXPIRING, List.of()));
     answerRequests();
 
-    assertRenewsEverySecond();
-    socket.close();
-    cluster.advanceTime(Duration.ofSeconds(5));
-    assertThat(cluster.callbacks).isEmpty();
-  }
-
-  @Test
-  void tailRenewsATtlThatIsConfiguredAfterItsStart() {
-    openTail().onChange(new StreamChange.Snapshot(EXPIRING, List.of()));
-    answerRequests();
-
-    assertRenewsEverySecond();
-  }
-
-  @Test
-  void tailRenewsWhileEarlierRenewalsAreUnanswered() {
-    openTail().onChange(new StreamChange.Snapshot(EXPIRING, List.of()));
-    cluster.requests.clear();
-
-    for (int second = 0; second < 10; second++) {
-      cluster.advanceTime(Duration.ofSeconds(1));
-    }
-
-    assertThat(cluster.requests).hasSize(10).containsOnly(RENEWAL);
-  }
-
-  private void assertRenewsEverySecond() {
-    for (int second = 0; second < 5; second++) {
-      cluster.requests.clear();
-      cluster.advanceTime(Duration.ofSeconds(1));
-      assertThat(cluster.requests).containsExactly(RENEWAL);
-      answerRequests();
-    }
+    assertThat(cluster.subscribers.get(0).getReader()).isNotNull();
   }
 
   private void answerRequests() {

@@ -353,29 +353,6 @@ class RequestMemoryTest {
         () -> assertThat(response).doesNotStartWith("HTTP/1.1 429"));
   }
 
-  /** The connection pool is empty, and a refused standby can cost its reader the stream. */
-  @Test
-  void standbysOfOneConnectionLeaveCapacityForAnother() throws Exception {
-    int standbyBytes = 512;
-    int compactBytes = 64;
-    var idleAccount = ConnectionBudget.getAccount(openSocket());
-    assertThat(idleAccount.tryAddStandbyBytes(standbyBytes)).isTrue();
-    assertThat(idleAccount.tryAddCompactStandbyBytes(compactBytes)).isTrue();
-    for (int i = 0; i < POOL_BYTES / compactBytes; i++) {
-      boolean unused =
-          idleAccount.tryAddStandbyBytes(standbyBytes)
-              || idleAccount.tryAddCompactStandbyBytes(compactBytes);
-    }
-
-    var account = ConnectionBudget.getAccount(openSocket());
-    boolean isAdmitted =
-        account.tryAddStandbyBytes(standbyBytes) || account.tryAddCompactStandbyBytes(compactBytes);
-
-    KnownIssues.expectFailure(
-        "A stream can expire under a reader whose standbys are refused",
-        () -> assertThat(isAdmitted).isTrue());
-  }
-
   @Test
   void burstOfHandshakesAboveThePoolLosesNone() throws Exception {
     int tlsHandshakeBytes = 16 << 10;

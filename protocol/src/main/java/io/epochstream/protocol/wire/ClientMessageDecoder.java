@@ -1,5 +1,6 @@
 package io.epochstream.protocol.wire;
 
+import static io.epochstream.protocol.Fields.readBoolean;
 import static io.epochstream.protocol.Fields.readString;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
@@ -9,6 +10,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardTerm;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
@@ -30,15 +32,30 @@ public final class ClientMessageDecoder {
     /** The client's later commands cannot overtake its resend of request {@code requestId}. */
     default void onRefusalAck(long requestId) {}
 
-    /** Receives a request with its attempt's handle, or {@link WireProtocol#NO_HANDLE}. */
-    void onRequest(long requestId, Request request, int handle, boolean relayed);
+    /**
+     * Receives a request.
+     *
+     * @param handle that of the request's attempt, or {@link WireProtocol#NO_HANDLE}
+     * @param predecessorId a lower request id, or {@link WireProtocol#NO_PREDECESSOR}
+     */
+    void onRequest(
+        long requestId, Request request, int handle, long predecessorId, RequestOptions options);
 
+    /**
+     * Starts a subscription.
+     *
+     * @param readerId the holder of the lease on the stream's TTL, or 0 for no lease
+     * @param startMs the time on the connection's clock at which the reader started, on this or
+     *     another node
+     */
     void onSubscribe(
-        long subscriptionId, String stream, boolean provisional, SubscriptionKind kind);
+        long subscriptionId, String stream, boolean provisional, long readerId, long startMs);
 
-    void onUnsubscribe(long subscriptionId);
+    void onUnsubscribe(long subscriptionId, boolean releasesLease);
 
     void onPing();
+
+    default void onHeartbeat() {}
 
     /** Asks for the routes of the shards that overlap {@code region} of the hash space. */
     void onRouteRequest(int region);
@@ -55,7 +72,7 @@ public final class ClientMessageDecoder {
   private int boundCount;
   private int requestHandle;
   private boolean helloReceived;
-  private int clientVersion;
+  private long lastRequestId = -1;
 
   /**
    * Creates a decoder that retains one character of each bound name, and one concurrent task, more
@@ -86,35 +103,24 @@ public final class ClientMessageDecoder {
           boundCount = 0;
           handler.onResetHandles();
         }
-        case WireProtocol.REQUEST, WireProtocol.RELAYED_REQUEST -> {
-          long requestId = readVarLong(frame);
-          requestHandle = WireProtocol.NO_HANDLE;
-          Request request = RequestCodec.readRequest(frame, attemptReader, maxTaskCount);
-          handler.onRequest(
-              requestId, request, requestHandle, type == WireProtocol.RELAYED_REQUEST);
-        }
         case WireProtocol.SUBSCRIBE -> decodeSubscribe(frame);
-        case WireProtocol.UNSUBSCRIBE -> handler.onUnsubscribe(readVarLong(frame));
-        case WireProtocol.HEARTBEAT -> {} // Only the arrival of its frame matters.
+        case WireProtocol.UNSUBSCRIBE ->
+            handler.onUnsubscribe(readVarLong(frame), readBoolean(frame));
+        case WireProtocol.HEARTBEAT -> handler.onHeartbeat();
         case WireProtocol.REFUSAL_ACK -> handler.onRefusalAck(readVarLong(frame));
         case WireProtocol.PING -> handler.onPing();
         case WireProtocol.ROUTE_REQUEST -> decodeRouteRequest(frame);
         case WireProtocol.HELLO -> decodeHello(frame);
-        default -> throw new MalformedDataException("unknown client message type " + type);
+        default -> decodeRequest(frame, type);
       }
     }
   }
 
-  /** Returns the protocol version of the accepted {@code HELLO}, or 0 before it. */
-  public int getClientVersion() {
-    return clientVersion;
-  }
-
   private void decodeHello(ByteBuf frame) {
     int version = readVarInt(frame);
-    if (version >= WireProtocol.OLDEST_VERSION && version <= WireProtocol.VERSION) {
+    if (version == WireProtocol.VERSION) {
       helloReceived = true;
-      clientVersion = version;
+
       handler.onHello(new Hello(readString(frame), readVarInt(frame)));
     } else {
       frame.skipBytes(frame.readableBytes());
@@ -122,18 +128,50 @@ public final class ClientMessageDecoder {
     }
   }
 
-  private void decodeSubscribe(ByteBuf frame) {
-    long subscriptionId = readVarLong(frame);
-    String stream = readString(frame);
-    int flags = readVarInt(frame);
-    for (SubscriptionKind kind : SubscriptionKind.values()) {
-      if (kind.flags == (flags & ~WireProtocol.PROVISIONAL_FLAG)) {
-        handler.onSubscribe(
-            subscriptionId, stream, (flags & WireProtocol.PROVISIONAL_FLAG) != 0, kind);
-        return;
+  private void decodeRequest(ByteBuf frame, int type) {
+    if (type < WireProtocol.REQUEST || type > WireProtocol.MAX_REQUEST_TYPE) {
+      throw new MalformedDataException("unknown client message type " + type);
+    }
+    long requestId = (type & WireProtocol.ID_FLAG) != 0 ? readVarLong(frame) : lastRequestId + 1;
+    lastRequestId = requestId;
+    long predecessorId = WireProtocol.NO_PREDECESSOR;
+    if ((type & WireProtocol.PREDECESSOR_FLAG) != 0) {
+      predecessorId = requestId - readVarLong(frame);
+      if (predecessorId < 0 || predecessorId >= requestId) {
+        throw new MalformedDataException(
+            "predecessor id " + predecessorId + " does not precede request id " + requestId);
       }
     }
-    throw new MalformedDataException("unknown subscription flags " + flags);
+    RequestOptions options =
+        RequestOptions.of(
+            (type & WireProtocol.RELAYED_FLAG) != 0,
+            (type & WireProtocol.ISSUE_TIME_FLAG) != 0 ? readMillis(frame) : RequestOptions.NO_TIME,
+            (type & WireProtocol.DEADLINE_FLAG) != 0 ? readMillis(frame) : RequestOptions.NO_TIME,
+            (type & WireProtocol.TERM_FLAG) != 0
+                ? new ShardTerm(readVarInt(frame), readVarLong(frame))
+                : null);
+    requestHandle = WireProtocol.NO_HANDLE;
+    Request request = RequestCodec.readRequest(frame, attemptReader, maxTaskCount);
+    handler.onRequest(requestId, request, requestHandle, predecessorId, options);
+  }
+
+  private static long readMillis(ByteBuf frame) {
+    long encoded = readVarLong(frame);
+    long millis = (encoded >>> 1) ^ -(encoded & 1);
+    if (millis < -WireProtocol.MAX_MILLIS || millis > WireProtocol.MAX_MILLIS) {
+      throw new MalformedDataException(
+          "time " + millis + " ms exceeds the limit of " + WireProtocol.MAX_MILLIS);
+    }
+    return millis;
+  }
+
+  private void decodeSubscribe(ByteBuf frame) {
+    handler.onSubscribe(
+        readVarLong(frame),
+        readString(frame),
+        readBoolean(frame),
+        readVarLong(frame),
+        readMillis(frame));
   }
 
   private void decodeRouteRequest(ByteBuf frame) {

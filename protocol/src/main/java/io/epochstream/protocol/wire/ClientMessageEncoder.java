@@ -3,9 +3,11 @@ package io.epochstream.protocol.wire;
 import static io.epochstream.protocol.Fields.writeString;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.ShardTerm;
 import io.netty.buffer.ByteBuf;
 
 /** Encodes what a client sends on one connection. Not thread-safe. */
@@ -17,6 +19,7 @@ public final class ClientMessageEncoder {
   private AttemptHandles handles = new AttemptHandles();
   private long maxMessageBytes = Long.MAX_VALUE;
   private long nowNanos;
+  private long lastRequestId = -1;
 
   public ClientMessageEncoder(FrameWriter frames) {
     this.frames = frames;
@@ -48,10 +51,16 @@ public final class ClientMessageEncoder {
    * Writes {@code request}.
    *
    * @param routingHash the value of {@link Request#getRoutingHash}, which only speeds up a lookup
-   * @param relayed whether the node is to forward the request to its shard's leader
+   * @param predecessorId the lower id of the command that must be accepted first, or {@link
+   *     WireProtocol#NO_PREDECESSOR}
    * @return false if the request exceeds the message limit and was not written
    */
-  public boolean writeRequest(long requestId, Request request, long routingHash, boolean relayed) {
+  public boolean writeRequest(
+      long requestId,
+      Request request,
+      long routingHash,
+      long predecessorId,
+      RequestOptions options) {
     int handle = WireProtocol.NO_HANDLE;
     if (request instanceof Command.AttemptCommand command) {
       handle = resolveHandle(command.attempt(), routingHash);
@@ -62,13 +71,51 @@ public final class ClientMessageEncoder {
         handles.releaseHandle(handle);
       }
     }
-    ByteBuf output =
-        frames.startMessage(relayed ? WireProtocol.RELAYED_REQUEST : WireProtocol.REQUEST);
-    writeVarLong(output, requestId);
+    ByteBuf output = writeRequestHeader(requestId, predecessorId, options);
     int boundHandle = handle;
     RequestCodec.writeRequest(
         output, request, (buffer, attempt) -> writeVarLong(buffer, boundHandle));
-    return !frames.discardOversizedMessage(maxMessageBytes);
+    if (frames.discardOversizedMessage(maxMessageBytes)) {
+      return false;
+    }
+    lastRequestId = requestId;
+    return true;
+  }
+
+  private ByteBuf writeRequestHeader(long requestId, long predecessorId, RequestOptions options) {
+    ShardTerm term = options.term();
+    int flags =
+        (options.relayed() ? WireProtocol.RELAYED_FLAG : 0)
+            | (requestId != lastRequestId + 1 ? WireProtocol.ID_FLAG : 0)
+            | (predecessorId != WireProtocol.NO_PREDECESSOR ? WireProtocol.PREDECESSOR_FLAG : 0)
+            | (options.issuedMs() != RequestOptions.NO_TIME ? WireProtocol.ISSUE_TIME_FLAG : 0)
+            | (options.deadlineMs() != RequestOptions.NO_TIME ? WireProtocol.DEADLINE_FLAG : 0)
+            | (term != null ? WireProtocol.TERM_FLAG : 0);
+    ByteBuf output = frames.startMessage(WireProtocol.REQUEST | flags);
+    if ((flags & WireProtocol.ID_FLAG) != 0) {
+      writeVarLong(output, requestId);
+    }
+    if ((flags & WireProtocol.PREDECESSOR_FLAG) != 0) {
+      writeVarLong(output, requestId - predecessorId);
+    }
+    if ((flags & WireProtocol.ISSUE_TIME_FLAG) != 0) {
+      writeMillis(output, options.issuedMs());
+    }
+    if ((flags & WireProtocol.DEADLINE_FLAG) != 0) {
+      writeMillis(output, options.deadlineMs());
+    }
+    if (term != null) {
+      writeVarLong(output, term.shardId());
+      writeVarLong(output, term.term());
+    }
+    return output;
+  }
+
+  /** Writes a signed time. A relay converts its clients' times, and must not exceed the limit. */
+  private static void writeMillis(ByteBuf output, long millis) {
+    long limited =
+        Longs.constrainToRange(millis, -WireProtocol.MAX_MILLIS, WireProtocol.MAX_MILLIS);
+    writeVarLong(output, (limited << 1) ^ (limited >> 63));
   }
 
   /** Finds or binds the handle of {@code attempt}. It has none if its names are oversized. */
@@ -110,11 +157,13 @@ public final class ClientMessageEncoder {
 
   /** Returns false if the subscription exceeds the message limit and was not written. */
   public boolean writeSubscribe(
-      long subscriptionId, String stream, boolean provisional, SubscriptionKind kind) {
+      long subscriptionId, String stream, boolean provisional, long readerId, long startMs) {
     ByteBuf output = frames.startMessage(WireProtocol.SUBSCRIBE);
     writeVarLong(output, subscriptionId);
     writeString(output, stream);
-    output.writeByte((provisional ? WireProtocol.PROVISIONAL_FLAG : 0) | kind.flags);
+    output.writeBoolean(provisional);
+    writeVarLong(output, readerId);
+    writeMillis(output, startMs);
     return !frames.discardOversizedMessage(maxMessageBytes);
   }
 
@@ -126,8 +175,10 @@ public final class ClientMessageEncoder {
     frames.startMessage(WireProtocol.HEARTBEAT);
   }
 
-  public void writeUnsubscribe(long subscriptionId) {
-    writeVarLong(frames.startMessage(WireProtocol.UNSUBSCRIBE), subscriptionId);
+  public void writeUnsubscribe(long subscriptionId, boolean releasesLease) {
+    ByteBuf output = frames.startMessage(WireProtocol.UNSUBSCRIBE);
+    writeVarLong(output, subscriptionId);
+    output.writeBoolean(releasesLease);
   }
 
   public void writeRouteRequest(int region) {

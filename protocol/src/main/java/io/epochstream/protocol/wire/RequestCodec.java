@@ -54,6 +54,7 @@ public final class RequestCodec {
   private static final int SEED = 23;
   private static final int REDIRECT = 24;
   private static final int ORDERED_PREPARE = 30;
+  private static final int RENEW_LEASE = 31;
   private static final int DESCRIBE = 64;
   private static final int READ = 65;
   private static final int READ_STAGED = 66;
@@ -187,8 +188,13 @@ public final class RequestCodec {
       writeVarLong(output, trim.incarnation());
       writeVarLong(output, trim.offset());
     } else if (command instanceof Command.RenewTtl renew) {
-      output.writeByte(RENEW_TTL);
+      boolean hasLease = renew.readerId() != Command.RenewTtl.NO_READER || renew.leaseMs() != 0;
+      output.writeByte(hasLease ? RENEW_LEASE : RENEW_TTL);
       writeString(output, renew.stream());
+      if (hasLease) {
+        writeVarLong(output, renew.readerId());
+        writeVarLong(output, renew.leaseMs());
+      }
     } else if (command instanceof Command.Create create) {
       output.writeByte(CREATE);
       writeString(output, create.stream());
@@ -267,6 +273,8 @@ public final class RequestCodec {
       case DELETE -> new Command.Delete(readString(input), readVarLong(input));
       case TRIM -> new Command.Trim(readString(input), readVarLong(input), readVarLong(input));
       case RENEW_TTL -> new Command.RenewTtl(readString(input));
+      case RENEW_LEASE ->
+          new Command.RenewTtl(readString(input), readVarLong(input), readVarLong(input));
       case CREATE ->
           new Command.Create(
               readString(input),

@@ -36,6 +36,9 @@ public final class ServerMessageDecoder {
     void onSubscriptionEnd(long subscriptionId, Response cause);
 
     void onPong();
+
+    /** Receives a reading of the node's monotonic clock for this connection. */
+    void onClock(long clockMs);
   }
 
   private ServerMessageDecoder() {}
@@ -70,6 +73,7 @@ public final class ServerMessageDecoder {
           }
           handler.onReject(refusal);
         }
+        case WireProtocol.CLOCK -> handler.onClock(readVarLong(frame));
         case WireProtocol.PONG -> handler.onPong();
         default -> throw new MalformedDataException("unknown server message type " + type);
       }

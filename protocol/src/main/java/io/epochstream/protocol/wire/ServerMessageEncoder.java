@@ -73,6 +73,10 @@ public final class ServerMessageEncoder {
     writeVarLong(output, advice.mergeWindowMs());
   }
 
+  public void writeClock(long clockMs) {
+    startMessage(WireProtocol.CLOCK, clockMs);
+  }
+
   public void writePong() {
     startMessage(WireProtocol.PONG);
   }

@@ -10,13 +10,7 @@ import io.epochstream.protocol.Response;
 
 /** The constants of the client protocol, which docs/wire-protocol.md specifies. */
 public final class WireProtocol {
-  public static final int VERSION = 2;
-
-  /**
-   * A node also accepts this version, which lacks only {@link Query.DescribeAwaited} and a
-   * snapshot's replaced incarnation.
-   */
-  public static final int OLDEST_VERSION = 1;
+  public static final int VERSION = 3;
 
   /**
    * Answers an attempt command that would overtake the resend of an earlier one. It has no effect.
@@ -40,13 +34,21 @@ public final class WireProtocol {
   /** The handle of a request that names no attempt. */
   public static final int NO_HANDLE = -1;
 
+  /** The predecessor of a request that follows no unanswered command. */
+  public static final long NO_PREDECESSOR = -1;
+
+  /**
+   * The limit of a time on the clock: over a century, yet sums of its nanoseconds do not overflow.
+   */
+  static final long MAX_MILLIS = 1L << 42;
+
   static final int MAX_ATTEMPT_HANDLES = 16_384;
 
   // Message types from the client.
   static final int HELLO = 1;
-  static final int REQUEST = 2;
+
   static final int BIND_HANDLE = 3;
-  static final int RELAYED_REQUEST = 4;
+
   static final int SUBSCRIBE = 5;
   static final int UNSUBSCRIBE = 6;
   static final int PING = 7;
@@ -55,8 +57,16 @@ public final class WireProtocol {
   static final int RESET_HANDLES = 10;
   static final int REFUSAL_ACK = 11;
 
-  // SubscriptionKind has the other flags of SUBSCRIBE.
-  static final int PROVISIONAL_FLAG = 1;
+  /** The type of a request is this bit, plus a flag for each optional field that follows. */
+  static final int REQUEST = 0x80;
+
+  static final int RELAYED_FLAG = 1;
+  static final int ID_FLAG = 2;
+  static final int PREDECESSOR_FLAG = 4;
+  static final int ISSUE_TIME_FLAG = 8;
+  static final int DEADLINE_FLAG = 16;
+  static final int TERM_FLAG = 32;
+  static final int MAX_REQUEST_TYPE = REQUEST + 2 * TERM_FLAG - 1;
 
   // Message types from the server.
   static final int WELCOME = 65;
@@ -70,6 +80,7 @@ public final class WireProtocol {
   static final int PONG = 73;
   static final int MESSAGE_LIMIT = 74;
   static final int BATCHING_ADVICE = 75;
+  static final int CLOCK = 76;
 
   private WireProtocol() {}
 

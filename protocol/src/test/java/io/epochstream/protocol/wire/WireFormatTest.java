@@ -15,6 +15,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.StreamChange;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -68,11 +69,17 @@ class WireFormatTest {
   }
 
   @Test
-  void versionTwoBytesAreStable() {
+  void versionThreeBytesAreStable() {
     client.writeHello(new Hello("t", 1));
     AttemptId attempt = new AttemptId("s", "p", new Epoch(1, 2, 3), "w");
-    client.writeRequest(0, new Command.Append(attempt, 0, RecordBatch.ofStrings("1")), 0, false);
-    client.writeRequest(1, new Command.Append(attempt, 1, RecordBatch.ofStrings("2")), 0, false);
+    client.writeRequest(
+        0,
+        new Command.Append(attempt, 0, RecordBatch.ofStrings("1")),
+        0,
+        WireProtocol.NO_PREDECESSOR,
+        RequestOptions.DIRECT);
+    client.writeRequest(
+        1, new Command.Append(attempt, 1, RecordBatch.ofStrings("2")), 0, 0, RequestOptions.DIRECT);
     client.flush();
     for (int requestId = 0; requestId < 100; requestId++) {
       server.writeAppendAck(requestId);
@@ -81,7 +88,7 @@ class WireFormatTest {
     assertThat(frames)
         .map(ByteBufUtil::hexDump)
         .containsExactly(
-            "0102017401" + "0300017301700102030177" + "0200010000020131" + "0201010001020132",
+            "0103017401" + "0300017301700102030177" + "80010000020131" + "8401010001020132",
             "460064");
   }
 
@@ -115,7 +122,8 @@ class WireFormatTest {
 
   @Test
   void requestBeforeHelloIsMalformed() {
-    client.writeRequest(0, new Query.Describe("s"), 0, false);
+    client.writeRequest(
+        0, new Query.Describe("s"), 0, WireProtocol.NO_PREDECESSOR, RequestOptions.DIRECT);
     client.flush();
     assertThatThrownBy(this::decodeClientFrames)
         .isInstanceOf(MalformedDataException.class)
@@ -131,10 +139,12 @@ class WireFormatTest {
   }
 
   @Test
-  void helloOfVersionOneIsAccepted() {
-    frames.add(ByteBufUtil.decodeHexDump("0101017401"));
+  void helloOfAReleasedVersionIsRejected() {
+    frames.add(ByteBufUtil.decodeHexDump("0102017401"));
+
     decodeClientFrames();
-    assertThat(decodedCalls).containsExactly(List.of("onHello", new Hello("t", 1)));
+
+    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersion", 2));
   }
 
   @Test
@@ -180,10 +190,16 @@ class WireFormatTest {
   }
 
   private void encodeRequest(long requestId, Request request, long nowNanos) {
-    boolean relayed = requestId % 3 == 0;
+    long predecessorId = requestId % 2 == 0 ? WireProtocol.NO_PREDECESSOR : requestId / 2;
+    RequestOptions options =
+        new RequestOptions(
+            requestId % 3 == 0,
+            requestId % 4 == 0 ? RequestOptions.NO_TIME : 3 - requestId,
+            requestId % 5 == 0 ? RequestOptions.NO_TIME : requestId,
+            requestId % 7 == 0 ? new ShardTerm(3, requestId) : null);
     client.setTime(nowNanos);
-    client.writeRequest(requestId, request, request.getRoutingHash(), relayed);
-    expectedCalls.add(List.of("onRequest", requestId, request, relayed));
+    client.writeRequest(requestId, request, request.getRoutingHash(), predecessorId, options);
+    expectedCalls.add(List.of("onRequest", requestId, request, predecessorId, options));
   }
 
   private void encodeClientMessages(RandomValues values) {
@@ -191,19 +207,18 @@ class WireFormatTest {
     for (long id = 0; id < 8; id++) {
       encodeRequest(id, values.createValue(Request.class), 0);
     }
-    encodeRequest(8, values.createValue(Command.Append.class), 0);
-    client.writeSubscribe(5, "s", true, SubscriptionKind.OBSERVER);
-    client.writeSubscribe(6, "s", false, SubscriptionKind.READER);
-    client.writeSubscribe(7, "s", false, SubscriptionKind.STANDBY);
-    client.writeUnsubscribe(5);
+    encodeRequest(80, values.createValue(Command.Append.class), 0);
+    client.writeSubscribe(5, "s", true, 0, 0);
+    client.writeSubscribe(6, "s", false, 9, 250);
+
+    client.writeUnsubscribe(5, true);
     client.writePing();
     client.writeRouteRequest(255);
     expectedCalls.addAll(
         List.of(
-            List.of("onSubscribe", 5L, "s", true, SubscriptionKind.OBSERVER),
-            List.of("onSubscribe", 6L, "s", false, SubscriptionKind.READER),
-            List.of("onSubscribe", 7L, "s", false, SubscriptionKind.STANDBY),
-            List.of("onUnsubscribe", 5L),
+            List.of("onSubscribe", 5L, "s", true, 0L, 0L),
+            List.of("onSubscribe", 6L, "s", false, 9L, 250L),
+            List.of("onUnsubscribe", 5L, true),
             List.of("onPing"),
             List.of("onRouteRequest", 255)));
     client.flush();
@@ -212,6 +227,7 @@ class WireFormatTest {
   private void encodeServerMessages(RandomValues values) {
     clearState();
     server.writeMessageLimit(expectCall("onMessageLimit", 1L << 24));
+    server.writeClock(expectCall("onClock", 1234L));
     server.writeWelcome(expectCall("onWelcome", "cluster"));
     server.writeBatchingAdvice(expectCall("onBatchingAdvice", new BatchingAdvice(25, 3, 200)));
     server.writeRoutingTable(expectCall("onRoutingTable", values.createValue(RoutingTable.class)));

@@ -43,10 +43,6 @@ public final class ConnectionBudget {
   private final Set<Account> unauthenticatedAccounts = new LinkedHashSet<>();
   private final Set<Account> unauthenticatedPermitHolders = new LinkedHashSet<>();
 
-  private final long maxStandbyBytes;
-  private long standbyBytes;
-  private final long maxCompactStandbyBytes;
-  private long compactStandbyBytes;
   private long nextAccountId;
 
   /** The size of the connections that wait for their loop, evicted and closed ones included. */
@@ -74,9 +70,6 @@ public final class ConnectionBudget {
         new AcceptThrottle(handshakeBytes == 0 ? Long.MAX_VALUE : maxHandshakeCount, nanoClock);
     authenticatedPool = new Pool(maxAuthenticatedBytes);
     unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
-    maxStandbyBytes = maxAuthenticatedBytes / 8;
-    // Fits two standbys for each reader that maxAuthenticatedBytes admits, at 1/8 of its size.
-    maxCompactStandbyBytes = maxAuthenticatedBytes / 4;
     this.nanoClock = nanoClock;
   }
 
@@ -254,28 +247,6 @@ public final class ConnectionBudget {
           return false;
         }
         authenticatedPool.usedBytes += byteCount;
-        return true;
-      }
-    }
-
-    @Override
-    public boolean tryAddStandbyBytes(long byteCount) {
-      synchronized (ConnectionBudget.this) {
-        if (standbyBytes + byteCount > maxStandbyBytes) {
-          return false;
-        }
-        standbyBytes += byteCount;
-        return true;
-      }
-    }
-
-    @Override
-    public boolean tryAddCompactStandbyBytes(long byteCount) {
-      synchronized (ConnectionBudget.this) {
-        if (compactStandbyBytes + byteCount > maxCompactStandbyBytes) {
-          return false;
-        }
-        compactStandbyBytes += byteCount;
         return true;
       }
     }

@@ -58,28 +58,6 @@ class ConnectionBudgetTest {
   }
 
   @Test
-  void standbysHaveASeparatePool() {
-    var account = getAccount(openChannel(true, 0));
-    assertThat(account.tryAddStandbyBytes(POOL_BYTES / 8)).isTrue();
-    assertThat(account.tryAddStandbyBytes(1)).isFalse();
-
-    assertThat(account.tryAddBytes(POOL_BYTES)).isTrue();
-    assertThat(account.tryAddStandbyBytes(-1)).isTrue();
-    assertThat(account.tryAddStandbyBytes(1)).isTrue();
-  }
-
-  @Test
-  void compactStandbysHaveASeparatePool() {
-    var account = getAccount(openChannel(true, POOL_BYTES));
-    assertThat(account.tryAddStandbyBytes(POOL_BYTES / 8)).isTrue();
-
-    assertThat(account.tryAddCompactStandbyBytes(POOL_BYTES / 4)).isTrue();
-    assertThat(account.tryAddCompactStandbyBytes(1)).isFalse();
-    assertThat(account.tryAddCompactStandbyBytes(-1)).isTrue();
-    assertThat(account.tryAddCompactStandbyBytes(1)).isTrue();
-  }
-
-  @Test
   void releaseAndCloseReturnTheMemory() {
     EmbeddedChannel first = openChannel(true, POOL_BYTES);
     getAccount(first).releaseBytes(POOL_BYTES);

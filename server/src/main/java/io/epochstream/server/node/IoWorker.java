@@ -65,9 +65,7 @@ final class IoWorker implements AutoCloseable {
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
-    channel =
-        RoutingChannel.createForGateway(loop, network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
-    sessions.enableTtlProtection(node.getTtlProtection(), channel);
+    channel = sessions.createGatewayChannel(network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
     gateway =
         new HttpGateway(
             loop,

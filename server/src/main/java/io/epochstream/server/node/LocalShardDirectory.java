@@ -14,7 +14,6 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.ShardService;
-import io.epochstream.shard.TtlProtection;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +30,6 @@ final class LocalShardDirectory implements ShardDirectory {
   private final NodeIdentity identity;
   private final EventLoop loop;
   private final ClusterMap map;
-  private final TtlProtection ttlProtection;
   private final NavigableMap<Long, ShardReplica> replicasByStartHash = new TreeMap<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private final Set<Listener> listeners = new LinkedHashSet<>();
@@ -44,12 +42,10 @@ final class LocalShardDirectory implements ShardDirectory {
   private boolean refreshScheduled;
   private BooleanSupplier isHistoryStopped = () -> false;
 
-  LocalShardDirectory(
-      NodeIdentity identity, EventLoop loop, ClusterMap map, TtlProtection ttlProtection) {
+  LocalShardDirectory(NodeIdentity identity, EventLoop loop, ClusterMap map) {
     this.identity = identity;
     this.loop = loop;
     this.map = map;
-    this.ttlProtection = ttlProtection;
     routingTable = map.createRoutingTable(identity.clusterId(), List.of());
     map.addListener(this::onRecordChanged);
   }
@@ -62,7 +58,6 @@ final class LocalShardDirectory implements ShardDirectory {
   void addReplica(ShardReplica replica) {
     checkState(
         !overlapsReplica(replica.getRoute()), "%s overlaps a local replica", replica.getRoute());
-    replica.setTtlProtection(ttlProtection);
     replicasByStartHash.put(replica.getRoute().startHash(), replica);
     copyReplicas();
   }

@@ -13,8 +13,6 @@ import io.epochstream.replication.StoredStateCheck;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
-import io.epochstream.shard.TtlGracePeriod;
-import io.epochstream.shard.TtlProtection;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.wal.ScannedLog;
@@ -37,7 +35,6 @@ public final class Node {
 
   private final WriteAheadLog log;
   private final ShardContext shardContext;
-  private final TtlProtection ttlProtection;
   private final ReplicationService replication;
   private final LocalShardDirectory directory;
   private final ControlPlane controlPlane;
@@ -53,8 +50,7 @@ public final class Node {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
     log = openLog(environment, settings, identity, map);
     LostLogFile lostLog = openLostLog(environment, identity, map, log, damagedLog);
-    ttlProtection = new TtlProtection(environment.loop());
-    directory = new LocalShardDirectory(identity, environment.loop(), map, ttlProtection);
+    directory = new LocalShardDirectory(identity, environment.loop(), map);
     shardContext =
         new ShardContext(
             environment.loop(),
@@ -90,12 +86,6 @@ public final class Node {
     replication.setHistoryChecksumSource(map::getHistoryChecksum);
     directory.setStoppedHistoryCheck(replication::isHistoryStopped);
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
-    TtlGracePeriod gracePeriod = ttlProtection.gracePeriod();
-    gracePeriod.setPeerStallSource(replication::getLongestPeerStallNanos);
-    gracePeriod.setEndedSessionStallSource(replication::pollEndedSessionStallNanos);
-    replication.setFastHeartbeatCondition(gracePeriod::requiresFastHeartbeats);
-    replication.setGracePeriodSource(gracePeriod::measureLocalDurationMs);
-    replication.setGracePeriodListener(gracePeriod::recordPeerReport);
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
@@ -207,10 +197,6 @@ public final class Node {
 
   public ShardContext getShardContext() {
     return shardContext;
-  }
-
-  public TtlProtection getTtlProtection() {
-    return ttlProtection;
   }
 
   public ClockMonitor getClockMonitor() {

@@ -123,7 +123,29 @@ final class ExpiryWorkload {
               "violation: creating %s got %s",
               name,
               response);
-          streams.add(new ExpiringStream(name, expiry, expiresAtMs));
+          ExpiringStream stream = new ExpiringStream(name, expiry, expiresAtMs);
+          if (expiry.ttlMs() != Expiry.UNSET && loop.getRandom().nextBoolean()) {
+            leaseStream(stream);
+          } else {
+            streams.add(stream);
+          }
+        });
+  }
+
+  /** Takes a lease, and releases another reader's, which must not shorten the first. */
+  private void leaseStream(ExpiringStream stream) {
+    long leaseMs = loop.getRandom().nextLong(1, Command.RenewTtl.MAX_LEASE_MS);
+    long leasedExpiryMs = loop.currentTimeMillis() + leaseMs + stream.expiry().ttlMs();
+    sendRequest(
+        new Command.RenewTtl(stream.name(), 1, leaseMs),
+        response -> {
+          streams.add(
+              response instanceof Response.Done
+                  ? new ExpiringStream(stream.name(), stream.expiry(), leasedExpiryMs)
+                  : stream);
+          sendRequest(
+              new Command.RenewTtl(stream.name(), 2, leaseMs),
+              renewal -> sendRequest(new Command.RenewTtl(stream.name(), 2, 0), release -> {}));
         });
   }
 

@@ -2,7 +2,6 @@ package io.epochstream.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.gateway.http.HttpGateway;
@@ -21,6 +20,7 @@ import io.epochstream.server.node.EnlistmentFile;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.wal.ScannedLog;
@@ -142,7 +142,9 @@ final class SimulatedNode {
 
   /** Submits {@code query} to the local replica, if any, whether or not it leads. */
   void submitQuery(Query.StreamQuery query, Consumer<Response> callback) {
-    runOnReplica(query.getRoutingHash(), replica -> replica.submitToAnyReplica(query, callback));
+    runOnReplica(
+        query.getRoutingHash(),
+        replica -> replica.submitToAnyReplica(query, RequestContext.IMMEDIATE, callback));
   }
 
   /** Queues {@code action} for the local replica whose range has {@code hash}, if any. */
@@ -256,9 +258,7 @@ final class SimulatedNode {
           Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
           sessions.enableRelay(ioNetwork, info.address());
           var leaderChannel =
-              RoutingChannel.createForGateway(
-                  ioLoop, ioNetwork, info.address(), HttpGateway.CHANNEL_OPTIONS);
-          sessions.enableTtlProtection(started.getTtlProtection(), leaderChannel);
+              sessions.createGatewayChannel(ioNetwork, info.address(), HttpGateway.CHANNEL_OPTIONS);
           gateway =
               new GatewayChannel.Gateway(
                   process, ioLoop, sessions.createTailChannel(leaderChannel));

@@ -112,6 +112,7 @@ public final class Simulation {
     PipelinedAppendWorkload pipelinedAppends =
         seed % 4 == 1 ? new PipelinedAppendWorkload(cluster, writer) : null;
     ExpiryWorkload expiry = new ExpiryWorkload(cluster);
+    ReaderExpiryWorkload expiryReaders = new ReaderExpiryWorkload(cluster);
     FaultScheduler injector = new FaultScheduler(cluster, expiry);
     injector.scheduleFaults();
     TopologyChanger topology = new TopologyChanger(cluster);
@@ -124,6 +125,7 @@ public final class Simulation {
 
     plainStreams.requestStop();
     expiry.requestStop();
+    expiryReaders.requestStop();
     if (pipelinedAppends != null) {
       pipelinedAppends.requestStop();
     }
@@ -138,6 +140,7 @@ public final class Simulation {
       cluster.awaitCondition("the writer of pipelined appends", pipelinedAppends::isStopped);
     }
     cluster.awaitCondition("the last check of the expiring streams", expiry::isStopped);
+    cluster.awaitCondition("the readers of the expiring streams", expiryReaders::isStopped);
     for (EngineCounter counter :
         List.of(
             EngineCounter.ATTEMPTS_COMPLETED,

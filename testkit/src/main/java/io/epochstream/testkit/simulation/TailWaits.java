@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.epochstream.client.cluster.ClusterChannel.Subscriber;
+import io.epochstream.client.cluster.TailReader;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a {@link WaitChecker} what each subscription waits for: its first snapshot, and then every
@@ -71,8 +73,8 @@ final class TailWaits {
     }
 
     @Override
-    public boolean renewsTtl() {
-      return subscriber.renewsTtl();
+    public @Nullable TailReader getReader() {
+      return subscriber.getReader();
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.client.cluster.BindingGuard;
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
@@ -19,8 +19,13 @@ record TimedChannel(SimulatedCluster cluster, SimulatedProcess process, ClusterC
   }
 
   @Override
-  public void send(Request request, BindingGuard guard, Consumer<Response> callback) {
-    delegate.send(request, guard, timeRequest(request, callback));
+  public void send(Request request, Caller caller, Consumer<Response> callback) {
+    delegate.send(request, caller, timeRequest(request, callback));
+  }
+
+  @Override
+  public Caller createCaller() {
+    return delegate.createCaller();
   }
 
   @Override

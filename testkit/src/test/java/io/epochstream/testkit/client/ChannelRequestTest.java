@@ -194,22 +194,6 @@ class ChannelRequestTest extends ChannelFixture {
     assertThat(countReceivedRequests(Command.RenewTtl.class)).isEqualTo(10_000);
   }
 
-  @Test
-  void readRestartsATtlWhileTheSendWindowStaysFull() {
-    openAttempt();
-    cluster.script = request -> request instanceof Query ? ScriptedCluster.NO_RESPONSE : null;
-    overfillSendWindow();
-
-    sendRequests(
-        new Query.Read("polled", /* incarnation= */ 0, /* offset= */ 0, /* maxBytes= */ 1024));
-    cluster.runForMillis(1000);
-
-    assertThat(countReceivedRequests(Query.Describe.class)).isEqualTo(WireProtocol.WINDOW_REQUESTS);
-    long restartCount =
-        countReceivedRequests(Query.Read.class) + countReceivedRequests(Command.RenewTtl.class);
-    assertThat(restartCount).isPositive();
-  }
-
   private void overfillSendWindow() {
     for (int i = 0; i < WireProtocol.WINDOW_REQUESTS + 100; i++) {
       sendRequests(new Query.Describe("other" + i));

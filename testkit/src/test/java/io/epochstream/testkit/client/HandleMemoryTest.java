@@ -11,6 +11,8 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.RequestOptions;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.MemoryAccount;
@@ -60,7 +62,8 @@ class HandleMemoryTest implements Connection {
             commits
                 ? new Command.Commit(attempt)
                 : new Command.Append(attempt, 0, RecordBatch.ofStrings("1"));
-        encoder.writeRequest(nextRequestId++, command, 0, false);
+        encoder.writeRequest(
+            nextRequestId++, command, 0, WireProtocol.NO_PREDECESSOR, RequestOptions.DIRECT);
       }
       encoder.flush();
       cluster.runForMillis(100);

@@ -34,6 +34,7 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
+import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedNetwork;
@@ -285,7 +286,8 @@ final class ScriptedCluster {
     }
 
     @Override
-    public Cancellable subscribe(String stream, boolean provisional, Subscriber subscriber) {
+    public Cancellable subscribe(
+        String stream, boolean provisional, RequestContext context, Subscriber subscriber) {
       if (leader.nodeId() == id) {
         subscribers.add(subscriber);
         subscriber.onChange(new StreamChange.Snapshot(null, List.of()));

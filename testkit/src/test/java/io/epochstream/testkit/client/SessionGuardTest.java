@@ -1,16 +1,13 @@
 package io.epochstream.testkit.client;
 
+import static io.epochstream.protocol.wire.WireProtocol.NO_PREDECESSOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.net.HostAndPort;
-import io.epochstream.client.cluster.ChannelOptions;
-import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -24,15 +21,10 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;
-import io.epochstream.protocol.wire.ResponseSize;
-import io.epochstream.protocol.wire.SubscriptionKind;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
-import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.MemoryAccount;
-import io.epochstream.shard.StandbyIndex;
-import io.epochstream.shard.TtlGracePeriod;
-import io.epochstream.shard.TtlProtection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -49,15 +41,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Feeds raw frames to a session, over an in-memory connection. */
 class SessionGuardTest implements Connection {
-  private static final String HELLO = "01010000";
+  private static final String HELLO = "01030000";
   private static final String PING = "07";
-  private static final String SUBSCRIBE = "0500017301";
+  private static final String SUBSCRIBE = "05000173010000";
 
-  private static final int ACCOUNT_LIMIT_BYTES = 100_000;
   private static final long TTL_MS = 60_000;
 
+  private long accountLimitBytes = 100_000;
   private long accountBytes;
-  private long standbyBytes;
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
   private final SessionGroup group =
@@ -70,13 +61,16 @@ class SessionGuardTest implements Connection {
 
   @ParameterizedTest
   @CsvSource({
-    "0103, protocol version 3",
+    "0102, protocol version 2",
+    "0104, protocol version 4",
     PING + ", expected exactly one HELLO",
     HELLO + "3f, unknown client message type 63",
     HELLO + "088002, region 256 is not below 256",
-    HELLO + "020001050000, attempt handle 5 is not bound",
-    HELLO + "0200407f, length 127 exceeds",
-    HELLO + "05000173000500017300, subscription id 0 is in use"
+    HELLO + "8001050000, attempt handle 5 is not bound",
+    HELLO + "80407f, length 127 exceeds",
+    HELLO + "8401400173, predecessor id -1 does not precede request id 0",
+    HELLO + "88ffffffffffff7f, exceeds the limit of",
+    HELLO + "0500017300000005000173000000, subscription id 0 is in use"
   })
   void protocolErrorIsExplainedAndClosesTheConnection(String frame, String expectedDetail) {
     receiveFrame(frame);
@@ -94,20 +88,6 @@ class SessionGuardTest implements Connection {
     receiveFrame(PING);
     assertThat(closed).isTrue();
     assertThat(sentFrames).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"01010000, false", "01020000, true"})
-  void onlyVersionTwoGetsTheReplacedIncarnation(String hello, boolean expectsIncarnation) {
-    receiveFrame(hello + SUBSCRIBE);
-    sentFrames.clear();
-    for (long incarnation : new long[] {0, 7}) {
-      node.subscribers.get(0).onChange(new StreamChange.Snapshot(null, List.of(), incarnation));
-      cluster.runForMillis(10);
-    }
-
-    assertThat(sentFrames).hasSize(2);
-    assertThat(!sentFrames.get(1).equals(sentFrames.get(0))).isEqualTo(expectsIncarnation);
   }
 
   @Test
@@ -155,8 +135,8 @@ class SessionGuardTest implements Connection {
     group.setSharedPayloadBudget(budget);
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    encoder.writeRequest(0, large, 0, false);
-    encoder.writeRequest(1, large, 0, false);
+    encoder.writeRequest(0, large, 0, NO_PREDECESSOR, RequestOptions.DIRECT);
+    encoder.writeRequest(1, large, 0, NO_PREDECESSOR, RequestOptions.DIRECT);
     encoder.flush();
     cluster.runForMillis(100);
 
@@ -177,63 +157,6 @@ class SessionGuardTest implements Connection {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({Expiry.UNSET + ", false", "3600000, false", "4000, true"})
-  void discardedPagesCauseAGracePeriodOnlyForAShortTtl(long ttlMs, boolean expectsGracePeriod) {
-    TtlGracePeriod gracePeriod = enableTtlProtection();
-    var info =
-        new StreamInfo(
-            "s", 1, "text/plain", 0, 1, false, null, new Expiry(ttlMs, Expiry.UNSET), "", 0, 0);
-    var records =
-        new CommittedRecords(
-            0, "p", new Epoch(0, 1, 1), RecordBatch.of(List.of(new byte[1 << 20])));
-    cluster.script = request -> new Response.Records(info, List.of(records));
-    receiveFrame(HELLO);
-    pendingBytes = 8 << 20;
-
-    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    for (int id = 0; id < 3; id++) {
-      encoder.writeRequest(id, new Query.Read("s", 0, 0, 1 << 20), 0, false);
-      encoder.flush();
-      cluster.runForMillis(900);
-    }
-
-    assertThat(sentFrames)
-        .filteredOn(frame -> frame.contains(ResponseSize.BUFFERS_FULL.detail()))
-        .hasSize(3);
-    assertThat(gracePeriod.measureDurationMs() > 0).isEqualTo(expectsGracePeriod);
-  }
-
-  private TtlGracePeriod enableTtlProtection() {
-    EventLoop loop = node.process.createLoop();
-    TtlGracePeriod gracePeriod = new TtlGracePeriod(loop);
-    RoutingChannel idleChannel =
-        RoutingChannel.createForGateway(
-            loop,
-            (address, service, handler) -> this,
-            HostAndPort.fromParts("node", 1),
-            ChannelOptions.DEFAULT);
-    group.enableTtlProtection(new TtlProtection(gracePeriod, new StandbyIndex()), idleChannel);
-    return gracePeriod;
-  }
-
-  @Test
-  void refusedReadsCauseAGracePeriodThatEnds() {
-    TtlGracePeriod gracePeriod = enableTtlProtection();
-    group.setSharedPayloadBudget(new Semaphore(0));
-    receiveFrame(HELLO);
-
-    for (int round = 0; round < 3; round++) {
-      sendWithFullRequestMemory(new Query.Read("s", 0, 0, 1), 1);
-      cluster.runForMillis(900);
-    }
-
-    assertThat(cluster.requests).noneMatch(Query.Read.class::isInstance);
-    assertThat(gracePeriod.measureDurationMs()).isGreaterThan(3_000);
-    cluster.runForMillis(20_000);
-    assertThat(gracePeriod.measureDurationMs()).isZero();
-  }
-
   /** Sends {@code requestCount} copies of {@code request} behind 8 MiB of unanswered appends. */
   private void sendWithFullRequestMemory(Request request, int requestCount) {
     Command append =
@@ -241,7 +164,8 @@ class SessionGuardTest implements Connection {
             ChannelFixture.ATTEMPT, 0, RecordBatch.of(List.of(new byte[(16 << 10) - 2])));
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 512 + requestCount; id++) {
-      encoder.writeRequest(id, id < 512 ? append : request, 0, false);
+      encoder.writeRequest(
+          id, id < 512 ? append : request, 0, NO_PREDECESSOR, RequestOptions.DIRECT);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -257,7 +181,7 @@ class SessionGuardTest implements Connection {
             ChannelFixture.ATTEMPT, 0, RecordBatch.of(List.of(new byte[(16 << 10) - 2])));
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 1000; id++) {
-      encoder.writeRequest(id, small, 0, false);
+      encoder.writeRequest(id, small, 0, NO_PREDECESSOR, RequestOptions.DIRECT);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -284,7 +208,7 @@ class SessionGuardTest implements Connection {
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, handler::onFrame));
     encoder.writeHello(new Hello("", 0));
     for (int id = 0; id < requests.size(); id++) {
-      encoder.writeRequest(id, requests.get(id), 0, false);
+      encoder.writeRequest(id, requests.get(id), 0, NO_PREDECESSOR, RequestOptions.DIRECT);
     }
     encoder.flush();
   }
@@ -303,8 +227,10 @@ class SessionGuardTest implements Connection {
     ConnectionHandler restricted = group.acceptConnection(this, credential -> onlyCommits);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, restricted::onFrame));
     encoder.writeHello(new Hello("", 0));
-    encoder.writeRequest(0, ChannelFixture.createAppend(0), 0, true);
-    encoder.writeRequest(1, new Command.Commit(ChannelFixture.ATTEMPT), 0, true);
+    encoder.writeRequest(
+        0, ChannelFixture.createAppend(0), 0, NO_PREDECESSOR, RequestOptions.RELAYED);
+    encoder.writeRequest(
+        1, new Command.Commit(ChannelFixture.ATTEMPT), 0, NO_PREDECESSOR, RequestOptions.RELAYED);
     encoder.flush();
     cluster.runForMillis(100);
 
@@ -326,13 +252,23 @@ class SessionGuardTest implements Connection {
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 1000; id++) {
       // A commit releases its handle, and the next binding replaces the charge.
-      encoder.writeRequest(id, new Command.Commit(createLongAttemptId(id)), 0, false);
+      encoder.writeRequest(
+          id,
+          new Command.Commit(createLongAttemptId(id)),
+          0,
+          NO_PREDECESSOR,
+          RequestOptions.DIRECT);
     }
     encoder.flush();
     assertThat(closed).isFalse();
 
     for (int id = 1000; id < 1100; id++) {
-      encoder.writeRequest(id, new Command.Prepare(createLongAttemptId(id), 0, false), 0, false);
+      encoder.writeRequest(
+          id,
+          new Command.Prepare(createLongAttemptId(id), 0, false),
+          0,
+          NO_PREDECESSOR,
+          RequestOptions.DIRECT);
     }
     encoder.flush();
 
@@ -341,68 +277,34 @@ class SessionGuardTest implements Connection {
   }
 
   @Test
-  void standbySubscriptionsDoNotDisplaceAReader() {
-    receiveFrame(HELLO);
-    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    for (int id = 0; id < 20_000; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false, SubscriptionKind.STANDBY);
-    }
-    encoder.writeSubscribe(20_000, "r".repeat(1000), false, SubscriptionKind.READER);
-    encoder.flush();
-    cluster.runForMillis(100);
+  void leaseIsRenewedEveryHalfTtlAndReleasedByItsReader() {
+    subscribeReaders(1);
+    cluster.runForMillis(TTL_MS * 3 / 4);
+    receiveFrame("060001");
+    cluster.runForMillis(TTL_MS);
 
-    assertThat(accountBytes).as("the charge of one reader").isBetween(2000L, 3000L);
-    assertThat(node.subscribers.size()).isEqualTo(20_001);
+    assertThat(cluster.getRequests(Command.RenewTtl.class))
+        .map(renewal -> renewal.leaseMs() > 0)
+        .containsExactly(true, true, false);
   }
 
   @Test
-  void standbyIsChargedUntilTheShardLoopHasCancelledIt() {
-    receiveFrame(HELLO);
-    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    encoder.writeSubscribe(0, "s", false, SubscriptionKind.STANDBY);
-    encoder.writeSubscribe(1, "s", false, SubscriptionKind.STANDBY);
-    encoder.writeUnsubscribe(0);
-    encoder.flush();
-    long initialBytes = standbyBytes;
+  void closedConnectionLeavesItsLeaseToTheNextNode() {
+    subscribeReaders(1);
     cluster.runForMillis(100);
-    assertThat(standbyBytes).isPositive().isEqualTo(initialBytes / 2);
-
     session.onClose();
-    cluster.runForMillis(100);
+    cluster.runForMillis(TTL_MS);
 
-    assertThat(standbyBytes).isZero();
-    assertThat(node.subscribers).isEmpty();
-  }
-
-  @Test
-  void standbyResubscribesAtItsReplica() {
-    subscribeStandbys(1, 0);
-    cluster.electLeader(1, 0, 1, 2);
-    cluster.runForMillis(2_000);
-    assertThat(cluster.nodes.get(1).subscribers).isEmpty();
-
-    cluster.electLeader(0, 0, 1, 2);
-    cluster.runForMillis(600);
-
-    assertThat(node.subscribers).hasSize(1);
-  }
-
-  /** The scripted replica reports no remaining TTL, like one that has yet to load the stream. */
-  @Test
-  void coldStreamWithARecentWriteIsNotRenewed() {
-    subscribeStandbys(1, 0);
-    cluster.runForMillis(TTL_MS / 2);
-    assertThat(cluster.requests).isEmpty();
-
-    cluster.runForMillis(TTL_MS / 4);
-    assertThat(cluster.requests).hasSize(1);
+    assertThat(cluster.getRequests(Command.RenewTtl.class))
+        .map(renewal -> renewal.leaseMs() > 0)
+        .containsExactly(true);
   }
 
   @Test
   void unansweredRenewalsGetNoRequestRefused() {
     group.setSharedPayloadBudget(new Semaphore(0));
     cluster.script = request -> ScriptedCluster.NO_RESPONSE;
-    subscribeStandbys(20_000, TTL_MS);
+    subscribeReaders(20_000);
     cluster.runForMillis(1_000);
 
     sendOnNewConnection(List.of(createOpen(100)));
@@ -414,26 +316,27 @@ class SessionGuardTest implements Connection {
   @Test
   void refusedRenewalsBackOff() {
     cluster.script = request -> new Response.Refused(ErrorCode.OVERLOADED, "scripted");
-    subscribeStandbys(1, TTL_MS);
+    subscribeReaders(1);
 
     cluster.runForMillis(TTL_MS * 2 / 5);
 
     assertThat(cluster.requests.size()).isBetween(8, 25);
   }
 
-  private void subscribeStandbys(int standbyCount, long idleMs) {
+  private void subscribeReaders(int readerCount) {
+    accountLimitBytes = Long.MAX_VALUE;
     group.enableRelay(
         cluster.network.createEndpoint(node.process, node.process.createLoop()),
         cluster.getTable().nodes().get(0).address());
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
-    for (int id = 0; id < standbyCount; id++) {
-      encoder.writeSubscribe(id, "s", false, SubscriptionKind.STANDBY);
+    for (int id = 0; id < readerCount; id++) {
+      encoder.writeSubscribe(id, "s", false, id + 1, 0);
     }
     encoder.flush();
     cluster.runForMillis(100);
     var expiry = new Expiry(TTL_MS, Expiry.UNSET);
-    var info = new StreamInfo("s", 1, "text/plain", 0, 0, false, null, expiry, "", 0, idleMs);
+    var info = new StreamInfo("s", 1, "text/plain", 0, 0, false, null, expiry, "", 0, 0);
     node.subscribers.forEach(
         subscriber -> subscriber.onChange(new StreamChange.Snapshot(info, List.of())));
     for (long delayMs = 0; delayMs < TTL_MS; delayMs += 1_000) {
@@ -446,7 +349,7 @@ class SessionGuardTest implements Connection {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 100; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false, SubscriptionKind.OBSERVER);
+      encoder.writeSubscribe(id, "s".repeat(1000), false, 0, 0);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -454,7 +357,7 @@ class SessionGuardTest implements Connection {
     assertThat(String.join("", sentFrames)).contains(MemoryAccount.EXHAUSTED_DETAIL);
 
     for (int id = 0; id < 100; id++) {
-      encoder.writeUnsubscribe(id);
+      encoder.writeUnsubscribe(id, true);
     }
     encoder.flush();
 
@@ -507,8 +410,8 @@ class SessionGuardTest implements Connection {
     receiveFrame(HELLO);
     var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));
     for (int id = 0; id < 20_000; id++) {
-      encoder.writeSubscribe(id, "s".repeat(1000), false, SubscriptionKind.OBSERVER);
-      encoder.writeUnsubscribe(id);
+      encoder.writeSubscribe(id, "s".repeat(1000), false, 0, 0);
+      encoder.writeUnsubscribe(id, true);
     }
     encoder.flush();
     cluster.runForMillis(100);
@@ -546,15 +449,9 @@ class SessionGuardTest implements Connection {
     return new MemoryAccount() {
       @Override
       public boolean tryAddBytes(long byteCount) {
-        boolean fits = accountBytes + byteCount <= ACCOUNT_LIMIT_BYTES;
+        boolean fits = accountBytes + byteCount <= accountLimitBytes;
         accountBytes += fits ? byteCount : 0;
         return fits;
-      }
-
-      @Override
-      public boolean tryAddStandbyBytes(long byteCount) {
-        standbyBytes += byteCount;
-        return true;
       }
     };
   }

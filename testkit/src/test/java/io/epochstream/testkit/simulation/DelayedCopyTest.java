@@ -2,6 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
@@ -88,7 +89,7 @@ class DelayedCopyTest {
 
     sender.loop.execute(
         () -> {
-          channel.send(command, guardResult::get, responses::add);
+          channel.send(command, Caller.DEFAULT.withGuard(guardResult::get), responses::add);
           guardResult.set(refusal);
         });
     cluster.awaitCondition("the response", () -> !responses.isEmpty());

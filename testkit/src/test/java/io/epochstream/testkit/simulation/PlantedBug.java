@@ -87,6 +87,16 @@ record PlantedBug(
             "runMaintenance",
             removeCalls("isFixedExpiryPremature")),
         new PlantedBug(
+            "a request has no age",
+            "shard.ExpiryScheduler",
+            "isMaintenanceDue",
+            removeCalls("getAgeNanos")),
+        new PlantedBug(
+            "a lease postpones no expiry",
+            "core.StreamHeader",
+            "getTtlDeadlineMs",
+            removeCalls("getLatestEndMs")),
+        new PlantedBug(
             "acknowledgement before the majority",
             "replication.Leadership",
             "computeQuorumValue",

@@ -19,8 +19,6 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.runtime.MemoryAccount;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.SimulatedLoop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,33 +146,28 @@ class TtlOverloadTest {
   }
 
   @Test
-  void unreadStreamExpiresWithinFiveSecondsAfterALongPause() throws Exception {
-    Response response = describeUnreadStreamAfterPause(3_500);
-
-    KnownIssues.expectFailure(
-        "A pause of any node delays the expiry of unread streams",
-        () -> assertThat(response).isInstanceOf(Response.Refused.class));
+  void unreadStreamExpiresWithinFiveSecondsAfterALongPause() {
+    assertThat(describeUnreadStreamAfterPause(3_500)).isInstanceOf(Response.Refused.class);
   }
 
-  /** The grace period is constant, and {@code phaseMs} moves the rescans relative to the TTL. */
+  /** {@code phaseMs} moves the rescans relative to the TTL. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3_000, 6_000})
-  void streamWithoutRequestsExpiresAtMostThirtySecondsLate(int phaseMs) {
+  void streamWithoutRequestsExpiresAMinuteLate(int phaseMs) {
     int nodeId = findNode(GroupStatus.Role.FOLLOWER).getId();
     client.createStream(findNameInSameShard(), 9_000);
     client.createStream(EXPIRING, 10_000 + phaseMs);
     List<StreamChange> changes = observeStream();
     ((SimulatedLoop) getGateway(nodeId).loop()).setStalled(true);
 
-    cluster.runFor(Duration.ofMillis(39_000 + phaseMs));
+    cluster.runFor(Duration.ofMillis(69_000 + phaseMs));
     assertThat(changes).isNotEmpty().noneMatch(StreamChange.Ended.class::isInstance);
     cluster.runFor(Duration.ofMillis(1_500));
     assertThat(changes).anyMatch(StreamChange.Ended.class::isInstance);
   }
 
-  /** A TTL above 3 s requires fast heartbeats only near its end. */
   @Test
-  void pageReadsOutliveAPauseDuringSlowHeartbeats() {
+  void pageReadsOutliveAPauseInAnIdleCluster() {
     cluster.close();
     cluster = ClusterFixture.startDefaultCluster(5);
     client = new ScriptedClient(cluster);
@@ -212,12 +205,9 @@ class TtlOverloadTest {
   }
 
   @Test
-  void pageReadsOutliveAPauseThatStartsWithinTheDetectionTime() throws Exception {
-    List<Response> responses = readPagesDuringPause(10, 4_000, 20, 1_500);
-
-    KnownIssues.expectFailure(
-        "A page read near the end of a TTL loses its stream during a pause",
-        () -> assertThat(responses).hasOnlyElementsOfType(Response.Records.class));
+  void pageReadsOutliveAPauseThatStartsJustBeforeTheEndOfTheirTtl() {
+    assertThat(readPagesDuringPause(10, 4_000, 20, 1_500))
+        .hasOnlyElementsOfType(Response.Records.class);
   }
 
   /** Sends reads to node 1 and pauses it, {@code remainingMs} before their streams' TTLs end. */
@@ -268,7 +258,7 @@ class TtlOverloadTest {
     client.createStream(EXPIRING, 1_000);
     List<StreamChange> changes = observeStream();
 
-    for (int i = 0; i < 10; i++) {
+    for (int i = 0; i < 125; i++) {
       stallIoLoop(1, 500);
       cluster.runFor(Duration.ofMillis(5));
       if (i == 2) {
@@ -280,19 +270,75 @@ class TtlOverloadTest {
   }
 
   @Test
-  void gracePeriodIsAtMostThirtySeconds() {
+  void stallOfAnotherNodeDelaysNoExpiry() {
     client.createStream(EXPIRING, 1_000);
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
     ((SimulatedLoop) getGateway(findNode(GroupStatus.Role.FOLLOWER).getId()).loop())
         .setStalled(true);
 
-    cluster.runFor(Duration.ofSeconds(25));
-    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
-    cluster.runFor(Duration.ofSeconds(6));
+    cluster.runFor(Duration.ofSeconds(1));
+
     assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
   }
 
+  /** The first request that needs the answer decides, and a later one cannot contradict it. */
   @Test
-  void longPauseOfANodeCountsAsThreeSeconds() {
+  void readInTimeFindsNoStreamWhoseExpiryWasObserved() {
+    client.createStream(EXPIRING, 1_000);
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
+    SimulatedNode follower = findNode(GroupStatus.Role.FOLLOWER);
+    GatewayChannel.Gateway gateway = getGateway(follower.getId());
+    List<Response> responses = new ArrayList<>();
+    gateway
+        .loop()
+        .execute(() -> gateway.channel().send(new Query.Read(EXPIRING, 0, 0, 1), responses::add));
+    follower.getProcess().setPaused(true);
+    cluster.runFor(Duration.ofMillis(1_500));
+
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
+    follower.getProcess().setPaused(false);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(responses).singleElement().isInstanceOf(Response.Refused.class);
+  }
+
+  /** A node overestimates an age by at most 250 ms. */
+  @Test
+  void readAfterTheTtlFindsNoStream() {
+    GatewayChannel.Gateway gateway = getGateway(1);
+    for (int i = 0; i < 10; i++) {
+      client.createStream(EXPIRING + i, 1_030);
+      cluster.runFor(Duration.ofMillis(1_300));
+      Query.Read read = new Query.Read(EXPIRING + i, 0, 0, 1);
+
+      Response response =
+          cluster.awaitResult(
+              "the page", gateway.loop(), callback -> gateway.channel().send(read, callback));
+
+      assertThat(response).isInstanceOf(Response.Refused.class);
+    }
+  }
+
+  @Test
+  void tailedStreamOutlivesAnOutageOfOverAMinute() {
+    SimulatedClient host = cluster.addClient("reader");
+    client.createStream(EXPIRING, 1_000);
+    startTail(
+        host.loop,
+        host.openChannel(ChannelOptions.DEFAULT.withSubscriptionTimeout(Duration.ofMinutes(5))),
+        EXPIRING);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.nodes.forEach(node -> node.getProcess().setPaused(node.getId() != 1));
+    cluster.runFor(Duration.ofSeconds(90));
+    cluster.nodes.forEach(node -> node.getProcess().setPaused(false));
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
+  }
+
+  @Test
+  void longPauseOfANodeDelaysNoLaterExpiry() {
     cluster.getNode(1).getProcess().setPaused(true);
     cluster.runFor(Duration.ofSeconds(20));
     cluster.getNode(1).getProcess().setPaused(false);
@@ -352,19 +398,7 @@ class TtlOverloadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void compactStandbyKeepsItsStreamOnlyWhileTheClientIsLive(boolean closesClient) {
-    cluster.network.setMemoryAccount(
-        new MemoryAccount() {
-          @Override
-          public boolean tryAddBytes(long byteCount) {
-            return true;
-          }
-
-          @Override
-          public boolean tryAddStandbyBytes(long byteCount) {
-            return false;
-          }
-        });
+  void backloggedReaderKeepsItsStreamOnlyWhileTheClientIsLive(boolean closesClient) {
     SimulatedClient host = cluster.addClient("reader");
     BackloggedNetwork network = new BackloggedNetwork(host, /* hasSmallFrames= */ false);
     ClusterChannel channel =
@@ -376,15 +410,17 @@ class TtlOverloadTest {
     client.createStream(EXPIRING, 8_000);
 
     findNode(GroupStatus.Role.LEADER).getProcess().setPaused(true);
-    cluster.runFor(Duration.ofSeconds(45));
-    assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
+    for (int second = 0; second < 45; second++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Described.class);
+    }
 
     if (closesClient) {
       host.loop.execute(channel::close);
     } else {
       cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
     }
-    cluster.runFor(Duration.ofSeconds(closesClient ? 9 : 14));
+    cluster.runFor(Duration.ofSeconds(19));
     assertThat(describeStream(EXPIRING)).isInstanceOf(Response.Refused.class);
   }
 

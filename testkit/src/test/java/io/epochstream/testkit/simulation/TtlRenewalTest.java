@@ -13,7 +13,6 @@ import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
-import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Flow;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,8 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TtlRenewalTest {
   private static final String EXPIRING = "expiring";
 
-  /** A node renews for a client until it has been silent for this long. */
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(5);
+  /** A lease ends at most this long after the last byte from its reader. */
+  private static final Duration LEASE = Duration.ofMillis(Command.RenewTtl.MAX_LEASE_MS);
 
   private final SimulatedCluster cluster = ClusterFixture.startCluster(1);
   private final ScriptedClient client = new ScriptedClient(cluster);
@@ -79,6 +79,45 @@ class TtlRenewalTest {
   }
 
   @Test
+  void closeOfTheChannelReleasesItsLeases() {
+    client.createStream(EXPIRING, 1_000);
+    SimulatedClient host = cluster.addClient("reader");
+    ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
+    startReader(host, channel, EXPIRING);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    host.loop.execute(channel::close);
+    cluster.runFor(Duration.ofMillis(1_200));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  /** A stream has a lease of its own for only 16 readers. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 40})
+  void streamStaysUntilItsLastReaderCancels(int readerCount) {
+    client.createStream(EXPIRING, 1_000);
+    List<Flow.Subscription> readers =
+        IntStream.range(0, readerCount)
+            .mapToObj(index -> startReader(cluster.addClient("reader-" + index)))
+            .toList();
+    cluster.runFor(Duration.ofSeconds(1));
+    readers.subList(0, readerCount - 1).forEach(Flow.Subscription::cancel);
+
+    for (int i = 0; i < 100; i++) {
+      cluster.runFor(Duration.ofMillis(200));
+      assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+          .isInstanceOf(Response.Described.class);
+    }
+    readers.get(readerCount - 1).cancel();
+    cluster.runFor(Duration.ofMillis(1_200));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
   void nodeStopsRenewingWhenTheReaderCancelsBeforeTheSnapshot() {
     Flow.Subscription subscription = startDelayedReader();
     client.createStream(EXPIRING, 1_000);
@@ -109,7 +148,7 @@ class TtlRenewalTest {
     cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
 
     client.createStream(EXPIRING, 1_000);
-    cluster.runFor(Duration.ofSeconds(8));
+    cluster.runFor(LEASE.plusSeconds(3));
 
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
@@ -253,17 +292,17 @@ class TtlRenewalTest {
 
   @Test
   void slowUploadDoesNotRenewATtlThatIsNotDue() {
-    // The reader renews 17 s before this returns.
+    // The node renews the lease 17 s before this returns.
     createStreamDuringUpload(/* hasSnapshot= */ true, 60_000);
 
-    cluster.runFor(Duration.ofSeconds(45));
+    cluster.runFor(LEASE.plusSeconds(45));
 
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
   }
 
   @Test
-  void nodesDoNotRepeatPunctualRenewals() {
+  void onlyOneNodeRenewsALeaseFourTimesPerDuration() {
     client.createStream(EXPIRING, 2_000);
     startReader(cluster.addClient("reader"));
     cluster.runFor(Duration.ofMillis(5_500));
@@ -271,14 +310,14 @@ class TtlRenewalTest {
 
     cluster.runFor(Duration.ofSeconds(20));
 
-    assertThat(getCommitIndex() - startIndex).isEqualTo(20);
+    assertThat(getCommitIndex() - startIndex).isEqualTo(8);
   }
 
   @Test
   void nodeStopsRenewingWhenTheUploadStalls() {
     createStreamDuringUpload(/* hasSnapshot= */ true, 2_000);
 
-    cluster.runFor(Duration.ofSeconds(8));
+    cluster.runFor(LEASE.plusSeconds(3));
 
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
@@ -307,12 +346,10 @@ class TtlRenewalTest {
   @Test
   void failedRenewalIsRetriedBeforeTheStreamExpires() {
     client.createStream(EXPIRING, 20_000);
-    StreamInfo stream =
-        ((Response.Described) client.sendRequest(new Query.Describe(EXPIRING))).stream();
     SimulatedClient host = cluster.addClient("reader");
     ClusterChannel channel =
         host.openChannel(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(1)));
-    host.loop.execute(() -> TtlRenewer.start(host.loop, channel, stream));
+    startReader(host, channel, EXPIRING);
 
     cluster.runFor(Duration.ofSeconds(9));
     cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
@@ -355,13 +392,13 @@ class TtlRenewalTest {
     cluster.runFor(Duration.ofSeconds(8));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Described.class);
-    cluster.runFor(Duration.ofSeconds(4));
+    cluster.runFor(Duration.ofSeconds(4).plus(readKind.equals("tail") ? LEASE : Duration.ZERO));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
   }
 
   @Test
-  void standbySubscriptionsTransferNoRecordsAfterAFollowerRecovers() {
+  void leasesTransferNoRecordsAfterAFollowerRecovers() {
     Expiry expiry = new Expiry(3_600_000, Expiry.UNSET);
     client.sendRequest(
         new Command.Create(EXPIRING, "application/octet-stream", expiry, RecordBatch.EMPTY, false));
@@ -383,10 +420,10 @@ class TtlRenewalTest {
     cluster.runFor(ttl.plusSeconds(1));
     Response response = client.sendRequest(new Query.Describe(EXPIRING));
     KnownIssues.expectFailure(
-        "An unreachable Java reader postpones an expiry by up to 5 s",
+        "An unreachable Java reader postpones an expiry by up to 10 s",
         () -> assertThat(response).isInstanceOf(Response.Refused.class));
 
-    cluster.runFor(HEARTBEAT_TIMEOUT.minusSeconds(1));
+    cluster.runFor(LEASE.minusSeconds(1));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
   }

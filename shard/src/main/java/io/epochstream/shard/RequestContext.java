@@ -1,0 +1,20 @@
+package io.epochstream.shard;
+
+/** What a replica asks the submitter of a request. All calls are on the shard loop. */
+public interface RequestContext {
+  /** For a request that takes effect as of the time at which it is executed. */
+  RequestContext IMMEDIATE = nowNanos -> 0;
+
+  /** For a request that never commits the end of a TTL. */
+  RequestContext NON_OBSERVING = nowNanos -> Long.MAX_VALUE;
+
+  /**
+   * Returns the time since the caller may have issued the request. The request finds a stream whose
+   * TTL had not passed by then, unless another request has observed the expiry.
+   */
+  long getAgeNanos(long nowNanos);
+
+  static RequestContext issuedAt(long issuedNanos) {
+    return nowNanos -> nowNanos - issuedNanos;
+  }
+}
