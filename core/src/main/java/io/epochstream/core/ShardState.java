@@ -83,10 +83,10 @@ public final class ShardState {
             /* sweptHash= */ 0));
   }
 
-  /** Returns whether only a lost history can have issued {@code incarnation}. */
+  /** Returns whether a lost history can have issued {@code incarnation}. */
   public boolean isLostIncarnation(long incarnation) {
     return !dataLoss.equals(DataLoss.NONE)
-        && incarnation > dataLoss.lastKeptIncarnation()
+        && incarnation != 0
         && (incarnation <= dataLoss.lastSkippedIncarnation() || incarnation > lastIncarnation);
   }
 

@@ -406,9 +406,10 @@ final class QueryHandler {
   private @Nullable Response checkIncarnation(StreamState stream, long incarnation) {
     if (!stream.exists()) {
       return state.shard.isLostIncarnation(incarnation)
+              && incarnation != stream.getDeletedIncarnation()
           ? new Response.Refused(
               ErrorCode.STREAM_REPLACED,
-              "stream \"%s\" had incarnation %d, which a restore or a rebuild has lost"
+              "stream \"%s\" had incarnation %d, which a restore or a rebuild may have lost"
                   .formatted(stream.getName(), incarnation))
           : refuseNotFound(stream);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ClusterStatus;
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.protocol.NodeInfo;
@@ -15,7 +16,9 @@ import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedNetwork;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -38,11 +41,17 @@ final class SimulatedCluster implements AutoCloseable {
   final SimulatedNetwork network;
   final History history;
   final List<MetadataRecord> foundingRecords;
-  final List<HostAndPort> seeds;
-  final PlacementObserver placement;
+
+  /** The nodes through which clients and empty nodes find the cluster. */
+  List<HostAndPort> seeds;
+
+  /** Observes the cluster that was founded last. */
+  PlacementObserver placement;
+
   final WaitChecker waits = new WaitChecker(this);
   final TailWaits tails = new TailWaits(waits);
   final List<SimulatedNode> nodes = new ArrayList<>();
+  private final Map<String, PlacementObserver> observersByClusterId = new HashMap<>();
   private final List<String> clientHosts = new ArrayList<>();
   private final List<KeyValueStore> openStores = new ArrayList<>();
 
@@ -65,6 +74,7 @@ final class SimulatedCluster implements AutoCloseable {
             .listRecords();
     seeds = members.stream().limit(MAX_SEED_COUNT).map(NodeInfo::address).toList();
     placement = new PlacementObserver(this, foundingRecords);
+    observersByClusterId.put(CLUSTER_ID, placement);
     members.forEach(member -> nodes.add(new SimulatedNode(this, member, /* founding= */ true)));
   }
 
@@ -79,6 +89,17 @@ final class SimulatedCluster implements AutoCloseable {
   SimulatedNode getNode(int nodeId) {
     String host = requireNonNull(placement.map.findAddress(nodeId)).getHost();
     return nodes.stream().filter(node -> node.getHost().equals(host)).findFirst().orElseThrow();
+  }
+
+  /**
+   * Follows the map of a starting node. The first node of a restored cluster founds its observer.
+   */
+  void observeMap(String clusterId, ClusterMap map) {
+    if (!observersByClusterId.containsKey(clusterId)) {
+      placement = new PlacementObserver(this, map.listRecords());
+      observersByClusterId.put(clusterId, placement);
+    }
+    map.addListener(requireNonNull(observersByClusterId.get(clusterId))::observeRecord);
   }
 
   /** Starts a node with an empty disk, which joins the cluster. */

@@ -2,7 +2,9 @@ package io.epochstream.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.controller.RestoreFounder;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.session.SessionGroup;
@@ -20,9 +22,11 @@ import io.epochstream.server.node.EnlistmentFile;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.server.node.RestoreRequest;
 import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
@@ -266,12 +270,15 @@ final class SimulatedNode {
           cluster.network.listen(process, Service.CLIENT, ioLoop, sessions::acceptConnection);
           cluster.network.listen(
               process, Service.CONTROL, loop, started.getControlPlane()::acceptConnection);
-          started.getControlPlane().getMap().addListener(cluster.placement::observeRecord);
+          cluster.observeMap(identity.clusterId(), started.getControlPlane().getMap());
         };
     loop.execute(
         () -> {
+          RestoreRequest request = RestoreRequest.recoverFrom(storage.disk());
           NodeIdentity stored = NodeIdentity.readFrom(storage.disk());
-          if (stored != null) {
+          if (request != null) {
+            startRestore(loop, network, request, starter);
+          } else if (stored != null) {
             starter.accept(stored);
           } else {
             new JoinClient(
@@ -285,6 +292,26 @@ final class SimulatedNode {
                 .start();
           }
         });
+  }
+
+  private void startRestore(
+      EventLoop loop, Network network, RestoreRequest request, Consumer<NodeIdentity> starter) {
+    Disk disk = storage.disk();
+    RestoreFounder founder =
+        new RestoreFounder(
+            loop,
+            network,
+            request.readMarkedNode(disk),
+            cluster.seeds,
+            new EnlistmentFile(disk, () -> {}),
+            reply ->
+                loop.execute(() -> starter.accept(RestoreRequest.completeRestore(disk, reply))));
+    cluster.network.listen(
+        process,
+        Service.CONTROL,
+        loop,
+        connection -> new ControlSession(loop, connection, "", founder, null));
+    founder.start();
   }
 
   private Node openNode(EventLoop loop, Network network, NodeIdentity identity) {

@@ -30,11 +30,11 @@ final class TopologyChanger {
   TopologyChanger(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.scheduler;
-    cluster.placement.map.addListener(record -> checkRemovedNodes());
+    ClusterMap map = cluster.placement.map;
+    map.addListener(record -> checkRemovedNodes(map));
   }
 
-  private void checkRemovedNodes() {
-    ClusterMap map = cluster.placement.map;
+  private static void checkRemovedNodes(ClusterMap map) {
     for (ShardDescriptor shard : map.getShards()) {
       for (int nodeId : shard.membership().getMembers()) {
         NodeRecord node = map.findNode(nodeId);

@@ -1,0 +1,232 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.RestorePlan;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.server.node.RestoreRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores volume snapshots beside nodes that keep their later data. */
+class RestoreTest {
+  /** Enough to reach every shard. */
+  private static final int STREAM_COUNT = 60;
+
+  private static final Duration CONTACT_TIME = Duration.ofSeconds(20);
+
+  /** One restored voter then runs beside the later nodes, without the other restored ones. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "8, false", "0, true", "8, true"})
+  void writesSinceTheRestoreSurviveLaterNodesThatHaveTheShards(
+      int restartCount, boolean cutsPower) {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes);
+      addNodes(cluster, 3);
+      List<SimulatedNode> laterNodes = List.copyOf(cluster.nodes.subList(3, 6));
+      setNodeState(cluster, 2, NodeRecord.State.REMOVING);
+      setNodeState(cluster, 3, NodeRecord.State.REMOVING);
+      writeStreams(cluster, "later");
+      for (int i = 0; i < restartCount; i++) {
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(3));
+      }
+      laterNodes.forEach(SimulatedNode::kill);
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+      writeStreams(cluster, "restored");
+      restoredNodes.forEach(cutsPower ? SimulatedNode::cutPower : SimulatedNode::kill);
+      restoredNodes.get(0).start();
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(CONTACT_TIME);
+      restoredNodes.forEach(SimulatedNode::start);
+
+      assertRestoredHistory(cluster, backup, restoredNodes);
+    }
+  }
+
+  /** Node 1 has no snapshot, and keeps running with node 5, to which shards have moved. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void restoredNodeThatStartsLateAndReachesOnlyLaterNodesDoesNotJoinThem(int lateIndex) {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes.subList(1, 4));
+      addNodes(cluster, 1);
+      writeStreams(cluster, "later");
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      SimulatedNode lateNode = restoredNodes.get(lateIndex);
+      restoredNodes.stream().filter(node -> !node.equals(lateNode)).forEach(SimulatedNode::start);
+      cluster.runFor(CONTACT_TIME);
+      setDisconnected(cluster, lateNode, restoredNodes, true);
+      lateNode.start();
+      cluster.runFor(CONTACT_TIME);
+      assertThat(restoredNodes).allMatch(node -> node.getGroupStatuses().isEmpty());
+      setDisconnected(cluster, lateNode, restoredNodes, false);
+      backup.awaitFounding(restoredNodes);
+      cluster.runFor(CONTACT_TIME);
+      assertThat(lateNode.getGroupStatuses())
+          .isNotEmpty()
+          .noneMatch(status -> status.membership().contains(5));
+
+      backup.emptyOtherNodes(restoredNodes);
+      writeStreams(cluster, "restored");
+      assertRestoredHistory(cluster, backup, cluster.nodes);
+    }
+  }
+
+  /** Nodes 2 and 3 have no snapshot, so some shards have no majority in the restored cluster. */
+  @Test
+  void shardsWithoutALeaderDoNotTakeTheLaterData() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(5)) {
+      SimulatedBackup backup =
+          takeBackup(cluster, IntStream.of(1, 4, 5).mapToObj(cluster::getNode).toList());
+      setNodeState(cluster, 4, NodeRecord.State.DRAINING);
+      writeStreams(cluster, "later");
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+      cluster.runFor(CONTACT_TIME);
+
+      ScriptedClient client = new ScriptedClient(cluster);
+      assertThat(IntStream.range(0, STREAM_COUNT).mapToObj(i -> describeStream(client, "later", i)))
+          .allMatch(Response.Refused.class::isInstance);
+      assertThat(cluster.getNode(4).getGroupStatuses()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void directoryThatIsMarkedAfterTheFoundingStaysOutside() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      SimulatedNode laterNode = cluster.getNode(3);
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes.subList(0, 2));
+      writeStreams(cluster, "later");
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+
+      laterNode.kill();
+      RestoreRequest.markDisk(
+          laterNode.getStorage().disk(), RestorePlan.Kind.BACKUP, List.of(), List.of());
+      laterNode.start();
+      cluster.runFor(CONTACT_TIME);
+
+      assertThat(laterNode.findMap()).isNull();
+      backup.emptyOtherNodes(restoredNodes);
+      writeStreams(cluster, "restored");
+      assertRestoredHistory(cluster, backup, cluster.nodes);
+    }
+  }
+
+  @Test
+  void nodesWithDifferentOptionsFoundNothing() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes);
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      SimulatedNode node = restoredNodes.get(2);
+      RestoreRequest.markDisk(
+          node.getStorage().disk(), RestorePlan.Kind.MOVE, List.of(), List.of());
+      restoredNodes.forEach(SimulatedNode::start);
+      cluster.runFor(CONTACT_TIME);
+      assertThat(restoredNodes).allMatch(restored -> restored.findMap() == null);
+
+      node.kill();
+      RestoreRequest.markDisk(
+          node.getStorage().disk(), RestorePlan.Kind.BACKUP, List.of(), List.of());
+      node.start();
+      backup.awaitFounding(restoredNodes);
+    }
+  }
+
+  /** The first snapshot names only nodes that the later ones know to be removed. */
+  @Test
+  void snapshotsFromBothSidesOfAMoveContinueFromTheLatestCopy() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      SimulatedBackup backup = takeBackup(cluster, List.of(cluster.getNode(3)));
+      addNodes(cluster, 2);
+      setNodeState(cluster, 1, NodeRecord.State.REMOVING);
+      setNodeState(cluster, 2, NodeRecord.State.REMOVING);
+      writeStreams(cluster, "restored");
+      backup.addSnapshots(cluster.nodes.subList(3, 5));
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+
+      assertRestoredHistory(cluster, backup, restoredNodes);
+    }
+  }
+
+  private static void assertRestoredHistory(
+      SimulatedCluster cluster, SimulatedBackup backup, List<SimulatedNode> members) {
+    cluster.pollCondition("readiness", () -> members.stream().allMatch(SimulatedNode::isReady));
+    backup.awaitFounding(members);
+    ScriptedClient client = new ScriptedClient(cluster);
+    for (int i = 0; i < STREAM_COUNT; i++) {
+      assertThat(describeStream(client, "backup", i)).isInstanceOf(Response.Described.class);
+      assertThat(describeStream(client, "restored", i)).isInstanceOf(Response.Described.class);
+      assertThat(((Response.Refused) describeStream(client, "later", i)).code())
+          .isEqualTo(ErrorCode.STREAM_NOT_FOUND);
+    }
+  }
+
+  private static SimulatedBackup takeBackup(SimulatedCluster cluster, List<SimulatedNode> nodes) {
+    writeStreams(cluster, "backup");
+    cluster.runFor(Duration.ofSeconds(3));
+    SimulatedBackup backup = new SimulatedBackup(cluster);
+    backup.addSnapshots(nodes);
+    return backup;
+  }
+
+  private static void writeStreams(SimulatedCluster cluster, String prefix) {
+    ScriptedClient client = new ScriptedClient(cluster);
+    for (int i = 0; i < STREAM_COUNT; i++) {
+      Command create =
+          new Command.Create(
+              prefix + i, "text/plain", Expiry.NEVER, RecordBatch.ofStrings(prefix), false);
+      assertThat(client.sendRequest(create)).isInstanceOf(Response.Written.class);
+    }
+  }
+
+  private static Response describeStream(ScriptedClient client, String prefix, int index) {
+    return client.sendRequest(new Query.Describe(prefix + index));
+  }
+
+  private static void addNodes(SimulatedCluster cluster, int nodeCount) {
+    for (int i = 0; i < nodeCount; i++) {
+      cluster.addNode("machine" + (cluster.nodes.size() + 1));
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+  }
+
+  private static void setNodeState(SimulatedCluster cluster, int nodeId, NodeRecord.State state) {
+    SimulatedNode node = cluster.getNode(nodeId);
+    node.runOnControlPlane(control -> control.setNodeState(nodeId, state, reply -> {}));
+    cluster.pollCondition(
+        "the moves", () -> node.getGroupStatuses().isEmpty() && cluster.placement.isSettled());
+  }
+
+  private static void setDisconnected(
+      SimulatedCluster cluster,
+      SimulatedNode node,
+      List<SimulatedNode> peers,
+      boolean disconnected) {
+    peers.forEach(
+        peer -> ClusterFixture.setDisconnected(cluster, node, peer.getHost(), disconnected));
+  }
+}
