@@ -33,6 +33,8 @@
   </dependencies>
 
   <build>
+    <!-- bin/epochstream and the release archive take the jar from resolver/target. -->
+    <directory>${project.basedir}/../target</directory>
     <finalName>epochstream-resolver</finalName>
     <plugins>
       <plugin>

@@ -11,7 +11,7 @@ import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.j
 
 const classDirectory = mkdtempSync(join(tmpdir(), "epochstream-java-worker-"));
 // The manifest lists the current dependencies. target/lib may also hold the jars of earlier versions.
-const resolverJar = join(import.meta.dirname, "../../resolver/service/target/epochstream-resolver.jar");
+const resolverJar = join(import.meta.dirname, "../../resolver/target/epochstream-resolver.jar");
 const classPath = [classDirectory, resolverJar].join(delimiter);
 const HALT_EXIT_CODE = 3;
 

@@ -83,16 +83,20 @@ public final class OutcomeDelivery {
   /** Like {@link #settleAttempt}, with the engine's {@code answer}. */
   public CompletableFuture<Outcome> deliverOutcome(
       AttemptInfo attempt, CompletableFuture<Outcome> answer) {
-    return answer.thenCompose(
-        outcome ->
-            sendOutcome(attempt, outcome)
-                .handle(
-                    (result, error) -> {
-                      if (error != null) {
-                        checkDeliveryFailure(attempt.id(), outcome, unwrapFailure(error));
-                      }
-                      return outcome;
-                    }));
+    return answer.thenCompose(outcome -> sendOutcome(admin, attempt, outcome));
+  }
+
+  /** Sends what {@code outcome} requires. It succeeds if the attempt was already decided. */
+  public static CompletableFuture<Outcome> sendOutcome(
+      StreamAdmin admin, AttemptInfo attempt, Outcome outcome) {
+    return sendCommands(admin, attempt, outcome)
+        .handle(
+            (result, error) -> {
+              if (error != null) {
+                checkDeliveryFailure(attempt.id(), outcome, unwrapFailure(error));
+              }
+              return outcome;
+            });
   }
 
   /**
@@ -154,19 +158,20 @@ public final class OutcomeDelivery {
                         .thenApply(StreamInfo::closed));
   }
 
-  private CompletableFuture<?> sendOutcome(AttemptInfo info, Outcome outcome) {
+  private static CompletableFuture<?> sendCommands(
+      StreamAdmin admin, AttemptInfo info, Outcome outcome) {
     AttemptId attempt = info.id();
     return switch (outcome) {
       case COMPLETED -> admin.commitAttempt(attempt);
       // A listed attempt's open has arrived, so the abort needs no start time to fence it.
       case FAILED -> admin.abortAttempt(attempt, 0);
-      case LOST -> withdrawLostAttempt(info);
+      case LOST -> withdrawLostAttempt(admin, info);
       case RUNNING, UNKNOWN -> CompletableFuture.completedFuture(outcome);
     };
   }
 
   /** The close comes first, so that the withdrawal cannot release another end marker. */
-  private CompletableFuture<?> withdrawLostAttempt(AttemptInfo attempt) {
+  private static CompletableFuture<?> withdrawLostAttempt(StreamAdmin admin, AttemptInfo attempt) {
     AttemptId id = attempt.id();
     if (!attempt.prepared()) {
       return admin.abortAttempt(id, 0);

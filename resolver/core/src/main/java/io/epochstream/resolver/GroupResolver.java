@@ -185,7 +185,7 @@ final class GroupResolver {
     if (scans == null || !scans.getShare().equals(share)) {
       stopScans();
       scans = new ResolverScans(client, source, options, share, this::isStopped);
-      scans.startGroupScans(source, group, getNamePrefix(group) + "checkpoint");
+      scans.startGroupScans(source, group, getNamePrefix(group));
     }
     loop.schedule(
         REFRESH_INTERVAL_NANOS - REPLY_DELAY_NANOS, () -> refreshLeases(membership, group));

@@ -103,7 +103,7 @@ final class ResolverScans {
     startCommonScans(options.pollInterval());
   }
 
-  void startGroupScans(ResolverSource groupSource, String group, String checkpointStream) {
+  void startGroupScans(ResolverSource groupSource, String group, String namePrefix) {
     scheduleGroupQuery(createRequests(TAILED_WEIGHT, /* polling= */ true), groupSource, group);
     startCommonScans(options.pollInterval().multipliedBy(10));
     startAttemptScan(
@@ -121,10 +121,18 @@ final class ResolverScans {
               createRequests(URGENT_WEIGHT, /* polling= */ false),
               createRequests(BACKGROUND_WEIGHT, /* polling= */ true),
               groupSource,
-              checkpointStream,
+              namePrefix + "checkpoint",
               options.pollInterval(),
               this::isStopped)
           .start();
+      if (groupSource instanceof MigratingSource migrating) {
+        new MigrationScan(
+                createRequests(BACKGROUND_WEIGHT, /* polling= */ false),
+                migrating,
+                namePrefix + "migration",
+                this::isStopped)
+            .start();
+      }
     }
   }
 

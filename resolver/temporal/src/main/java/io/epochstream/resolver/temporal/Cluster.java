@@ -1,0 +1,109 @@
+package io.epochstream.resolver.temporal;
+
+import io.epochstream.client.Outcome;
+import io.epochstream.client.OutcomeDelivery;
+import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.CommitInfo;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The blocking, interruptible form of the requests to the cluster. Thread-safe. */
+record Cluster(StreamAdmin admin) {
+  private static final int ATTEMPT_PAGE_SIZE = 1000;
+
+  /** What is stored under a name. {@code info} is null if the stream is absent or deleted. */
+  record Entry(@Nullable StreamInfo info, boolean wasDeleted) {
+    /** Returns whether nothing is known of the name, so that a seed or a redirect takes effect. */
+    boolean isUnused() {
+      return info == null && !wasDeleted;
+    }
+  }
+
+  static <T> T awaitResult(CompletableFuture<T> request) {
+    try {
+      return request.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting for the cluster");
+    } catch (ExecutionException e) {
+      throw e.getCause() != null
+              && OutcomeDelivery.unwrapFailure(e.getCause()) instanceof RuntimeException cause
+          ? cause
+          : new IllegalStateException(e);
+    }
+  }
+
+  Entry describeName(String name) {
+    Response response =
+        awaitResult(
+            admin.sendRequest(
+                new Query.DescribeAwaited(name, Query.DescribeAwaited.ANY), Response.class));
+    return response instanceof Response.Described described
+        ? new Entry(described.stream(), /* wasDeleted= */ false)
+        : new Entry(null, ((Response.Absent) response).deletedIncarnation() != 0);
+  }
+
+  /** A plain name selects its alias, unless a stream is stored under it. */
+  Optional<StreamInfo> findStream(String name) {
+    return Optional.ofNullable(describeName(name).info());
+  }
+
+  /** Like {@link #findStream}, but never follows an alias. */
+  Optional<StreamInfo> findStoredStream(String name) {
+    return findStream(name)
+        .filter(stream -> StreamNames.isPlain(stream.name()) == StreamNames.isPlain(name));
+  }
+
+  void forEachCommit(StreamInfo stream, Consumer<CommitInfo> action) {
+    long offset = stream.firstOffset();
+    while (offset < stream.nextOffset()) {
+      List<CommitInfo> commits =
+          awaitResult(admin.listCommits(stream.name(), stream.incarnation(), offset)).commits();
+      if (commits.isEmpty()) {
+        return;
+      }
+      commits.forEach(action);
+      offset = commits.get(commits.size() - 1).getEndOffset();
+    }
+  }
+
+  void deliverOutcome(AttemptInfo attempt, Outcome outcome) {
+    awaitResult(OutcomeDelivery.sendOutcome(admin, attempt, outcome));
+  }
+
+  List<AttemptInfo> listPreparedAttempts(String stream) {
+    List<AttemptInfo> attempts = new ArrayList<>();
+    long hash = StreamHash.hashName(stream);
+    ScanCursor cursor = new ScanCursor(hash, "");
+    while (cursor != null && cursor.hash() == hash) {
+      var query =
+          new Query.ListAttempts(
+              cursor,
+              /* includeOpen= */ false,
+              /* includePrepared= */ true,
+              /* minIdleMs= */ 0,
+              ATTEMPT_PAGE_SIZE,
+              stream,
+              /* isPrefix= */ false);
+      Response.AttemptPage page = awaitResult(admin.sendRequest(query, Response.AttemptPage.class));
+      page.attempts().stream()
+          .filter(attempt -> attempt.id().stream().equals(stream))
+          .forEach(attempts::add);
+      cursor = page.next();
+    }
+    return attempts;
+  }
+}

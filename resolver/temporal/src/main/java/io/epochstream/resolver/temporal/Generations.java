@@ -1,0 +1,355 @@
+package io.epochstream.resolver.temporal;
+
+import static io.epochstream.resolver.temporal.Cluster.awaitResult;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.history.ResetPoint;
+import io.epochstream.resolver.temporal.history.Run;
+import io.epochstream.resolver.temporal.history.RunHistories;
+import io.epochstream.resolver.temporal.history.RunOrigin;
+import io.epochstream.resolver.temporal.migration.ReleasedChildren;
+import io.epochstream.resolver.temporal.migration.ReleasedStreams;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Decides what the generation of a run is: empty, a fork, or a redirect to the stream that the run
+ * continues. The cluster stores each decision once, so all resolvers and workers agree on it.
+ * Thread-safe. Calls block, and may throw {@link SeedPendingException}.
+ */
+final class Generations {
+  /** Names a fork that needs a redirect, because its runs keep the numbers of its base run. */
+  private static final String REDIRECTED_FORK_SUFFIX = ".1";
+
+  private static final Pattern RUN_ID =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
+  /** Bounds the search for a fork that no write, reader or listing has shown to a resolver. */
+  private static final int MAX_SILENT_GENERATIONS = 100;
+
+  /** Leaves room for the continue-as-new runs between two runs of a cron schedule. */
+  private static final long RUN_NUMBERS_PER_MS = 1000;
+
+  private final Cluster cluster;
+  private final RunHistories histories;
+  private final WorkflowIdFinder names;
+  private final ForkSeeder forkSeeder;
+  private final ReleasedStreams releasedStreams;
+  private final ReleasedChildren releasedChildren;
+  private final Function<Run, String> references;
+
+  /** {@code references} returns the reference of a run. */
+  Generations(
+      Cluster cluster,
+      RunHistories histories,
+      WorkflowIdFinder names,
+      ForkSeeder forkSeeder,
+      Function<Run, String> references) {
+    this.cluster = cluster;
+    this.histories = histories;
+    this.names = names;
+    this.forkSeeder = forkSeeder;
+    this.references = references;
+    releasedStreams = new ReleasedStreams(histories, cluster::findStoredStream);
+    releasedChildren = new ReleasedChildren(histories);
+  }
+
+  /** Returns the id of the run that started {@code stream}, or an empty one. */
+  static String getFirstRunId(String stream) {
+    Matcher runId = RUN_ID.matcher(StreamNames.getGeneration(stream));
+    return runId.lookingAt() ? runId.group() : "";
+  }
+
+  static Run getFirstRun(RunScope scope) {
+    return new Run(scope.workflowId(), scope.generation());
+  }
+
+  /** Returns the name of the generation that {@code firstRun} starts. */
+  String getName(Run firstRun) {
+    return StreamNames.pinGeneration(
+        names
+            .computeName(firstRun.workflowId())
+            .orElseThrow(
+                () -> new IllegalArgumentException("streamNamer has no name for " + firstRun)),
+        firstRun.runId());
+  }
+
+  /** Returns empty if the generation of {@code firstRun} has not been decided. */
+  Optional<Location> findLocation(Run firstRun) {
+    String name = getName(firstRun);
+    Cluster.Entry entry = cluster.describeName(name);
+    if (entry.isUnused()) {
+      return Optional.empty();
+    }
+    StreamInfo stream = entry.info();
+    String next = stream == null ? null : stream.next();
+    Redirection redirection = stream == null ? null : stream.redirection();
+    return Optional.of(
+        next != null && redirection != null
+            ? new Location(next, redirection)
+            : Location.createForOwner(name, 0));
+  }
+
+  /** Returns the location of the generation that the run of {@code origin} belongs to. */
+  Location locateRun(RunOrigin origin) {
+    return locateGeneration(getFirstRun(origin.computeScope()), /* separateChildStreams= */ false);
+  }
+
+  /** Returns the location of the generation that {@code firstRun} starts, and creates it. */
+  Location locateGeneration(Run firstRun, boolean separateChildStreams) {
+    return findLocation(firstRun)
+        .orElseGet(
+            () -> {
+              Optional<RunOrigin> origin = histories.findOrigin(firstRun);
+              Optional<Location> location =
+                  origin.flatMap(found -> findContinuedLocation(found, separateChildStreams));
+              String name = getName(firstRun);
+              if (location.isEmpty()) {
+                seedEmpty(name, firstRun, origin.map(histories::getCreatedAtMs).orElse(1L));
+              } else if (!location.get().stream().equals(name)) {
+                awaitResult(
+                    cluster
+                        .admin()
+                        .redirectStream(
+                            name, location.get().stream(), location.get().redirection()));
+              }
+              // Another resolver may have decided first.
+              return findLocation(firstRun).orElseThrow();
+            });
+  }
+
+  /** Has no effect on an existing generation, except that it finishes an interrupted seed. */
+  void seedEmpty(String name, Run run, long startedAtMs) {
+    awaitResult(
+        cluster
+            .admin()
+            .seedStream(
+                new Command.Seed(
+                    name,
+                    /* predecessor= */ "",
+                    List.of(),
+                    List.of(),
+                    ContentKind.DEFAULT_CONTENT_TYPE,
+                    references.apply(run),
+                    startedAtMs)));
+  }
+
+  /** Seeds the last generation of the chain from {@code stream}, if a resolver left it unseeded. */
+  void finishChain(String stream, String workflowId) {
+    String last = findLastGeneration(stream);
+    if (StreamNames.isGeneration(last)) {
+      seedSuccessor(last, workflowId);
+    }
+  }
+
+  private void seedSuccessor(String stream, String workflowId) {
+    Run firstRun = new Run(workflowId, getFirstRunId(stream));
+    if (!firstRun.runId().isEmpty() && cluster.describeName(stream).isUnused()) {
+      locateGeneration(firstRun, /* separateChildStreams= */ false);
+    }
+    // This also lets the writers continue if the fork's history has expired.
+    seedEmpty(stream, firstRun, /* startedAtMs= */ 1);
+  }
+
+  private String findLastGeneration(String stream) {
+    String last = stream;
+    for (Optional<String> next = Optional.of(stream);
+        next.isPresent();
+        next = cluster.findStoredStream(last).map(StreamInfo::next)) {
+      last = next.get();
+    }
+    return last;
+  }
+
+  /** Returns empty if the run starts with an empty stream. */
+  private Optional<Location> findContinuedLocation(RunOrigin origin, boolean separateChildStreams) {
+    RunScope scope = origin.computeScope();
+    if (!scope.generation().equals(origin.run().runId())) {
+      return Optional.of(locateActivityWithoutScope(origin, scope));
+    }
+    Optional<Location> released =
+        origin.hasScopeHeader() ? Optional.empty() : findReleasedLocation(origin);
+    if (released.isPresent()) {
+      return released;
+    }
+    Run parent = origin.parent();
+    if (parent != null && !origin.hasScopeHeader() && !separateChildStreams) {
+      Optional<Location> shared = findSharedLocation(origin, parent);
+      if (shared.isPresent()) {
+        return shared;
+      }
+    }
+    return switch (origin.kind()) {
+      case FIRST -> Optional.empty();
+      case SUCCESSOR -> continuePredecessor(origin, separateChildStreams);
+      case RETRY, RESET -> forkBaseRun(origin, separateChildStreams);
+    };
+  }
+
+  /** An activity without a scope header assumes that its run starts a generation. */
+  private Location locateActivityWithoutScope(RunOrigin origin, RunScope scope) {
+    Location run = locateRun(origin);
+    if (!scope.isOwner()) {
+      return Location.createForChild(
+          run.stream(), run.redirection().producerPrefix() + scope.producer(), scope.run());
+    }
+    long runNumber = run.getRunOffset() + scope.run();
+    return run.isOwner()
+        ? Location.createForOwner(run.stream(), runNumber)
+        : Location.createForChild(run.stream(), run.redirection().ownerProducer(), runNumber);
+  }
+
+  /** The run keeps its number, so that its undecided attempts keep their tasks. */
+  private Optional<Location> findReleasedLocation(RunOrigin origin) {
+    return names
+        .applyNamer(origin.run().workflowId())
+        .flatMap(baseName -> releasedStreams.findStream(origin, baseName))
+        .map(
+            stream -> Location.createForOwner(stream.name(), releasedStreams.getRunNumber(origin)));
+  }
+
+  /** A child without a scope header shares its parent's stream, unless it may outlive that. */
+  private Optional<Location> findSharedLocation(RunOrigin child, Run parent) {
+    return histories
+        .findOrigin(parent)
+        .filter(origin -> names.computeName(origin.computeScope().workflowId()).isPresent())
+        .filter(origin -> !releasedChildren.mayOutliveParent(child, parent))
+        .map(
+            origin ->
+                Location.createForChild(
+                    locateRun(origin).stream(),
+                    ReleasedChildren.getProducer(child.firstRunId()),
+                    Math.max(
+                        releasedStreams.getRunNumber(child),
+                        child.taskId() > 0 ? 0 : computeRunNumber(child))));
+  }
+
+  /** Numbers a run that no header has numbered. */
+  private static long computeRunNumber(RunOrigin origin) {
+    return origin.start().startedAtMs() * RUN_NUMBERS_PER_MS;
+  }
+
+  /** A later run of a cron schedule, or a successor without a header, continues the stream. */
+  private Optional<Location> continuePredecessor(RunOrigin origin, boolean separateChildStreams) {
+    Location location =
+        findPredecessorLocation(origin, separateChildStreams)
+            .orElseGet(
+                () -> {
+                  Run firstRun = origin.run().withRunId(origin.firstRunId());
+                  Location first = locateGeneration(firstRun, separateChildStreams);
+                  return new Location(findLastGeneration(first.stream()), first.redirection());
+                });
+    return Optional.of(location)
+        .filter(Location::isOwner)
+        .filter(found -> isNamedAfter(found.stream(), origin.run()))
+        .map(found -> Location.createForOwner(found.stream(), computeRunNumber(origin)));
+  }
+
+  private boolean isNamedAfter(String stream, Run run) {
+    return names.isNamedAfter(stream, run.workflowId());
+  }
+
+  /** Returns empty if the predecessors that have not written are expired or too many. */
+  private Optional<Location> findPredecessorLocation(
+      RunOrigin origin, boolean separateChildStreams) {
+    RunOrigin successor = origin;
+    for (int count = 0; count < MAX_SILENT_GENERATIONS; count++) {
+      Run firstRun = findFirstRunOfGeneration(successor.getPredecessor(), successor);
+      Optional<Location> location = findLocation(firstRun);
+      RunOrigin first = location.isPresent() ? null : histories.findOrigin(firstRun).orElse(null);
+      if (first == null) {
+        return location;
+      }
+      if (first.kind() != RunOrigin.Kind.SUCCESSOR) {
+        return Optional.of(locateGeneration(firstRun, separateChildStreams));
+      }
+      successor = first;
+    }
+    return Optional.empty();
+  }
+
+  /** {@code follower} has a copy of the start header of {@code run}, which may have expired. */
+  private Run findFirstRunOfGeneration(Run run, RunOrigin follower) {
+    return histories
+        .findOrigin(run)
+        .map(RunOrigin::computeScope)
+        .or(
+            () ->
+                RunScope.fromHeader(follower.start().header())
+                    .filter(header -> !header.generation().isEmpty())
+                    .filter(header -> findLocation(run).isEmpty()))
+        .map(Generations::getFirstRun)
+        .orElse(run);
+  }
+
+  /** Returns empty if the base run wrote to the stream of another workflow. */
+  private Optional<Location> forkBaseRun(RunOrigin origin, boolean separateChildStreams) {
+    ResetPoint resetPoint =
+        origin.kind() == RunOrigin.Kind.RESET
+            ? histories.findResetPoint(origin.run()).orElseThrow()
+            : null;
+    Run baseRun =
+        resetPoint == null
+            ? findRetriedRun(origin)
+            : origin.run().withRunId(resetPoint.getBaseRunId());
+    Run baseFirstRun = findFirstRunOfGeneration(baseRun, origin);
+    if (baseRun.runId().isEmpty() || !baseFirstRun.workflowId().equals(origin.run().workflowId())) {
+      return Optional.empty();
+    }
+    Location base = locateGeneration(baseFirstRun, separateChildStreams);
+    if (!base.isOwner()) {
+      return Optional.empty();
+    }
+    String name = getName(origin.run());
+    String stream =
+        base.stream().equals(getName(baseFirstRun))
+            ? name
+            : StreamNames.pinGeneration(
+                StreamNames.getPlainName(base.stream()),
+                origin.run().runId() + REDIRECTED_FORK_SUFFIX);
+    String workflowId = origin.run().workflowId();
+    forkSeeder.seedFork(
+        new ForkSeeder.Fork(
+            stream,
+            base.stream(),
+            references.apply(origin.run()),
+            histories.getCreatedAtMs(origin),
+            new Survivors(
+                histories,
+                origin.run(),
+                baseRun.runId(),
+                base,
+                origin.computeScope().run(),
+                resetPoint),
+            other ->
+                histories
+                    .findOrigin(new Run(workflowId, getFirstRunId(other)))
+                    .map(histories::getCreatedAtMs)
+                    .orElse(0L),
+            other -> seedSuccessor(other, workflowId)));
+    return Optional.of(new Location(stream, base.redirection()));
+  }
+
+  /** Skips the earlier retries without a generation, which would all get the same seed. */
+  private Run findRetriedRun(RunOrigin retry) {
+    Run run = retry.getPredecessor();
+    while (findLocation(run).isEmpty()) {
+      RunOrigin origin = histories.findOrigin(run).orElse(null);
+      if (origin == null
+          || origin.kind() != RunOrigin.Kind.RETRY
+          || (!origin.hasScopeHeader() && findReleasedLocation(origin).isPresent())) {
+        break;
+      }
+      run = origin.getPredecessor();
+    }
+    return run;
+  }
+}

@@ -1,0 +1,34 @@
+package io.epochstream.resolver.temporal;
+
+import static io.epochstream.protocol.AttemptId.DEFAULT_PRODUCER;
+
+import io.epochstream.protocol.Redirection;
+
+/** The stream that has the attempts of a generation, and how their ids map into it. */
+record Location(String stream, Redirection redirection) {
+  /** Starts a producer whose name or epochs count runs from the number that follows. */
+  static final String RUN_OFFSET_PREFIX = "run/";
+
+  /** Returns the location of a workflow that owns {@code stream}. */
+  static Location createForOwner(String stream, long runOffset) {
+    return new Location(
+        stream,
+        new Redirection(
+            DEFAULT_PRODUCER,
+            runOffset == 0 ? "" : RUN_OFFSET_PREFIX + runOffset + "/",
+            runOffset));
+  }
+
+  /** Returns the location of a child that writes to {@code stream} as {@code producer}. */
+  static Location createForChild(String stream, String producer, long runOffset) {
+    return new Location(stream, new Redirection(producer, producer + "/", runOffset));
+  }
+
+  boolean isOwner() {
+    return redirection.ownerProducer().equals(DEFAULT_PRODUCER);
+  }
+
+  long getRunOffset() {
+    return redirection.runOffset();
+  }
+}

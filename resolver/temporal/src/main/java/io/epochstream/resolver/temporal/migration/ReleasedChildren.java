@@ -1,0 +1,88 @@
+package io.epochstream.resolver.temporal.migration;
+
+import com.google.common.collect.Streams;
+import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.history.Run;
+import io.epochstream.resolver.temporal.history.RunHistories;
+import io.epochstream.resolver.temporal.history.RunOrigin;
+import io.epochstream.resolver.temporal.history.TemporalNamespace;
+import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.workflow.v1.PendingChildExecutionInfo;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * The children that a worker of releases 0.1.0 to 0.3.0, or one without the plugin, has started.
+ * They have no scope header, and their producer names neither their parent nor its run.
+ * Thread-safe. Calls block.
+ */
+public record ReleasedChildren(RunHistories histories) {
+  public static String getProducer(String firstRunId) {
+    return RunScope.CHILD_PREFIX + firstRunId;
+  }
+
+  /** Returns whether {@code child} is running, and would not end with {@code parent}. */
+  public boolean mayOutliveParent(RunOrigin child, Run parent) {
+    return listPendingChildren(parent).stream()
+        .filter(pending -> pending.getWorkflowId().equals(child.run().workflowId()))
+        .map(PendingChildExecutionInfo::getParentClosePolicy)
+        .anyMatch(
+            policy ->
+                policy == ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON
+                    || policy == ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL);
+  }
+
+  /** Returns the producers of {@code child} and of its running descendants. */
+  public List<String> listRunningProducers(Run child) {
+    List<String> producers = new ArrayList<>(List.of(getProducer(child.runId())));
+    for (PendingChildExecutionInfo pending : listPendingChildren(child.withRunId(""))) {
+      if (!pending.getRunId().isEmpty()) {
+        producers.addAll(
+            listRunningProducers(new Run(pending.getWorkflowId(), pending.getRunId())));
+      }
+    }
+    return producers;
+  }
+
+  private List<PendingChildExecutionInfo> listPendingChildren(Run parent) {
+    return histories
+        .getNamespace()
+        .findDescription(parent)
+        .map(description -> description.getPendingChildrenList())
+        .orElse(List.of());
+  }
+
+  /**
+   * Returns the first run ids of all descendants of {@code base} and of its successors before
+   * {@code fork}, except the children in {@code survivingRunIds} and their descendants.
+   */
+  public Set<String> listDiscardedRunIds(Run base, Run fork, Set<String> survivingRunIds) {
+    Set<String> discardedRunIds = new HashSet<>();
+    Queue<Run> pendingRuns = new ArrayDeque<>(List.of(base));
+    while (!pendingRuns.isEmpty()) {
+      Run run = pendingRuns.remove();
+      for (Run child : listStartedChildren(run)) {
+        if (!survivingRunIds.contains(child.runId()) && discardedRunIds.add(child.runId())) {
+          pendingRuns.add(child);
+        }
+      }
+      histories.findSuccessor(run).filter(next -> !next.equals(fork)).ifPresent(pendingRuns::add);
+    }
+    return discardedRunIds;
+  }
+
+  private List<Run> listStartedChildren(Run run) {
+    return TemporalNamespace.findRetained(
+            () ->
+                Streams.stream(histories.readEventsInReverse(run))
+                    .filter(event -> event.hasChildWorkflowExecutionStartedEventAttributes())
+                    .map(event -> event.getChildWorkflowExecutionStartedEventAttributes())
+                    .map(started -> Run.fromExecution(started.getWorkflowExecution()))
+                    .toList())
+        .orElse(List.of());
+  }
+}
