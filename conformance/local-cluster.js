@@ -1,4 +1,4 @@
-import { spawn } from "node:child_process";
+import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -6,6 +6,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { waitUntil } from "./adapters/wait-until.js";
 
 export const LAUNCHER = fileURLToPath(new URL("../bin/epochstream", import.meta.url));
 // The launcher may have to build the project first.
@@ -21,6 +22,18 @@ export function startProcess(command, args, stdio = ["ignore", "inherit", "inher
       await exited;
     },
   });
+}
+
+/** Stops `node` with SIGTERM, starts it again, and waits until it is ready. */
+export async function restartGracefully(cluster, node) {
+  process.kill(node.pid, "SIGTERM");
+  await waitUntil(
+    () => spawnSync("kill", ["-0", String(node.pid)]).status !== 0,
+    `process ${node.pid} has exited`,
+  );
+  cluster.restartNode(node);
+  const isReady = async () => (await fetch(`${node.httpUrl}/readyz`).catch(() => undefined))?.ok;
+  await waitUntil(isReady, `${node.httpUrl} is ready`);
 }
 
 /** Runs `epochstream dev` on free ports and a temporary directory. `nodes` is that of cluster.json. */

@@ -5,7 +5,7 @@ import typescript from "typescript-eslint";
 
 // `npm run lint` runs in the repository's root, so that it also covers the JavaScript outside this package.
 export default defineConfig(
-  { ignores: ["**/dist"] },
+  { ignores: ["**/dist", "**/.venv"] },
   js.configs.recommended,
   { files: ["**/*.js"], ignores: ["gateway/**"], languageOptions: { globals: globals.node } },
   {

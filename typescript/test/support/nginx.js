@@ -1,10 +1,10 @@
 import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { expect } from "vitest";
+import { waitUntil } from "../../../conformance/adapters/wait-until.js";
+import { findFreePort } from "../../../conformance/free-port.js";
 import { startProcess } from "../../../conformance/local-cluster.js";
 import { requireProgram } from "./programs.js";
-import { findFreePort } from "./proxy.js";
 
 /** Starts nginx with packaging/nginx.conf in front of three nodes, and returns its URL. */
 export async function startShippedNginx(context, nodeUrls, editConfiguration = (text) => text) {
@@ -38,6 +38,7 @@ export async function startNginx(context, createServerBlock) {
     await nginx.stop();
     await rm(directory, { recursive: true });
   });
-  await expect.poll(async () => (await fetch(`http://${address}/`)).status).toBe(200);
+  const isServing = async () => (await fetch(`http://${address}/`).catch(() => undefined))?.ok;
+  await waitUntil(isServing, `nginx serves ${address}`);
   return `http://${address}`;
 }

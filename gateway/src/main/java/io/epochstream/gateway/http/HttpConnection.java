@@ -138,6 +138,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         request.setRefusal(MEMORY_EXHAUSTED);
         request.disableKeepAlive();
       }
+      if (gateway.isDraining()) {
+        request.disableKeepAlive();
+      }
       exchange.start();
     }
     dispatching = false;
@@ -239,6 +242,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   boolean hasQueuedRequest() {
     return !queuedRequests.isEmpty();
+  }
+
+  /** Returns whether a request has begun to arrive, and has no response yet. */
+  boolean isBusy() {
+    return hasUnansweredRequest() || assembler.getPartialRequest() != null;
   }
 
   private boolean hasUnansweredRequest() {

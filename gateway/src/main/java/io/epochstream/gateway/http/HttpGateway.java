@@ -32,6 +32,9 @@ import java.util.function.LongPredicate;
  * loop.
  */
 public final class HttpGateway {
+  /** Also lets the request of a connection that was just accepted arrive. */
+  private static final long REQUEST_POLL_NANOS = 20_000_000;
+
   /**
    * An HTTP caller does its own batching and backoff, and a reader whose node cannot reach the
    * leader must move soon.
@@ -175,6 +178,22 @@ public final class HttpGateway {
 
   public boolean isDraining() {
     return isolationGuard.isDraining();
+  }
+
+  /**
+   * Runs {@code callback} once no request is in progress. The node must have stopped accepting
+   * connections, and {@link #drainTails} makes each response the last of its connection.
+   */
+  public void awaitRequests(Runnable callback) {
+    loop.schedule(
+        REQUEST_POLL_NANOS,
+        () -> {
+          if (connections.stream().anyMatch(HttpConnection::isBusy)) {
+            awaitRequests(callback);
+          } else {
+            callback.run();
+          }
+        });
   }
 
   /** Ends all tails and closes all connections, so that readers move to another node. */

@@ -82,7 +82,7 @@ public final class PortListener implements AutoCloseable {
     String response =
         "HTTP/1.1 "
             + status
-            + (isUnavailable ? "\r\nRetry-After: 1" : "")
+            + (isUnavailable ? "\r\nRetry-After: 1\r\nRequest-Executed: false" : "")
             + "\r\nConnection: close\r\nContent-Type: "
             + (isUnavailable ? "application/problem+json" : "text/plain")
             + "\r\nContent-Length: "

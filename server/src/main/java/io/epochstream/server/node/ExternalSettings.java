@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -23,6 +24,11 @@ final class ExternalSettings {
   private static final String VARIABLE_PREFIX = "EPOCHSTREAM_";
   private static final Set<String> OTHER_VARIABLES =
       Set.of(CONFIG_VARIABLE, "EPOCHSTREAM_URL", "EPOCHSTREAM_TOKEN");
+
+  /** Kubernetes gives each pod these for every Service whose name starts with "epochstream". */
+  private static final Pattern SERVICE_VARIABLE =
+      Pattern.compile(
+          "\\w+_(SERVICE_(HOST|PORT\\w*)=.*|PORT=(tcp|udp|sctp)://.*|PORT_\\d+_(TCP|UDP|SCTP)\\w*=.*)");
 
   /** A value, and the variable or the file entry that it came from. */
   record Setting(String value, String source) {}
@@ -60,7 +66,9 @@ final class ExternalSettings {
     }
     environment.forEach(
         (name, value) -> {
-          if (name.startsWith(VARIABLE_PREFIX) && !OTHER_VARIABLES.contains(name)) {
+          if (name.startsWith(VARIABLE_PREFIX)
+              && !OTHER_VARIABLES.contains(name)
+              && !SERVICE_VARIABLE.matcher(name + "=" + value).matches()) {
             String option =
                 "--"
                     + name.substring(VARIABLE_PREFIX.length())

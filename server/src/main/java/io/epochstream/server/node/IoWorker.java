@@ -145,6 +145,9 @@ final class IoWorker implements AutoCloseable {
 
   @Override
   public void close() {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    loop.execute(() -> gateway.awaitRequests(() -> answered.complete(true)));
+    answered.completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
     // A stopping loop may close its sockets before it runs queued tasks, so wait for the tails to
     // end.
     CompletableFuture.runAsync(

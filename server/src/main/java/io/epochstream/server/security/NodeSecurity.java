@@ -5,7 +5,9 @@ import static io.epochstream.server.option.OptionPaths.checkReadableFile;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
 import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.runtime.netty.PortListener;
@@ -35,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class NodeSecurity implements AutoCloseable {
+  /** RFC 7518, section 3.3. */
+  private static final int MIN_RSA_KEY_BITS = 2048;
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
   private static final long RELOAD_INTERVAL_SECONDS = 5;
 
@@ -207,7 +212,16 @@ public final class NodeSecurity implements AutoCloseable {
   private static JWKSet readPublicKeys(@Nullable Path file) {
     checkReadableFile("--token-jwks-file", file);
     try {
-      return file == null ? new JWKSet() : JWKSet.load(file.toFile()).toPublicJWKSet();
+      JWKSet keys = file == null ? new JWKSet() : JWKSet.load(file.toFile()).toPublicJWKSet();
+      for (JWK key : keys.getKeys()) {
+        checkArgument(
+            !(key instanceof RSAKey) || key.size() >= MIN_RSA_KEY_BITS,
+            "--token-jwks-file has the RSA key '%s' with %s bits, but a key needs at least %s",
+            key.getKeyID(),
+            key.size(),
+            MIN_RSA_KEY_BITS);
+      }
+      return keys;
     } catch (IOException | ParseException e) {
       throw new IllegalArgumentException(
           "cannot read --token-jwks-file %s as a JSON Web Key Set (%s); download it from your identity provider's jwks_uri"

@@ -3,6 +3,9 @@ package io.epochstream.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -40,6 +43,35 @@ class ServerCommandTest {
     assertThat(options.zone).isEqualTo("variable");
     assertThat(options.compression).isFalse();
     assertThat(options.seeds).map(Object::toString).containsExactly("a:1", "b:4437");
+  }
+
+  @Test
+  void ignoresTheVariablesOfAKubernetesService() throws IOException {
+    Map<String, String> environment =
+        Map.of(
+            "EPOCHSTREAM_SERVICE_HOST", "192.0.2.1",
+            "EPOCHSTREAM_HEADLESS_SERVICE_PORT_HTTP", "80",
+            "EPOCHSTREAM_PORT", "tcp://192.0.2.1:80",
+            "EPOCHSTREAM_PORT_80_TCP_PORT", "80");
+
+    assertThat(resolveOptions(environment).port).isEqualTo(4437);
+  }
+
+  @Test
+  void refusesAShortRsaKey() throws Exception {
+    RSAKey key = new RSAKeyGenerator(1024, /* allowWeakKeys= */ true).keyID("old").generate();
+    Path file = Files.writeString(directory.resolve("jwks"), new JWKSet(key).toString());
+
+    Path secretFile = Files.writeString(directory.resolve("secret"), "s".repeat(40));
+    ServerOptions options =
+        resolveOptions(
+            Map.of(),
+            "--data-dir=" + directory.resolve("data"),
+            "--cluster-secret-file=" + secretFile,
+            "--token-jwks-file=" + file);
+
+    assertThatThrownBy(() -> NodeServer.start(options, RuntimeDecorator.NONE, failure -> {}))
+        .hasMessageContainingAll("'old'", "1024 bits");
   }
 
   @Test
