@@ -68,6 +68,7 @@ class ServerCommandTest {
             Map.of(),
             "--data-dir=" + directory.resolve("data"),
             "--cluster-secret-file=" + secretFile,
+            "--token-issuer=issuer",
             "--token-jwks-file=" + file);
 
     assertThatThrownBy(() -> NodeServer.start(options, RuntimeDecorator.NONE, failure -> {}))
