@@ -1,5 +1,6 @@
 package io.epochstream.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.client.cluster.ClusterChannel;
@@ -12,6 +13,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -113,6 +115,10 @@ public final class AsyncClient implements AutoCloseable {
     requireNonNull(stream, "stream");
     requireNonNull(view, "view");
     requireNonNull(start, "start");
+    checkArgument(
+        view == TailView.COMMITTED || !StreamNames.isConversation(stream),
+        "view is %s, but a conversation has only the committed view",
+        view);
     return subscriber -> {
       requireNonNull(subscriber, "subscriber");
       loopExecutor.execute(

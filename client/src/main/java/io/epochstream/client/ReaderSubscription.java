@@ -27,8 +27,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Adapts a {@link TailCursor} to a {@link Flow.Subscriber}, and replaces the cursor after a
- * retryable failure. Without demand the cursor is paused, so the queue holds only the pages that it
- * had already requested. All state is owned by the event loop.
+ * retryable failure or a fork. Without demand the cursor is paused, so the queue holds only the
+ * pages that it had already requested. All state is owned by the event loop.
  */
 final class ReaderSubscription implements Flow.Subscription, TailListener {
   private static final Logger LOG = LoggerFactory.getLogger(ReaderSubscription.class);
@@ -38,13 +38,19 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
 
   private final EventLoop loop;
   private final TailHub hub;
-  private final String stream;
+
   private final TailView view;
   private final Consumer<ReaderSubscription> terminationListener;
   private final ArrayDeque<TailEvent> queuedEvents = new ArrayDeque<>();
 
   /** Null once the subscription has terminated. */
   private Flow.@Nullable Subscriber<? super TailEvent> subscriber;
+
+  /** The requested stream, or the last successor that a fork has led to. */
+  private String stream;
+
+  /** Whether the cursor of a successor has yet to resolve its start. */
+  private boolean awaitsSuccessor;
 
   private @Nullable TailCursor cursor;
   private Response.@Nullable Refused failure;
@@ -97,6 +103,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   @Override
   public void onStart(@Nullable StreamInfo info) {
     started = true;
+    awaitsSuccessor = false;
   }
 
   @Override
@@ -107,7 +114,15 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
       }
       caughtUp = true;
     }
-    queuedEvents.add(event);
+    if (event instanceof TailEvent.End end && end.next() != null) {
+      stream = end.next();
+      caughtUp = false;
+      awaitsSuccessor = true;
+      cursor = hub.openCursor(stream, view, TailPosition.START, this);
+      queuedEvents.add(new TailEvent.Superseded(end.stream(), stream));
+    } else {
+      queuedEvents.add(event);
+    }
     deliverEvents();
   }
 
@@ -132,8 +147,10 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
         () -> {
           if (subscriber != null) {
             cursor =
-                hub.resumeCursor(
-                    stream, view, position, provisionalCounts, maxDeletedIncarnation, this);
+                awaitsSuccessor
+                    ? hub.openCursor(stream, view, TailPosition.START, this)
+                    : hub.resumeCursor(
+                        stream, view, position, provisionalCounts, maxDeletedIncarnation, this);
             deliverEvents();
           }
         });

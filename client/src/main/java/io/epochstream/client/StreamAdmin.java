@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import io.epochstream.client.cluster.BindingGuard;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
@@ -20,6 +21,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
 import java.util.Optional;
@@ -41,6 +43,7 @@ public final class StreamAdmin {
   public static final long ANY_INCARNATION = 0;
 
   private static final int PAGE_SIZE = 1000;
+  private static final int CONVERSATION_PAGE_BYTES = 1 << 20;
   private static final Response.Refused ABANDONED =
       new Response.Refused(ErrorCode.UNAVAILABLE, "the caller has stopped waiting");
 
@@ -113,6 +116,32 @@ public final class StreamAdmin {
       String stream, long incarnation, long offset) {
     return sendRequest(
         new Query.ListCommits(stream, incarnation, offset), Response.CommitPage.class);
+  }
+
+  /**
+   * Deletes all generations of the plain name {@code name}, running ones too, and the stream under
+   * that name.
+   */
+  public CompletableFuture<Void> deleteGenerations(String name) {
+    CompletableFuture<Response> response = new CompletableFuture<>();
+    var deleter =
+        new GenerationDeleter(channel::send, requireNonNull(name, "name"), response::complete);
+    return runOnLoop(deleter::start)
+        .thenCompose(sent -> response)
+        .thenAccept(reply -> requireSuccess(reply, Response.Done.class));
+  }
+
+  /**
+   * Returns about 1 MiB of the conversation of {@code name} from {@code offset} on.
+   *
+   * @param incarnation that of an earlier page, or {@link #ANY_INCARNATION} with offset 0
+   */
+  public CompletableFuture<Response.ConversationPage> readConversation(
+      String name, long incarnation, long offset) {
+    return sendRequest(
+        new Query.Read(
+            StreamNames.getConversation(name), incarnation, offset, CONVERSATION_PAGE_BYTES),
+        Response.ConversationPage.class);
   }
 
   CompletableFuture<RecordPage> readRecords(String stream, TailPosition start, int limit) {

@@ -3,7 +3,6 @@ package io.epochstream.core;
 import com.google.common.collect.Iterables;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
@@ -57,6 +56,10 @@ final class AttemptOutcomes {
 
   Response executeAbort(Command.Abort command, StreamState stream) {
     AttemptId id = command.attempt();
+    if (stream.isRetired() || (!stream.exists() && stream.getNext() != null)) {
+      // The tombstone refuses every open.
+      return StreamStateMachine.DONE;
+    }
     if (command.startedAtMs() != 0
         && lifecycle.isStartFenced(stream, command.startedAtMs())
         && !hasOpened(command, stream)) {
@@ -93,10 +96,12 @@ final class AttemptOutcomes {
   private Response fenceUnopenedAttempt(
       Command.Abort command, StreamState stream, ProducerState producer) {
     AttemptId id = command.attempt();
-    if (command.startedAtMs() == 0 && !stream.exists()) {
+    // All attempts of a generation belong to one chain, so their epochs identify them.
+    boolean isAmbiguous = command.startedAtMs() == 0 && !stream.isGeneration();
+    if (isAmbiguous && !stream.exists()) {
       return Refusals.refuseNotFound(stream);
     }
-    if (command.startedAtMs() == 0 && stream.header.replacesTombstone) {
+    if (isAmbiguous && stream.header.replacesTombstone) {
       return Refusals.refuseAttempt(
           ErrorCode.NOT_OPEN,
           id,
@@ -112,12 +117,11 @@ final class AttemptOutcomes {
       return Refusals.refuseLimit(id, maxTasks, "concurrent tasks");
     }
 
-    if (!stream.exists()) {
+    if (!stream.exists() && stream.isGeneration()) {
+      lifecycle.keepFencesWithoutStream(stream);
+    } else if (!stream.exists()) {
       lifecycle.createStream(
-          stream,
-          StreamHeader.WriteMode.UNCONFIGURED,
-          ContentKind.DEFAULT_CONTENT_TYPE,
-          Expiry.NEVER);
+          stream, StreamHeader.WriteMode.UNCONFIGURED, command.contentType(), Expiry.NEVER);
     }
     stream.header.highestStartedAtMs =
         Math.max(stream.header.highestStartedAtMs, command.startedAtMs());

@@ -72,7 +72,7 @@ final class AttemptWrites {
       lifecycle.createStream(stream, WriteMode.ATTEMPTS, command.contentType(), Expiry.NEVER);
     }
     transitions.enforceFences(stream, producer, fences, id.epoch());
-    Attempt attempt = addAttempt(command, stream.header, producer);
+    Attempt attempt = addAttempt(command, stream, producer);
     transitions.recordWrite(stream, producer);
     effects.onAttemptOpened(stream, attempt);
     return buildOpenReply(stream, attempt);
@@ -81,6 +81,10 @@ final class AttemptWrites {
   private @Nullable Refused checkOpen(
       Command.Open command, StreamState stream, ProducerState producer, TaskFences fences) {
     AttemptId id = command.attempt();
+    if (stream.isRetired()) {
+      return Refusals.refuseAttempt(
+          ErrorCode.FENCED, id, "is fenced: its generation was closed and deleted");
+    }
     if (lifecycle.isStartFenced(stream, command.startedAtMs())) {
       long thresholdMs = lifecycle.getStartThresholdMs(stream);
       return Refusals.refuseAttempt(
@@ -105,7 +109,8 @@ final class AttemptWrites {
     return lifecycle.checkStartTime(id, command.startedAtMs());
   }
 
-  private Attempt addAttempt(Command.Open command, StreamHeader header, ProducerState producer) {
+  private Attempt addAttempt(Command.Open command, StreamState stream, ProducerState producer) {
+    StreamHeader header = stream.header;
     AttemptId id = command.attempt();
     long timeoutMs =
         command.timeoutMs() == 0
@@ -127,7 +132,11 @@ final class AttemptWrites {
     header.undecidedAttemptCount++;
     header.attemptDeadlineMs = Math.min(header.attemptDeadlineMs, deadlineMs);
     header.highestStartedAtMs = Math.max(header.highestStartedAtMs, command.startedAtMs());
-    if (!command.reference().isEmpty() && id.producer().equals(AttemptId.DEFAULT_PRODUCER)) {
+    if (stream.isGeneration() && header.lineage.startedAtMs() == 0) {
+      header.lineage = header.lineage.withStartTime(command.startedAtMs());
+    }
+    if (!command.reference().isEmpty()
+        && (producer.isOwner() || (stream.isGeneration() && header.reference.isEmpty()))) {
       header.reference = command.reference();
     }
     return attempt;
@@ -261,6 +270,9 @@ final class AttemptWrites {
 
   /** Explains why the writer of {@code id} has no undecided attempt. */
   private Refused refuseWrite(AttemptId id, StreamState stream, ProducerState producer) {
+    if (stream.getNext() != null) {
+      return Refusals.refuseSuperseded(stream);
+    }
     if (!stream.exists()) {
       return Refusals.refuseNotFound(stream);
     }

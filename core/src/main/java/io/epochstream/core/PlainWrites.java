@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
@@ -40,7 +42,10 @@ final class PlainWrites {
 
   Response executeCreate(Command.Create command, StreamState stream) {
     if (isConfigured(stream)) {
-      return compareConfiguration(command, stream);
+      return compareConfiguration(command, stream, shard.getTimeMs());
+    }
+    if (stream.getNext() != null) {
+      return Refusals.refuseSuperseded(stream);
     }
     long incarnation = stream.exists() ? stream.getIncarnation() : shard.getLastIncarnation() + 1;
     if (command.incarnation() != IncarnationCommand.ANY
@@ -63,7 +68,7 @@ final class PlainWrites {
         : Math.max(stream.header.deletedIncarnation, shard.getPurgedIncarnation());
   }
 
-  private Response compareConfiguration(Command.Create command, StreamState stream) {
+  static Response compareConfiguration(Command.Create command, StreamState stream, long nowMs) {
     if (!stream.header.matchesContentType(command.contentType())) {
       return Refusals.refuseContentType(stream, command.contentType());
     }
@@ -79,7 +84,7 @@ final class PlainWrites {
           stream,
           "exists and is " + (stream.isClosed() ? "closed" : "not closed"));
     }
-    return buildReply(stream, /* duplicate= */ true, null);
+    return new Response.Written(stream.getInfo(nowMs), /* duplicate= */ true, null);
   }
 
   Response executeAppend(Command.PlainAppend command, StreamState stream) {
@@ -96,6 +101,9 @@ final class PlainWrites {
       return isRepeatedClose
           ? buildReply(stream, /* duplicate= */ true, position)
           : Refusals.refuseClosed(stream, shard.getTimeMs());
+    }
+    if (header.seedPlan != null) {
+      return Refusals.refuseSeeding(stream);
     }
     if (hasRecords && header.writeMode == WriteMode.ATTEMPTS) {
       return Refusals.refuseStream(
@@ -226,7 +234,15 @@ final class PlainWrites {
                 ? Utf8Suffix.UNKNOWN
                 : Utf8Suffix.appendRecords(stream.header.textSuffix, records);
       }
-      effects.onPlainRecordsCommitted(stream, shard.allocateAttemptNumber(), offset, records);
+      CommitInfo commit =
+          new CommitInfo(
+              offset,
+              records.getRecordCount(),
+              "",
+              new Epoch(0, 0, 0),
+              shard.getCommitTimeMs(),
+              stream.getConversationOffset(offset));
+      effects.onCommitAdded(stream, shard.allocateAttemptNumber(), commit, records);
     }
   }
 

@@ -36,7 +36,9 @@ final class ProducerTable {
   /** The prepared attempts of {@link #producers} by attempt number, which open replies list. */
   private SortedMap<Long, Attempt> preparedAttempts = Collections.emptySortedMap();
 
-  /** The incarnation that the producers belong to, or 0 if the stream is absent or has ended. */
+  /**
+   * The incarnation in the keys of the producers' idle rows, or 0 if the stream keeps no producer.
+   */
   private long incarnation;
 
   private long rowCount;
@@ -77,6 +79,10 @@ final class ProducerTable {
     this.activeCount = activeCount;
     activeBytes = 0;
     idleBytes = 0;
+  }
+
+  void setIncarnation(long value) {
+    incarnation = value;
   }
 
   long getRowCount() {

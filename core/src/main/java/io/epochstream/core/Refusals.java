@@ -37,6 +37,15 @@ final class Refusals {
     return attachInfo(refuseStream(ErrorCode.STREAM_CLOSED, stream, "is closed"), stream, nowMs);
   }
 
+  static Refused refuseSuperseded(StreamState stream) {
+    return refuseStream(
+        ErrorCode.SUPERSEDED, stream, "was superseded by '" + stream.getNext() + "'");
+  }
+
+  static Refused refuseSeeding(StreamState stream) {
+    return refuseStream(ErrorCode.NOT_SEEDED, stream, "is being seeded by a resolver");
+  }
+
   static Refused refuseContentType(StreamState stream, String contentType) {
     return refuseStream(
         ErrorCode.STREAM_CONFLICT,

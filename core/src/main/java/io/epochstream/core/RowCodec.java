@@ -41,6 +41,9 @@ public final class RowCodec {
   /** The first version in which a stream with a TTL has its {@link TailLeases}. */
   static final int TAIL_LEASES_VERSION = 7;
 
+  /** The first version in which a stream row ends with its generation fields. */
+  static final int GENERATIONS_VERSION = 7;
+
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 7;
   private static final int LOWEST_OFFSET_VERSION = 5;
@@ -52,7 +55,9 @@ public final class RowCodec {
 
   /** Returns the row of a live stream or a tombstone, or null if the name needs no row. */
   public static byte @Nullable [] encodeStream(StreamState stream) {
-    if (!stream.exists() && !stream.header.startThreshold.isSet()) {
+    if (!stream.exists()
+        && stream.header.retentionDeadlineMs == StreamState.NO_DEADLINE
+        && !stream.header.startThreshold.isSet()) {
       return null;
     }
     return encodeRow(stream, StreamRowFormat::writeStream);

@@ -22,6 +22,9 @@ public final class ShardState {
   /** Set by each log entry, so it is neither stored nor copied. */
   private boolean legacyEntry;
 
+  /** Likewise. Whether the running operation is from a log entry of version 7 or earlier. */
+  private boolean precedesGenerations;
+
   /** Creates the state of a shard that has applied nothing. */
   public ShardState() {
     this(ShardSettings.DEFAULT, 0, 0, 0, StartThreshold.NONE, 0, WallClockEstimate.NONE);
@@ -111,6 +114,23 @@ public final class ShardState {
 
   public void setLegacyEntry(boolean legacyEntry) {
     this.legacyEntry = legacyEntry;
+  }
+
+  /**
+   * Returns whether the running operation's release had no commit times, and changed the content
+   * type of a stream that an abort had created.
+   */
+  boolean precedesGenerations() {
+    return precedesGenerations;
+  }
+
+  public void setPrecedesGenerations(boolean precedesGenerations) {
+    this.precedesGenerations = precedesGenerations;
+  }
+
+  /** Returns the wall clock time to store with a commit, or 0 if it gets none. */
+  public long getCommitTimeMs() {
+    return precedesGenerations ? 0 : Math.max(0, timeMs + wallClock.latestOffsetMs());
   }
 
   public ShardSettings getSettings() {

@@ -1,5 +1,6 @@
 package io.epochstream.core;
 
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
 
 /**
@@ -13,10 +14,7 @@ public interface StreamEffects {
   /** Ignores all effects, as speculative execution does. */
   StreamEffects NONE = new StreamEffects() {};
 
-  /**
-   * The stream was created. If an abort created it, the call repeats once its content type is
-   * known.
-   */
+  /** The stream was created. If an abort created it, the call repeats at its first write. */
   default void onCreated(StreamState stream) {}
 
   default void onAttemptOpened(StreamState stream, Attempt attempt) {}
@@ -39,11 +37,24 @@ public interface StreamEffects {
   default void onAttemptCommitted(StreamState stream, Attempt attempt, long offset) {}
 
   /**
-   * At least one record committed without an attempt. {@code attemptNumber} comes from the same
-   * counter as {@link Attempt#getNumber}.
+   * At least one offset was added without an attempt. {@code attemptNumber} comes from the same
+   * counter as {@link Attempt#getNumber}. {@code records} is empty for a segment of a conversation,
+   * whose records are in a generation.
    */
-  default void onPlainRecordsCommitted(
-      StreamState stream, long attemptNumber, long offset, RecordBatch records) {}
+  default void onCommitAdded(
+      StreamState stream, long attemptNumber, CommitInfo commit, RecordBatch records) {}
+
+  /** An empty plain stream has passed its incarnation to a generation, and no longer exists. */
+  default void onVacated(StreamState stream) {}
+
+  /** The {@link NameDirectory} of an existing conversation has changed. */
+  default void onDirectoryChanged(StreamState conversation) {}
+
+  /**
+   * The idle producers' rows under {@code producersIncarnation}, which is not the deleted
+   * incarnation, can be deleted.
+   */
+  default void onKeptProducersDropped(StreamState stream, long producersIncarnation) {}
 
   /** The producer's row must be written. */
   default void onProducerChanged(StreamState stream, ProducerState producer) {}
@@ -58,8 +69,8 @@ public interface StreamEffects {
   default void onEnded(StreamState stream, long offset, String reason) {}
 
   /**
-   * All records and producer rows of {@code incarnation} can be deleted. Its attempts were
-   * withdrawn first.
+   * All records of {@code incarnation} can be deleted, and its producer rows unless {@link
+   * StreamState#getProducersIncarnation} is still positive. Its attempts were withdrawn first.
    */
   default void onDeleted(StreamState stream, long incarnation) {}
 }

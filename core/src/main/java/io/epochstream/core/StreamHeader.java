@@ -29,6 +29,8 @@ final class StreamHeader {
     }
   }
 
+  static final long NOT_LINKED = Long.MIN_VALUE;
+
   /** The incarnation in the stream's storage keys. 0 if the stream does not exist. */
   final long incarnation;
 
@@ -81,6 +83,31 @@ final class StreamHeader {
    */
   boolean hasLegacyOutcomes;
 
+  Lineage lineage = Lineage.NONE;
+
+  /**
+   * The incarnation in the keys of the idle producers' rows, if their fences have outlived or
+   * preceded an incarnation. Otherwise 0.
+   */
+  long keptProducersIncarnation;
+
+  /** What a seed has yet to copy, or null. */
+  @Nullable SeedPlan seedPlan;
+
+  /**
+   * For the generation that has committed last, a record's offset in the conversation minus its
+   * own. Otherwise {@link #NOT_LINKED}.
+   */
+  long conversationDelta = NOT_LINKED;
+
+  /** Only a conversation and its tombstone have another value. */
+  NameDirectory directory = NameDirectory.EMPTY;
+
+  /**
+   * Configures the next incarnation. It is set only inside a group of operations, so no row has it.
+   */
+  StreamUpdate.@Nullable Preset preset;
+
   StreamHeader(long incarnation, StartThreshold startThreshold) {
     this.incarnation = incarnation;
     visibleIncarnation = incarnation;
@@ -92,8 +119,22 @@ final class StreamHeader {
     hasLegacyOutcomes = writeMode == WriteMode.ATTEMPTS && producerRowCount > 0;
   }
 
+  /**
+   * Returns the header of the name's next incarnation, or of its tombstone if {@code
+   * nextIncarnation} is 0.
+   */
+  StreamHeader createSuccessor(long nextIncarnation, StartThreshold threshold) {
+    StreamHeader successor = new StreamHeader(nextIncarnation, threshold);
+    successor.lineage = lineage;
+    successor.directory = directory;
+    return successor;
+  }
+
   StreamHeader copy() {
-    StreamHeader copy = new StreamHeader(incarnation, startThreshold);
+    StreamHeader copy = createSuccessor(incarnation, startThreshold);
+    copy.keptProducersIncarnation = keptProducersIncarnation;
+    copy.seedPlan = seedPlan;
+    copy.conversationDelta = conversationDelta;
     copy.visibleIncarnation = visibleIncarnation;
     copy.deletedIncarnation = deletedIncarnation;
     copy.replacesTombstone = replacesTombstone;

@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableList;
 import com.google.common.math.LongMath;
 import io.epochstream.core.StreamHeader.WriteMode;
@@ -11,6 +13,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each state hands a fence to the next, so a zombie is refused however long it was paused:
  * epochs while the stream is open, then the closed flag, then the tombstone's start time threshold,
  * and finally the shard's purge horizon.
+ *
+ * <p>A generation needs no threshold, because all its attempts belong to one chain. If its workflow
+ * may still write, its tombstone keeps the epochs' fences. Otherwise the tombstone refuses every
+ * attempt.
  *
  * <p>Every deadline is in shard time. The wall clock can postpone a deletion, but never cause one.
  */
@@ -117,7 +124,7 @@ final class StreamLifecycle {
   @Nullable Refused checkStartAfterDelete(AttemptId id, long startedAtMs, StreamState stream) {
     StreamHeader header = stream.header;
     boolean wasDeleted = stream.exists() ? header.replacesTombstone : header.startThreshold.isSet();
-    if (!wasDeleted) {
+    if (!wasDeleted || stream.isGeneration()) {
       return null;
     }
     long aheadMs = LongMath.saturatedSubtract(startedAtMs, getMaxWallClockMs());
@@ -155,16 +162,30 @@ final class StreamLifecycle {
    * it is absent.
    */
   void createStream(StreamState stream, WriteMode writeMode, String contentType, Expiry expiry) {
+    createStream(stream, writeMode, contentType, expiry, /* firstOffset= */ 0);
+  }
+
+  void createStream(
+      StreamState stream,
+      WriteMode writeMode,
+      String contentType,
+      Expiry requestedExpiry,
+      long firstOffset) {
+    StreamUpdate.Preset preset = stream.header.preset;
+    Expiry expiry = preset == null ? requestedExpiry : preset.expiry();
     if (!stream.exists()) {
-      StreamHeader header =
-          new StreamHeader(shard.allocateIncarnation(), getStartThreshold(stream));
-      header.replacesTombstone = stream.header.startThreshold.isSet();
-      if (!shard.isLegacyEntry()) {
-        header.deletedIncarnation = stream.header.deletedIncarnation;
-      }
-      stream.header = header;
-      stream.producers.reset(header.incarnation, 0, 0);
+      startIncarnation(
+          stream,
+          getStartThreshold(stream),
+          stream.header.startThreshold.isSet() || !stream.isUnused());
+    } else if (!stream.header.matchesContentType(contentType) && !shard.precedesGenerations()) {
+      // Readers have seen the content type that the abort gave, so it must not change.
+      StreamHeader placeholder = stream.header;
+      replaceByTombstone(stream, placeholder.startThreshold, /* keepsFences= */ true);
+      startIncarnation(stream, placeholder.startThreshold, placeholder.replacesTombstone);
     }
+    stream.header.firstOffset = firstOffset;
+    stream.header.nextOffset = firstOffset;
     stream.header.writeMode = writeMode;
     stream.header.setContentType(contentType);
     stream.header.expiry = expiry;
@@ -175,18 +196,74 @@ final class StreamLifecycle {
     effects.onCreated(stream);
   }
 
+  private void startIncarnation(
+      StreamState stream, StartThreshold threshold, boolean replacesTombstone) {
+    StreamHeader absent = stream.header;
+    long incarnation =
+        absent.preset != null && absent.preset.incarnation() != 0
+            ? absent.preset.incarnation()
+            : shard.allocateIncarnation();
+    StreamHeader header = absent.createSuccessor(incarnation, threshold);
+    header.replacesTombstone = replacesTombstone;
+    if (!shard.isLegacyEntry()) {
+      header.deletedIncarnation = absent.deletedIncarnation;
+    }
+    header.keptProducersIncarnation = absent.keptProducersIncarnation;
+    header.highestStartedAtMs = absent.highestStartedAtMs;
+    header.conversationDelta = absent.conversationDelta;
+    stream.header = header;
+    if (header.keptProducersIncarnation == 0) {
+      stream.producers.reset(incarnation, 0, 0);
+    }
+  }
+
+  /** Lets an absent generation store fences, for one grace period from now. */
+  void keepFencesWithoutStream(StreamState stream) {
+    if (stream.header.keptProducersIncarnation == 0) {
+      stream.header.keptProducersIncarnation = shard.allocateIncarnation();
+      stream.producers.reset(stream.header.keptProducersIncarnation, 0, 0);
+    }
+    restartGracePeriod(stream);
+  }
+
+  /** Makes the row of an absent stream stay for the tombstones' grace period. */
+  void restartGracePeriod(StreamState stream) {
+    stream.header.retentionDeadlineMs =
+        LongMath.saturatedAdd(
+            shard.getTimeMs(), Math.max(1, shard.getSettings().tombstoneGraceMs()));
+    stream.markChanged();
+  }
+
   Response executeClose(Command.Close command, StreamState stream) {
     Refused refusal = Refusals.checkIncarnation(stream, command.incarnation(), shard.getTimeMs());
     if (refusal != null) {
       return refusal;
     }
-    if (!stream.isClosed()) {
+    if (stream.header.seedPlan != null) {
+      return Refusals.refuseSeeding(stream);
+    }
+    if (stream.isClosed()
+        && !stream.hasEnded()
+        && command.reason().equals(StreamInfo.REASON_OUTCOME_LOST)) {
+      replaceCloseReason(stream, command.reason());
+    } else if (!stream.isClosed()) {
       transitions.recordWrite(stream);
       String reason =
           command.reason().isEmpty() ? StreamStateMachine.REASON_CLOSED : command.reason();
       closeStream(stream, reason, null);
     }
     return new Response.Described(stream.getInfo(shard.getTimeMs()));
+  }
+
+  /** A stream that is about to lose an attempt must not end as if it were whole. */
+  private static void replaceCloseReason(StreamState stream, String reason) {
+    StreamHeader.Closure closure = requireNonNull(stream.header.closure);
+    if (!closure.reason().equals(reason)
+        && !closure.reason().equals(StreamInfo.REASON_SUPERSEDED)) {
+      stream.header.closure =
+          new StreamHeader.Closure(reason, closure.closedAtMs(), closure.plainProducer());
+      stream.markChanged();
+    }
   }
 
   /** Closes an open stream, which keeps its recent outcomes after its producer rows are dropped. */
@@ -208,6 +285,7 @@ final class StreamLifecycle {
     transitions.withdrawAttempts(stream, attempt -> !attempt.isPrepared());
     stream.header.closure = new StreamHeader.Closure(reason, shard.getTimeMs(), plainProducer);
     stream.header.finalOutcomes = recentOutcomes;
+    stream.header.seedPlan = null;
     endIfDecided(stream);
   }
 
@@ -226,7 +304,7 @@ final class StreamLifecycle {
       // The release that wrote the entry dropped the producers.
       header.hasLegacyOutcomes = false;
     }
-    if (!header.hasLegacyOutcomes) {
+    if (!header.hasLegacyOutcomes && !stream.keepsFences()) {
       stream.producers.reset(0, 0, 0);
     }
     effects.onEnded(stream, header.nextOffset, closure.reason());
@@ -241,19 +319,68 @@ final class StreamLifecycle {
     return StreamStateMachine.DONE;
   }
 
-  private void deleteStream(StreamState stream) {
+  void deleteStream(StreamState stream) {
     transitions.withdrawAttempts(stream, attempt -> true);
     StreamHeader deleted = stream.header;
+    if (!StreamNames.isPlain(stream.getName())) {
+      boolean keepsFences = stream.keepsFences();
+      // A create can revive a closed generation, whose earlier attempts must then stay fenced.
+      StartThreshold accepted =
+          StartThreshold.ofStartTime(keepsFences ? 0 : deleted.highestStartedAtMs);
+      replaceByTombstone(stream, deleted.startThreshold.mergeWith(accepted), keepsFences);
+      restartGracePeriod(stream);
+      return;
+    }
     StartThreshold threshold = deleted.startThreshold.mergeWith(computeDeleteThreshold(deleted));
-    stream.header = new StreamHeader(0, threshold);
-    stream.header.deletedIncarnation = deleted.visibleIncarnation;
+    replaceByTombstone(stream, threshold, /* keepsFences= */ false);
+    // A plain name is reused by unrelated chains.
+    stream.header.lineage = Lineage.NONE;
     stream.header.retentionDeadlineMs =
         LongMath.saturatedAdd(
             toEarliestShardTimeMs(threshold.toWallClockMs(shard.getWallClock())),
             shard.getSettings().tombstoneGraceMs());
+  }
+
+  private void replaceByTombstone(
+      StreamState stream, StartThreshold threshold, boolean keepsFences) {
+    StreamHeader deleted = stream.header;
+    long producersIncarnation = stream.getProducersIncarnation();
+    stream.header = deleted.createSuccessor(0, threshold);
+    stream.header.deletedIncarnation = deleted.visibleIncarnation;
+    if (keepsFences) {
+      stream.header.keptProducersIncarnation = producersIncarnation;
+      stream.header.highestStartedAtMs = deleted.highestStartedAtMs;
+    }
     stream.markChanged();
     effects.onDeleted(stream, deleted.incarnation);
+    if (!keepsFences) {
+      dropProducers(stream, deleted);
+    }
+  }
+
+  private void dropProducers(StreamState stream, StreamHeader previous) {
+    if (previous.keptProducersIncarnation != 0) {
+      effects.onKeptProducersDropped(stream, previous.keptProducersIncarnation);
+    }
     stream.producers.reset(0, 0, 0);
+  }
+
+  /**
+   * Removes an empty plain stream, and restores the tombstone that it had replaced. Its incarnation
+   * lives on in a generation.
+   */
+  void vacateStream(StreamState stream) {
+    StreamHeader vacated = stream.header;
+    stream.header =
+        new StreamHeader(
+            0, vacated.replacesTombstone ? vacated.startThreshold : StartThreshold.NONE);
+    stream.producers.reset(0, 0, 0);
+    stream.markChanged();
+    if (vacated.replacesTombstone) {
+      stream.header.deletedIncarnation = vacated.deletedIncarnation;
+      restartGracePeriod(stream);
+    }
+    effects.onVacated(stream);
   }
 
   private StartThreshold computeDeleteThreshold(StreamHeader deleted) {
@@ -326,7 +453,8 @@ final class StreamLifecycle {
    */
   void applyDataLoss(StreamState stream) {
     stream.markChanged();
-    if (!stream.isClosed()) {
+    // A conversation has no end, so its new incarnation tells its readers.
+    if (!stream.isClosed() && !StreamNames.isConversation(stream.getName())) {
       closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
     }
     if (!stream.hasEnded()) {
@@ -369,8 +497,13 @@ final class StreamLifecycle {
    * Folds the tombstone into the purge horizon, or postpones that if it would fence other names.
    */
   private void purgeTombstone(StreamState stream) {
-    StartThreshold threshold = stream.header.startThreshold;
-    if (!isVersion5Entry()) {
+    StreamHeader tombstone = stream.header;
+    StartThreshold threshold = tombstone.startThreshold;
+    if (tombstone.highestStartedAtMs != 0) {
+      // The epochs' fences are about to be dropped.
+      threshold = threshold.mergeWith(StartThreshold.ofStartTime(tombstone.highestStartedAtMs));
+    }
+    if (!isVersion5Entry() && threshold.isSet()) {
       // deleteWallClockMs is in the future if an unconfirmed clock was ahead at the delete.
       long horizonMs =
           shard.isLegacyEntry()
@@ -389,6 +522,7 @@ final class StreamLifecycle {
     shard.raisePurgeHorizon(threshold);
     shard.raisePurgedIncarnation(stream.header.deletedIncarnation);
     stream.header = new StreamHeader(0, StartThreshold.NONE);
+    dropProducers(stream, tombstone);
   }
 
   private void withdrawTimedOutAttempts(StreamState stream, long nowMs) {

@@ -19,15 +19,93 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a stream row. A tombstone is a row with incarnation 0, in which only the deleted
- * incarnation follows the first three fields.
+ * incarnation follows the first three fields. The fields of generations end both kinds of row.
  */
 final class StreamRowFormat {
   private static final ImmutableList<StreamHeader.WriteMode> WRITE_MODES =
       ImmutableList.copyOf(StreamHeader.WriteMode.values());
 
+  // Which of the generation fields a row has.
+  private static final int LINEAGE_FLAG = 1;
+  private static final int LINK_FLAG = 2;
+  private static final int SEED_PLAN_FLAG = 4;
+  private static final int DIRECTORY_FLAG = 8;
+  private static final int KEPT_PRODUCERS_FLAG = 16;
+
   private StreamRowFormat() {}
 
   static void writeStream(ByteBuf output, StreamState stream) {
+    writeBaseFields(output, stream);
+    StreamHeader header = stream.header;
+    boolean hasLineage = !header.lineage.equals(Lineage.NONE);
+    boolean hasDirectory = !header.directory.equals(NameDirectory.EMPTY);
+    output.writeByte(
+        (hasLineage ? LINEAGE_FLAG : 0)
+            | (stream.isLinked() ? LINK_FLAG : 0)
+            | (header.seedPlan != null ? SEED_PLAN_FLAG : 0)
+            | (hasDirectory ? DIRECTORY_FLAG : 0)
+            | (header.keptProducersIncarnation != 0 ? KEPT_PRODUCERS_FLAG : 0));
+    if (hasLineage) {
+      header.lineage.writeTo(output);
+    }
+    if (stream.isLinked()) {
+      Fields.writeZigZag(output, header.conversationDelta);
+    }
+    if (header.seedPlan != null) {
+      header.seedPlan.writeTo(output);
+    }
+    if (hasDirectory) {
+      header.directory.writeTo(output);
+    }
+    if (header.keptProducersIncarnation != 0) {
+      writeVarLong(output, header.keptProducersIncarnation);
+    }
+    if (stream.exists()) {
+      writeVarLong(output, header.replacesTombstone ? 0 : header.deletedIncarnation);
+    } else if (header.keptProducersIncarnation != 0) {
+      writeVarLong(output, header.highestStartedAtMs);
+      writeVarLong(output, stream.getProducerRowCount());
+      writeIdleOwner(output, stream);
+    }
+  }
+
+  static StreamState readStream(ByteBuf input, int version, String name) {
+    StreamState stream = readBaseFields(input, version, name);
+    if (version < RowCodec.GENERATIONS_VERSION) {
+      return stream;
+    }
+    StreamHeader header = stream.header;
+    int flags = input.readByte();
+    if ((flags & LINEAGE_FLAG) != 0) {
+      header.lineage = Lineage.readFrom(input);
+    }
+    if ((flags & LINK_FLAG) != 0) {
+      header.conversationDelta = Fields.readZigZag(input);
+    }
+    if ((flags & SEED_PLAN_FLAG) != 0) {
+      header.seedPlan = SeedPlan.readFrom(input);
+    }
+    if ((flags & DIRECTORY_FLAG) != 0) {
+      header.directory = NameDirectory.readFrom(input);
+    }
+    if ((flags & KEPT_PRODUCERS_FLAG) != 0) {
+      header.keptProducersIncarnation = readVarLong(input);
+    }
+    if (stream.exists()) {
+      // The base fields have it only after a tombstone, and not after a change of the content type.
+      header.deletedIncarnation += readVarLong(input);
+      if (!stream.hasEnded() || stream.keepsFences() || stream.getProducerRowCount() > 0) {
+        stream.producers.setIncarnation(stream.getProducersIncarnation());
+      }
+    } else if (header.keptProducersIncarnation != 0) {
+      header.highestStartedAtMs = readVarLong(input);
+      stream.producers.reset(header.keptProducersIncarnation, readVarLong(input), 0);
+      readIdleOwner(input, version, stream);
+    }
+    return stream;
+  }
+
+  private static void writeBaseFields(ByteBuf output, StreamState stream) {
     StreamHeader header = stream.header;
     writeVarLong(output, header.incarnation);
     writeThreshold(output, header.startThreshold);
@@ -75,6 +153,10 @@ final class StreamRowFormat {
     if (stream.getProducerRowCount() > 0) {
       output.writeBoolean(header.hasLegacyOutcomes);
     }
+    writeIdleOwner(output, stream);
+  }
+
+  private static void writeIdleOwner(ByteBuf output, StreamState stream) {
     ProducerState owner = stream.producers.findOwner();
     if (owner == null || owner.isActive()) {
       output.writeBoolean(false);
@@ -83,7 +165,7 @@ final class StreamRowFormat {
     }
   }
 
-  static StreamState readStream(ByteBuf input, int version, String name) {
+  private static StreamState readBaseFields(ByteBuf input, int version, String name) {
     StreamHeader header = new StreamHeader(readVarLong(input), readThreshold(input, version));
     header.retentionDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
     StreamState stream = new StreamState(name, header, new ProducerTable());
@@ -145,10 +227,14 @@ final class StreamRowFormat {
     } else if (producerRowCount > 0) {
       header.hasLegacyOutcomes = readBoolean(input);
     }
+    readIdleOwner(input, version, stream);
+    return stream;
+  }
+
+  private static void readIdleOwner(ByteBuf input, int version, StreamState stream) {
     if (readBoolean(input)) {
       stream.loadProducer(ProducerRowFormat.readProducer(input, version));
     }
-    return stream;
   }
 
   static void writeThreshold(ByteBuf output, StartThreshold threshold) {

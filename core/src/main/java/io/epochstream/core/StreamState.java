@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class StreamState {
   private static final int OUTCOME_BYTES = 130;
 
   private final String name;
+  private final boolean isGeneration;
   final ProducerTable producers;
   StreamHeader header;
   // Not in the header, so that an append touches one object less.
@@ -46,6 +49,7 @@ public final class StreamState {
 
   StreamState(String name, StreamHeader header, ProducerTable producers) {
     this.name = name;
+    isGeneration = StreamNames.isGeneration(name);
     this.header = header;
     this.producers = producers;
   }
@@ -109,7 +113,9 @@ public final class StreamState {
       }
       return append.close() ? AttemptId.DEFAULT_PRODUCER : null;
     }
-    return command instanceof Command.Close ? AttemptId.DEFAULT_PRODUCER : null;
+    return command instanceof Command.Close || command instanceof Command.Supersede
+        ? AttemptId.DEFAULT_PRODUCER
+        : null;
   }
 
   /**
@@ -154,6 +160,107 @@ public final class StreamState {
   /** Returns the name's last deleted incarnation, or 0 if none or if its tombstone was purged. */
   public long getDeletedIncarnation() {
     return header.deletedIncarnation;
+  }
+
+  /** Returns the incarnation in the keys of the idle producers' rows, or 0 if there can be none. */
+  public long getProducersIncarnation() {
+    return header.keptProducersIncarnation != 0
+        ? header.keptProducersIncarnation
+        : header.incarnation;
+  }
+
+  public boolean isGeneration() {
+    return isGeneration;
+  }
+
+  /**
+   * Returns whether the stream is absent, and has no tombstone. An abort may have stored fences.
+   */
+  public boolean isUnused() {
+    return !exists() && header.deletedIncarnation == 0;
+  }
+
+  /**
+   * Returns whether this is the tombstone of a generation that was closed, and so refuses every
+   * attempt.
+   */
+  boolean isRetired() {
+    return isGeneration
+        && !exists()
+        && header.deletedIncarnation != 0
+        && header.keptProducersIncarnation == 0;
+  }
+
+  /**
+   * Returns whether the stream's workflow may write again after its end or delete, so that its
+   * producers' fences must stay.
+   */
+  public boolean keepsFences() {
+    return isGeneration
+        && getNext() == null
+        && (header.closure == null
+            || header.closure.reason().equals(StreamStateMachine.REASON_EXPIRED));
+  }
+
+  /** Returns the name of the successor, which a tombstone keeps, or null. */
+  public @Nullable String getNext() {
+    return header.lineage.next();
+  }
+
+  public boolean isRedirected() {
+    return header.lineage.redirection() != null;
+  }
+
+  /**
+   * Returns whether a supersede or a redirect created the generation, which therefore never had a
+   * record.
+   */
+  public boolean isPlaceholder() {
+    return header.lineage.origin() == Lineage.Origin.PLACEHOLDER;
+  }
+
+  /** Returns what a seed has yet to copy, or null. */
+  public @Nullable SeedPlan getSeedPlan() {
+    return header.seedPlan;
+  }
+
+  /**
+   * Returns whether the stream is an existing generation whose commits are part of its name's
+   * conversation.
+   */
+  public boolean isInConversation() {
+    return isGeneration
+        && exists()
+        && header.lineage.startedAtMs() != Lineage.DISCARDED
+        && !StreamNames.isSideGeneration(name);
+  }
+
+  /** Returns whether this generation has the conversation's open segment. */
+  public boolean isLinked() {
+    return header.conversationDelta != StreamHeader.NOT_LINKED;
+  }
+
+  /**
+   * Returns the offset in the conversation of a record that commits now at {@code offset}, or
+   * {@link CommitInfo#NO_OFFSET}.
+   */
+  public long getConversationOffset(long offset) {
+    return isLinked() ? offset + header.conversationDelta : CommitInfo.NO_OFFSET;
+  }
+
+  /**
+   * Returns the directory of a conversation or its tombstone. That of any other stream is empty.
+   */
+  public NameDirectory getDirectory() {
+    return header.directory;
+  }
+
+  /**
+   * Returns the stream that the plain name of this conversation means, or null. It may be deleted.
+   */
+  public @Nullable String findAliasName() {
+    AliasHistory.Target alias = header.directory.aliases().findAlias();
+    return alias == null ? null : name + alias.generation();
   }
 
   public boolean hasTtl() {
@@ -212,6 +319,9 @@ public final class StreamState {
     return STREAM_BYTES
         + 2L * characterCount
         + outcomeBytes
+        + header.lineage.estimateBytes()
+        + header.directory.estimateBytes()
+        + (header.seedPlan == null ? 0 : header.seedPlan.estimateBytes())
         + header.tailLeases.estimateBytes()
         + getActiveProducerBytes()
         + producers.getIdleBytes();
@@ -284,7 +394,9 @@ public final class StreamState {
         header.expiry,
         header.reference,
         header.undecidedAttemptCount,
-        Math.max(0, nowMs - lastWriteMs));
+        Math.max(0, nowMs - lastWriteMs),
+        header.lineage.next(),
+        header.lineage.redirection());
   }
 
   /** Returns the producer of one of this state's undecided attempts. */

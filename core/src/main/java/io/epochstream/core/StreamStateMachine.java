@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
@@ -30,6 +32,7 @@ public final class StreamStateMachine {
   private final AttemptWrites attemptWrites;
   private final AttemptOutcomes attemptOutcomes;
   private final PlainWrites plainWrites;
+  private final GenerationWrites generationWrites;
 
   public StreamStateMachine(ShardState shard, StreamEffects effects) {
     this.shard = shard;
@@ -38,6 +41,7 @@ public final class StreamStateMachine {
     attemptWrites = new AttemptWrites(shard, effects, transitions, lifecycle);
     attemptOutcomes = new AttemptOutcomes(shard, transitions, lifecycle);
     plainWrites = new PlainWrites(shard, effects, transitions, lifecycle);
+    generationWrites = new GenerationWrites(shard, effects, transitions, lifecycle);
   }
 
   /**
@@ -68,12 +72,16 @@ public final class StreamStateMachine {
       return lifecycle.executeDelete(delete, stream);
     } else if (command instanceof Command.Trim trim) {
       return lifecycle.executeTrim(trim, stream);
+    } else if (command instanceof Command.Supersede supersede) {
+      return generationWrites.executeSupersede(supersede, stream);
+    } else if (command instanceof Command.Redirect redirect) {
+      return generationWrites.executeRedirect(redirect, stream);
+    } else if (command instanceof StreamUpdate update) {
+      return generationWrites.executeUpdate(update, stream);
     }
-    return command instanceof Command.RenewTtl renewal
-        ? lifecycle.executeRenewTtl(renewal, stream)
-        : new Response.Refused(
-            ErrorCode.INVALID_REQUEST,
-            "this node cannot execute " + command.getClass().getSimpleName());
+    checkArgument(
+        command instanceof Command.RenewTtl, "unknown command type %s", command.getClass());
+    return lifecycle.executeRenewTtl((Command.RenewTtl) command, stream);
   }
 
   /**

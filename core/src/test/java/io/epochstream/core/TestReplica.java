@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import java.util.ArrayList;
@@ -157,9 +158,9 @@ final class TestReplica implements StreamEffects {
   }
 
   @Override
-  public void onPlainRecordsCommitted(
-      StreamState state, long attemptNumber, long offset, RecordBatch records) {
-    addCommitted(offset, decodeRecords(records));
+  public void onCommitAdded(
+      StreamState state, long attemptNumber, CommitInfo commit, RecordBatch records) {
+    addCommitted(commit.offset(), decodeRecords(records));
   }
 
   private void addCommitted(long offset, List<String> records) {

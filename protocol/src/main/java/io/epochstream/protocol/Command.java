@@ -13,6 +13,10 @@ public sealed interface Command extends Request {
     return StreamHash.hashName(stream());
   }
 
+  /** A change that only a shard's leader creates. The wire format has no encoding for it. */
+  @InternalApi
+  non-sealed interface Internal extends Command {}
+
   /** An idempotent operation of the attempt protocol. */
   sealed interface AttemptCommand extends Command {
     AttemptId attempt();

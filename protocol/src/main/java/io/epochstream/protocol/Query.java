@@ -41,7 +41,8 @@ public sealed interface Query extends Request {
 
   /**
    * Lists commits from {@code offset} or from the trim point, whichever is later, and at least one
-   * below the tail. A commit that starts earlier is cut. Answered by {@link Response.CommitPage}.
+   * below the tail. The first commit may start before {@code offset}. Answered by {@link
+   * Response.CommitPage}.
    */
   record ListCommits(String stream, long incarnation, long offset) implements StreamQuery {}
 

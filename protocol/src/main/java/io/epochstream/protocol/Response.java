@@ -40,6 +40,9 @@ public sealed interface Response {
 
   record StagedRecords(RecordBatch records) implements Response {}
 
+  /** The answer to a {@link Query.Read} of a conversation. */
+  record ConversationPage(StreamInfo stream, List<ConversationEntry> entries) implements Response {}
+
   /** Consecutive commits. The listing is complete once they reach the tail of {@code stream}. */
   record CommitPage(StreamInfo stream, List<CommitInfo> commits) implements Response {}
 

@@ -53,6 +53,10 @@ public sealed interface StreamChange {
       String producer, Epoch epoch, long offset, long recordCount, @Nullable RecordBatch records)
       implements StreamChange {}
 
-  /** The end marker. */
-  record Ended(long offset, String reason) implements StreamChange {}
+  /** The end marker. {@code next} is {@link StreamInfo#getNextToRead}. */
+  record Ended(long offset, String reason, @Nullable String next) implements StreamChange {
+    public Ended(long offset, String reason) {
+      this(offset, reason, null);
+    }
+  }
 }

@@ -73,6 +73,14 @@ public record StreamInfo(
     return StreamNames.getGeneration(name);
   }
 
+  /**
+   * Returns the stream that replaces this one for a reader at its end, or null. A stream that had
+   * closed before its fork keeps its readers.
+   */
+  public @Nullable String getNextToRead() {
+    return REASON_SUPERSEDED.equals(endReason) ? next : null;
+  }
+
   public boolean hasEnded() {
     return endReason != null;
   }

@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.core.StreamUpdate;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
@@ -79,7 +80,10 @@ public final class Admission {
     }
     // The records exist in the command and in its log entry.
     return REQUEST_OVERHEAD_BYTES
-        + 2L * WireProtocol.getPayloadBytes(request)
+        + 2L
+            * (request instanceof StreamUpdate.CopyCommit copy
+                ? copy.records().getSizeBytes()
+                : WireProtocol.getPayloadBytes(request))
         + RequestSize.estimateFieldBytes(request);
   }
 
@@ -160,6 +164,9 @@ public final class Admission {
     }
     if (request instanceof Command.PlainAppend append) {
       return append.records();
+    }
+    if (request instanceof StreamUpdate.CopyCommit copy) {
+      return copy.records();
     }
     return request instanceof Command.Create create ? create.records() : null;
   }

@@ -17,6 +17,7 @@ final class AppliedState {
   final Subscriptions subscriptions;
   final TailReports tailReports = new TailReports();
   final StreamCache cache;
+  final StreamLoader loader;
   final StoreWriter writer;
   final Applier applier;
   private final ScopedExecutor readExecutor;
@@ -29,6 +30,7 @@ final class AppliedState {
     clock = new ShardClock(context.loop, shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
     cache = new StreamCache(context, readExecutor, loadListener);
+    loader = new StreamLoader(cache);
     subscriptions = new Subscriptions(cache);
     writer = new StoreWriter(context, row, cache, subscriptions);
     applier = new Applier(context, shard, clock, cache, writer, subscriptions);
@@ -56,5 +58,6 @@ final class AppliedState {
     writer.close();
     cache.close();
     subscriptions.endAllWithNotLeader();
+    loader.close();
   }
 }

@@ -167,8 +167,22 @@ final class Applier {
         shard.advanceTime(operation.newTimeMs);
         clock.followEntry(operation.newTimeMs);
       }
-      if (!applyOperation(operation)) {
+      if ((operation.groupSize > 1
+              && !requireGroup(
+                  entry.operations().subList(operationIndex, operationIndex + operation.groupSize)))
+          || !applyOperation(operation)) {
         startLoads();
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether no operation of {@code group} will wait, so that no read sees a part of it. */
+  private boolean requireGroup(List<Operation> group) {
+    for (Operation operation : group) {
+      writer.captureStream(pinStream((StreamOperation) operation));
+      if (!requireRows((StreamOperation) operation)) {
         return false;
       }
     }

@@ -5,6 +5,7 @@ import static io.epochstream.core.StatePrefetcher.readReference;
 import io.epochstream.core.StatePrefetcher;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.runtime.Cancellable;
 import java.util.Arrays;
@@ -48,7 +49,11 @@ public final class CachePrefetcher {
 
   void addRequest(StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
     if (handle == null || request instanceof Command.Open) {
-      namedStreams.addStream(cache.getStreamBucketHead(hash));
+      String name =
+          request instanceof Command command
+              ? command.stream()
+              : request instanceof Query.StreamQuery query ? query.stream() : "";
+      namedStreams.addStream(cache.getStreamBucketHead(name, hash));
     } else if (handleCount < BATCH_SIZE) {
       requests[handleCount] = request;
       handles[handleCount++] = handle;
@@ -88,7 +93,8 @@ public final class CachePrefetcher {
           attempts[attemptCount++] = active;
         }
       } else {
-        namedStreams.addStream(cache.getStreamBucketHead(((StreamOperation) operation).streamHash));
+        StreamOperation named = (StreamOperation) operation;
+        namedStreams.addStream(cache.getStreamBucketHead(named.streamName, named.streamHash));
       }
     }
     long sum = loadAttempts(attemptCount) + namedStreams.loadStreams();

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.StreamId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A stream name in memory: its applied state, and what the store lacks of it. */
 final class CachedStream extends ChainedTable.Entry<CachedStream> {
   final String name;
+  private final int hash;
 
   /** The applied state, or null until the stream's rows are loaded. */
   @Nullable StreamState state;
@@ -69,12 +72,23 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   int producerGeneration;
 
   CachedStream(String name, long hash) {
-    super(hash);
+    super(computeKey(name, hash));
+    this.hash = (int) hash;
     this.name = name;
   }
 
+  /**
+   * Returns the key of a stream in the caches. The generations of a name share their hash, and must
+   * not share a bucket.
+   */
+  static long computeKey(String name, long hash) {
+    return StreamNames.isPlain(name)
+        ? hash
+        : hash ^ Integer.toUnsignedLong(HashCommon.mix(name.hashCode()));
+  }
+
   long getHash() {
-    return key;
+    return Integer.toUnsignedLong(hash);
   }
 
   StreamState getState() {
@@ -98,6 +112,11 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
 
   StreamId getId() {
     return new StreamId(getHash(), getState().getStorageIncarnation());
+  }
+
+  /** Returns the id in the keys of the idle producers' rows. */
+  StreamId getProducersId() {
+    return new StreamId(getHash(), getState().getProducersIncarnation());
   }
 
   void addActiveProducerRow(String producer) {

@@ -10,11 +10,12 @@ import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.ContentKind;
-import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.CommitRow;
 import io.epochstream.shard.store.Garbage;
 import io.epochstream.shard.store.PackedRecords;
@@ -150,6 +151,9 @@ final class ChangeRecorder implements StreamEffects {
 
   @Override
   public void onCreated(StreamState state) {
+    if (state.isGeneration()) {
+      writer.setGeneration(getStream().getId(), state.getName());
+    }
     subscriptions.markCreated(getStream());
     notifySubscribers(
         () ->
@@ -192,21 +196,38 @@ final class ChangeRecorder implements StreamEffects {
             attempt.getRecordCount(),
             attempt.getNumber(),
             attempt.getProducer(),
-            attempt.getEpoch()),
+            attempt.getEpoch(),
+            shard.getCommitTimeMs(),
+            state.getConversationOffset(offset)),
         cache.removeAttempt(attempt),
         /* stagedVisibly= */ !attempt.isHidden());
   }
 
   @Override
-  public void onPlainRecordsCommitted(
-      StreamState state, long attemptNumber, long offset, RecordBatch records) {
+  public void onCommitAdded(
+      StreamState state, long attemptNumber, CommitInfo commit, RecordBatch records) {
     AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
     buffer.attachTo(writer.getFragments());
-    buffer.addRecords(PackedRecords.of(records));
-    recordCommit(
-        new CommitRow(offset, records.getRecordCount(), attemptNumber, "", new Epoch(0, 0, 0)),
-        buffer,
-        /* stagedVisibly= */ false);
+    if (records.getRecordCount() > 0) {
+      buffer.addRecords(PackedRecords.of(records));
+    }
+    recordCommit(CommitRow.of(commit, attemptNumber), buffer, /* stagedVisibly= */ false);
+  }
+
+  @Override
+  public void onDirectoryChanged(StreamState conversation) {
+    subscriptions.wakeAliasReaders(StreamNames.getPlainName(conversation.getName()));
+  }
+
+  @Override
+  public void onVacated(StreamState state) {
+    subscriptions.markDeleted(getStream());
+  }
+
+  @Override
+  public void onKeptProducersDropped(StreamState state, long producersIncarnation) {
+    discardProducers(
+        new StreamId(getStream().getHash(), producersIncarnation), Garbage.Type.PRODUCERS);
   }
 
   @Override
@@ -222,24 +243,46 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onEnded(StreamState state, long offset, String reason) {
     if (state.getProducerRowCount() == 0) {
-      discardProducers(getStream().getId(), Garbage.Type.PRODUCERS);
+      deleteActiveProducers(getStream().getId());
+      // A generation that expired keeps its producers' incarnation, and may store more under it.
+      if (state.keepsFences()) {
+        getStream().listUnwrittenChanges().forEach(StreamChanges::discardProducers);
+      } else {
+        discardProducers(getStream().getProducersId(), Garbage.Type.PRODUCERS);
+      }
     }
-    notifySubscribers(() -> new StreamChange.Ended(offset, reason));
+    notifySubscribers(
+        () ->
+            new StreamChange.Ended(
+                offset, reason, state.getInfo(shard.getTimeMs()).getNextToRead()));
   }
 
   @Override
   public void onDeleted(StreamState state, long incarnation) {
     CachedStream stream = getStream();
-    discardProducers(new StreamId(stream.getHash(), incarnation), Garbage.Type.INCARNATION);
+    StreamId id = new StreamId(stream.getHash(), incarnation);
+    deleteActiveProducers(id);
+    if (state.getProducersIncarnation() == 0) {
+      discardProducers(id, Garbage.Type.INCARNATION);
+    } else {
+      writer.addGarbage(new Garbage(id, Garbage.Type.RECORDS, 0, 0));
+    }
+    if (state.isGeneration()) {
+      writer.setGeneration(id, null);
+    }
     stream.listUnwrittenChanges().forEach(StreamChanges::discardRecords);
-    notifySubscribers(() -> new StreamChange.Snapshot(null, List.of()));
+    subscriptions.markDeleted(stream);
   }
 
   /** Active producer rows are deleted at once, because the attempt listing reads them. */
+  private void deleteActiveProducers(StreamId id) {
+    getStream().drainActiveProducerRows(producer -> writer.deleteActiveProducer(id, producer));
+  }
+
   private void discardProducers(StreamId id, Garbage.Type garbageType) {
     CachedStream stream = getStream();
     stream.listUnwrittenChanges().forEach(StreamChanges::discardProducers);
-    stream.drainActiveProducerRows(producer -> writer.deleteActiveProducer(id, producer));
+
     stream.producerGeneration++;
     writer.addGarbage(new Garbage(id, garbageType, 0, 0));
   }
@@ -252,10 +295,32 @@ final class ChangeRecorder implements StreamEffects {
 
   private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
     // First, because the commit row takes records out of the buffer.
-    notifyCommit(row, buffer, stagedVisibly);
+    if (!StreamNames.isConversation(getStream().name)) {
+      notifyCommit(row, buffer, stagedVisibly);
+    }
+    if (row.conversationOffset() != CommitInfo.NO_OFFSET && row.recordCount() > 0) {
+      notifyConversation(row);
+    }
     if (row.recordCount() > 0
         && writer.openChanges(getStream()).addCommit(writer.getFragments(), row, buffer)) {
       writer.addUnwrittenBytes(COMMIT_ROW_BYTES);
+    }
+  }
+
+  /**
+   * Only moves the readers' tail, and they read the entries. A seed's copy of earlier entries moves
+   * nothing.
+   */
+  private void notifyConversation(CommitRow row) {
+    CachedStream stream = getStream();
+    var subscription = subscriptions.findFirstOfConversation(stream.name);
+    if (subscription != null && stream.getState().isGeneration() && !stream.getState().isLinked()) {
+      return;
+    }
+    for (; subscription != null; subscription = subscription.next) {
+      subscription.subscriber.onChange(
+          new StreamChange.Committed(
+              row.producer(), row.epoch(), row.conversationOffset(), row.recordCount(), null));
     }
   }
 

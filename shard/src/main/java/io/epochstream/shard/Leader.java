@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
+import io.epochstream.core.GenerationCoordinator;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
@@ -59,6 +60,7 @@ final class Leader {
 
   private @Nullable WallClockRecorder wallClockRecorder;
   private @Nullable ResolverGate resolverGate;
+  private @Nullable GenerationCoordinator coordinator;
   private @Nullable DataLossRecorder dataLossRecorder;
   private boolean closed;
 
@@ -103,6 +105,7 @@ final class Leader {
     wallClockRecorder.recordIfDue();
     resolverGate = new ResolverGate(resolverQueue, speculativeShard::getLastAttemptNumber);
     machine = new StreamStateMachine(speculativeShard, StreamEffects.NONE);
+    coordinator = new GenerationCoordinator(speculativeShard, machine);
     earlyRequests.forEach(Runnable::run);
     earlyRequests.clear();
   }
@@ -377,17 +380,77 @@ final class Leader {
     StreamState speculative = stream.getSpeculativeState();
     // executeCommand reuses nowMs, so that no deadline passes between the two.
     long nowMs = proposer.refreshOperationTimeMs();
-    if (machine.mayLackCommits(speculative)) {
-      machine.runMaintenance(speculative, nowMs);
+    if (machine.mayLackCommits(speculative) && !tryRunMaintenance(stream, nowMs)) {
+      return false;
+    }
+    if (expiryScheduler.isMaintenanceDue(speculative, requestContext, nowMs)
+        && !tryRunMaintenance(stream, nowMs)) {
+      return false;
+    }
+    return state.cache.requireProducer(stream, speculative, command)
+        && (command == null || requireRelatedStreams(stream, command));
+  }
+
+  /** Returns false if the maintenance has to wait for another stream of the name. */
+  private boolean tryRunMaintenance(CachedStream stream, long nowMs) {
+    StreamState speculative = stream.getSpeculativeState();
+    if (!GenerationCoordinator.isInvolved(null, speculative)) {
+      requireNonNull(machine).runMaintenance(speculative, nowMs);
       proposeOperation(
           new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
+      return true;
     }
-    if (expiryScheduler.isMaintenanceDue(speculative, requestContext, nowMs)) {
-      machine.runMaintenance(speculative, nowMs);
+    if (!requireRelatedStreams(stream, null)) {
+      return false;
+    }
+    proposeGroup(
+        requireNonNull(coordinator)
+            .execute(null, speculative, this::findSpeculativeState, nowMs)
+            .steps(),
+        null,
+        null);
+    return true;
+  }
+
+  /**
+   * Returns whether the other streams that {@code command}, or maintenance if that is null, needs
+   * are in memory.
+   */
+  private boolean requireRelatedStreams(CachedStream stream, @Nullable Command command) {
+    StreamState speculative = stream.getSpeculativeState();
+    return !GenerationCoordinator.isInvolved(command, speculative)
+        || state.loader.tryRun(
+            CachedStream::getSpeculativeState,
+            streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
+            () -> {
+              if (!closed) {
+                resumeRequests(stream);
+              }
+            });
+  }
+
+  private @Nullable StreamState findSpeculativeState(String name) {
+    CachedStream stream = state.cache.findStream(name);
+    return stream == null || stream.state == null ? null : stream.getSpeculativeState();
+  }
+
+  /**
+   * Proposes {@code steps} as one group. {@code callback} gets the response of the one with {@code
+   * command}.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private void proposeGroup(
+      List<GenerationCoordinator.Step> steps,
+      @Nullable Command command,
+      @Nullable Consumer<Response> callback) {
+    for (int index = 0; index < steps.size(); index++) {
+      GenerationCoordinator.Step step = steps.get(index);
+      CachedStream stream = requireNonNull(state.cache.findStream(step.stream()));
+      Operation operation = new StreamOperation(stream.name, stream.getHash(), step.command());
+      operation.groupSize = index == 0 ? steps.size() : 1;
       proposeOperation(
-          new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
+          operation, stream, step.command(), step.command() == command ? callback : null);
     }
-    return state.cache.requireProducer(stream, speculative, command);
   }
 
   private void executeCommand(
@@ -408,7 +471,8 @@ final class Leader {
     long changeCount = speculative.getChangeCount();
     Attempt attempt = findAttempt(speculative, command);
     long sequence = attempt == null ? 0 : attempt.getRecordCount();
-    Response response = runCommand(command, speculative);
+    List<GenerationCoordinator.Step> group = new ArrayList<>();
+    Response response = runCommand(command, speculative, group);
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);
@@ -417,6 +481,10 @@ final class Leader {
       countRefusal(refusal.code());
     }
     if (speculative.getChangeCount() != changeCount) {
+      if (group.size() > 1) {
+        proposeGroup(group, command, callback);
+        return;
+      }
       Operation operation =
           attempt == null
               ? null
@@ -435,7 +503,9 @@ final class Leader {
     proposer.awaitBarrier(() -> reply.send(response));
   }
 
-  private Response runCommand(Command command, StreamState speculative) {
+  /** Adds to {@code group} the operations of a command that involves several streams. */
+  private Response runCommand(
+      Command command, StreamState speculative, List<GenerationCoordinator.Step> group) {
     ResolverGate gate = requireNonNull(resolverGate);
     long nowMs = proposer.getOperationTimeMs();
     Response refusal = RecordValidator.validate(command, speculative);
@@ -445,7 +515,16 @@ final class Leader {
     if (refusal != null) {
       return refusal;
     }
-    Response response = requireNonNull(machine).executeNewCommand(command, speculative, nowMs);
+    Response response;
+    if (GenerationCoordinator.isInvolved(command, speculative)) {
+      GenerationCoordinator.Result result =
+          requireNonNull(coordinator)
+              .execute(command, speculative, this::findSpeculativeState, nowMs);
+      response = result.response();
+      group.addAll(result.steps());
+    } else {
+      response = requireNonNull(machine).executeNewCommand(command, speculative, nowMs);
+    }
     return response instanceof Response.Refused refused
         ? gate.announceRefusal(command, refused)
         : response;

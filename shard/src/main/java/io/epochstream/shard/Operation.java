@@ -15,6 +15,12 @@ abstract sealed class Operation permits StreamOperation, AttemptOperation {
    */
   long newTimeMs = UNCHANGED_TIME;
 
+  /**
+   * If above 1, this and the following operations form a group of that size. A group is in one
+   * entry, has only {@link StreamOperation}s, and is applied without a pause.
+   */
+  int groupSize = 1;
+
   /** Set only for a command, on the leader that proposed it. */
   @Nullable Consumer<Response> callback;
 

@@ -49,6 +49,9 @@ final class Proposer {
   /** The latest shard time in {@link #openBuffer}. */
   private long encodedTimeMs;
 
+  /** The number of operations that the current group still lacks. */
+  private int missingGroupCount;
+
   private long openedCount;
   private long proposedCount;
   private long appliedCount;
@@ -85,6 +88,7 @@ final class Proposer {
 
   /** Adds an operation that changed the speculative state at {@link #getOperationTimeMs}. */
   void addOperation(Operation operation) {
+    missingGroupCount = Math.max(missingGroupCount, operation.groupSize) - 1;
     if (openEntry == null) {
       openEntry = startEntry(ShardEntry.NO_WALL_CLOCK);
     }
@@ -92,7 +96,7 @@ final class Proposer {
     operation.newTimeMs = timeMs == encodedTimeMs ? Operation.UNCHANGED_TIME : timeMs;
     encodedTimeMs = timeMs;
     ShardEntry.writeOperation(openBuffer, operation, state.context.settings.packsRecords());
-    if (openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
+    if (missingGroupCount == 0 && openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
       sealOpenEntry();
     }
   }

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers queries from the applied state. The caller has made sure that it is linearizable. */
 final class QueryHandler {
   private static final int MAX_READ_BYTES = 4 << 20;
+  private static final int MAX_COMMIT_PAGE_BYTES = 128 << 10;
 
   /** Bounds the memory of reads in progress, yet keeps the threads busy while the loop is slow. */
   private static final int MAX_RUNNING_READS = 6;
@@ -143,6 +144,8 @@ final class QueryHandler {
       reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
     } else if (query instanceof Query.ReadStaged read) {
       queueStagedRead(read, () -> readStaged(read, stream, callback));
+    } else if (query instanceof Query.ListCommits list) {
+      reads.queueRead(/* live= */ false, () -> listCommits(list, stream, callback));
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
     } else {
@@ -323,6 +326,43 @@ final class QueryHandler {
           boolean replaced = stream.getState().getIncarnation() != info.incarnation();
           callback.accept(
               replaced && query.incarnation() == 0 ? refuseNotFound(stream.getState()) : cause);
+        });
+  }
+
+  private void listCommits(
+      Query.ListCommits query, CachedStream stream, Consumer<Response> callback) {
+    long offset = Math.max(query.offset(), stream.getState().getFirstOffset());
+    Response refusal = checkOffset(stream.getState(), query.incarnation(), offset);
+    if (refusal != null) {
+      callback.accept(refusal);
+      return;
+    }
+    StreamInfo info = getInfo(stream.getState());
+    List<RecordReader.BufferedRow> rows = copyUnwrittenCommits(stream, offset, MAX_READ_BYTES);
+    long storedEndOffset = rows.isEmpty() ? info.nextOffset() : rows.get(0).offset();
+    RecordReader reader = new RecordReader(store, stream.getId(), MAX_COMMIT_PAGE_BYTES);
+    submitRead(
+        reads,
+        () -> reader.listCommits(offset, storedEndOffset, rows),
+        commits -> {
+          if (!commits.isEmpty() || offset == info.nextOffset()) {
+            callback.accept(
+                new Response.CommitPage(
+                    info,
+                    commits.stream()
+                        .map(commit -> commit.slice(info.firstOffset(), Long.MAX_VALUE))
+                        .toList()));
+          } else if (reader.hasReachedLostRow()) {
+            callback.accept(refuseLostRecord(stream.name, "offset " + offset));
+          } else {
+            // Only a trim or a delete during the read can have removed the first commit.
+            checkState(
+                checkOffset(stream.getState(), info.incarnation(), offset) != null,
+                "the store lacks offset %s of stream %s",
+                offset,
+                stream.name);
+            answerQuery(query, stream, callback);
+          }
         });
   }
 

@@ -37,6 +37,7 @@ record ShardEntry(
   /** The last version for which {@link ShardState#isLegacyEntry} holds. */
   private static final int LAST_LEGACY_VERSION = 6;
 
+  private static final int GENERATIONS_VERSION = 8;
   private static final int VERSION = 8;
   private static final int SETTINGS_FLAG = 1;
   private static final int WALL_CLOCK_FLAG = 2;
@@ -44,6 +45,9 @@ record ShardEntry(
 
   /** Shares its number space with the tags of the operations. */
   private static final int TIME_TAG = 7;
+
+  /** Precedes, with {@link Operation#groupSize}, the first operation of a group. */
+  private static final int GROUP_TAG = 21;
 
   // Size the list of a decoded entry.
   private static final int USUAL_OPERATION_BYTES = 256;
@@ -81,12 +85,16 @@ record ShardEntry(
     if (operation.newTimeMs != Operation.UNCHANGED_TIME) {
       Fields.writeVarLong(output.writeByte(TIME_TAG), operation.newTimeMs);
     }
+    if (operation.groupSize > 1) {
+      Fields.writeVarLong(output.writeByte(GROUP_TAG), operation.groupSize);
+    }
     operation.writeTo(output, packsRecords);
   }
 
   /** Applies the fields that precede the operations. */
   void applyHeader(ShardState shard) {
     shard.setLegacyEntry(version <= LAST_LEGACY_VERSION);
+    shard.setPrecedesGenerations(version < GENERATIONS_VERSION);
     shard.advanceTime(timeMs);
     if (wallClockMs != NO_WALL_CLOCK) {
       shard.recordWallClock(wallClockMs);
@@ -129,13 +137,21 @@ record ShardEntry(
         newTimeMs = Fields.readVarLong(input);
         tag = input.readByte();
       }
+      int groupSize = 1;
+      if (tag == GROUP_TAG) {
+        groupSize = Fields.readVarInt(input);
+        tag = input.readByte();
+      }
       boolean namesStream =
-          tag == StreamOperation.COMMAND_TAG || tag == StreamOperation.MAINTENANCE_TAG;
+          tag == StreamOperation.COMMAND_TAG
+              || tag == StreamOperation.UPDATE_TAG
+              || tag == StreamOperation.MAINTENANCE_TAG;
       Operation operation =
           namesStream
               ? StreamOperation.readFrom(tag, input)
               : AttemptOperation.readFrom(pool, tag, input);
       operation.newTimeMs = newTimeMs;
+      operation.groupSize = groupSize;
       operations.add(operation);
     }
     return new ShardEntry(version, timeMs, wallClockMs, settings, dataLoss, operations);

@@ -11,6 +11,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.runtime.Cancellable;
@@ -207,8 +208,28 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
             }
             callback.accept(response);
           });
+    } else if (NameRouter.isRouted(request)) {
+      Leader current = leader;
+      new NameRouter(
+              state,
+              (routed, routedCallback) ->
+                  submitToLeader(current, routed, requestContext, routedCallback),
+              callback)
+          .route(request);
     } else {
       leader.submit(request, handle, isValidatedJson, requestContext, callback);
+    }
+  }
+
+  private void submitToLeader(
+      Leader expectedLeader,
+      Request request,
+      RequestContext requestContext,
+      Consumer<Response> callback) {
+    if (expectedLeader.equals(leader)) {
+      expectedLeader.submit(request, null, /* isValidatedJson= */ false, requestContext, callback);
+    } else {
+      callback.accept(new Response.NotLeader(false));
     }
   }
 
@@ -225,9 +246,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
   public void submitToAnyReplica(
       Query.StreamQuery query, RequestContext requestContext, Consumer<Response> callback) {
     FollowerReads reads = findFollowerReads(query.getRoutingHash());
-    if (reads != null) {
-      reads.submitQuery(query, callback);
-    } else {
+    if (reads == null) {
       submit(
           query,
           query.getRoutingHash(),
@@ -235,11 +254,34 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
           /* isValidatedJson= */ false,
           requestContext,
           callback);
+    } else if (NameRouter.isRouted(query)) {
+      new NameRouter(state, this::submitToFollower, callback).route(query);
+    } else {
+      reads.submitQuery(query, callback);
+    }
+  }
+
+  private void submitToFollower(Request query, Consumer<Response> callback) {
+    FollowerReads reads = findFollowerReads(query.getRoutingHash());
+    if (reads != null) {
+      reads.submitQuery((Query.StreamQuery) query, callback);
+    } else {
+      callback.accept(new Response.NotLeader(false));
     }
   }
 
   @Override
   public Cancellable subscribe(
+      String stream, boolean provisional, RequestContext requestContext, Subscriber subscriber) {
+    if (!StreamNames.isConversation(stream)) {
+      return subscribeToRow(stream, provisional, requestContext, subscriber);
+    }
+    ConversationSubscription conversation = new ConversationSubscription(state, stream, subscriber);
+    return conversation.attach(
+        subscribeToRow(stream, /* provisional= */ false, requestContext, conversation));
+  }
+
+  private Cancellable subscribeToRow(
       String stream, boolean provisional, RequestContext requestContext, Subscriber subscriber) {
     long hash = StreamHash.hashName(stream);
     FollowerReads reads = findFollowerReads(hash);
@@ -439,6 +481,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
 
   private void resumeAfterLoad(CachedStream stream) {
     state.applier.applyEntries();
+    state.loader.resumeTasks(stream);
     if (leader != null) {
       leader.resumeRequests(stream);
     } else if (followerReads != null) {

@@ -13,7 +13,9 @@ import io.epochstream.shard.store.StoredAttempts;
 import io.epochstream.shard.store.StreamId;
 import io.epochstream.shard.store.WriteBatch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +80,9 @@ final class StoreWriter {
     final List<ActiveAttempt> attempts = new ArrayList<>();
 
     final List<Runnable> callbacks = new ArrayList<>();
+
+    /** The names of the generations that the batch indexes, by incarnation. */
+    final Map<Long, String> generationNames = new HashMap<>();
 
     long ageMs;
 
@@ -199,6 +204,28 @@ final class StoreWriter {
     openBatch.rows.putGarbage(garbage);
     openBatch.hasGarbage = true;
     openMemory.addBytes(CHANGED_STREAM_BYTES);
+  }
+
+  /**
+   * Indexes a created generation by its incarnation, or removes a deleted one if {@code name} is
+   * null.
+   */
+  void setGeneration(StreamId id, @Nullable String name) {
+    openBatch.rows.setGeneration(id, name);
+    if (name != null) {
+      openBatch.generationNames.put(id.incarnation(), name);
+    }
+  }
+
+  /**
+   * Returns the name of a generation whose index row the store may lack, or null. It may have been
+   * deleted since.
+   */
+  @Nullable String findUnwrittenGeneration(long incarnation) {
+    String name = openBatch.generationNames.get(incarnation);
+    return name != null || sealedBatch == null
+        ? name
+        : sealedBatch.generationNames.get(incarnation);
   }
 
   void deleteActiveProducer(StreamId stream, String producer) {

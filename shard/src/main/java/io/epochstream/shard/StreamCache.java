@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -110,7 +111,7 @@ final class StreamCache {
       stream = new CachedStream(name, hash);
       streams.addEntry(stream);
       evictionQueue.add(stream);
-      StreamState evicted = evictedRows.pollStream(name, hash);
+      StreamState evicted = evictedRows.pollStream(name, stream.key);
       if (evicted == null) {
         loadStream(stream, command);
       } else {
@@ -127,16 +128,16 @@ final class StreamCache {
   }
 
   private @Nullable CachedStream findStream(String name, long hash) {
-    CachedStream stream = streams.findEntry(hash);
+    CachedStream stream = streams.findEntry(CachedStream.computeKey(name, hash));
     while (stream != null && !stream.name.equals(name)) {
       stream = streams.findNextEntry(stream);
     }
     return stream;
   }
 
-  /** Returns the first stream in the bucket of {@code hash}, without reading it. */
-  @Nullable CachedStream getStreamBucketHead(long hash) {
-    return streams.getBuckets()[streams.getIndex(hash)];
+  /** Returns the first stream in the bucket of the stream {@code name}, without reading it. */
+  @Nullable CachedStream getStreamBucketHead(String name, long hash) {
+    return streams.getBuckets()[streams.getIndex(CachedStream.computeKey(name, hash))];
   }
 
   /** Returns the first attempt in the bucket of {@code attemptNumber}, without reading it. */
@@ -144,12 +145,24 @@ final class StreamCache {
     return attempts.getBuckets()[attempts.getIndex(attemptNumber)];
   }
 
-  /** Passes the names of the stored streams with {@code hash} to {@code callback}. */
+  /**
+   * Passes the names of the stored streams with {@code hash} and an undecided attempt to {@code
+   * callback}.
+   */
   void readNames(long hash, Consumer<List<String>> callback) {
     queueLoad(
         () -> {
-          List<String> names = StoredStream.readNames(context.store, hash);
+          List<String> names = StoredStream.readActiveNames(context.store, hash);
           return () -> callback.accept(names);
+        });
+  }
+
+  /** Passes the name of the stored generation {@code id}, if there is one, to {@code callback}. */
+  void readGenerationName(StreamId id, Consumer<Optional<String>> callback) {
+    queueLoad(
+        () -> {
+          Optional<String> name = StoredStream.findGenerationName(context.store, id);
+          return () -> callback.accept(name);
         });
   }
 
@@ -345,7 +358,7 @@ final class StreamCache {
         stream.getState().listAttempts().forEach(this::removeAttempt);
         coldAttemptCount += stream.getState().getUndecidedAttemptCount();
       } else {
-        evictedRows.addStream(stream.getHash(), stream.getState());
+        evictedRows.addStream(stream.key, stream.getState());
       }
       stream.discardSpeculativeState();
       memory.addBytes(-stream.accountedBytes);
@@ -419,7 +432,7 @@ final class StreamCache {
 
   private void loadProducer(ProducerLoad load) {
     CachedStream stream = load.stream();
-    StreamId id = stream.getId();
+    StreamId id = stream.getProducersId();
     queueLoad(
         () -> {
           byte[] row = StoredStream.readIdleProducer(context.store, id, load.producer());

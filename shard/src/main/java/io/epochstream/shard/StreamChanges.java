@@ -81,7 +81,7 @@ final class StreamChanges {
     StreamId id = stream.getId();
     rows.putStream(stream.getHash(), state, stream.indexedDeadlineMs);
     stream.indexedDeadlineMs = state.getNextDeadlineMs();
-    if (state.exists() && (!state.hasEnded() || state.getProducerRowCount() > 0)) {
+    if ((state.exists() && !state.hasEnded()) || state.getProducerRowCount() > 0) {
       captureProducers(stream, id, rows);
     }
     forEachCommitRow(commits -> commits.captureRows(id, rows));
@@ -120,7 +120,7 @@ final class StreamChanges {
     }
     if (!producer.isOwner()) {
       byte[] row = RowCodec.encodeProducer(producer);
-      rows.putIdleProducer(id, name, row);
+      rows.putIdleProducer(stream.getProducersId(), name, row);
       if (evictedProducerRows != null) {
         evictedProducerRows.put(name, row);
       }

@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import io.epochstream.core.StreamUpdate;
+import io.epochstream.core.StreamUpdateCodec;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.wire.RequestCodec;
@@ -7,12 +9,14 @@ import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operation that names its stream: a command as on the wire, or the maintenance of a stream
- * whose deadline has passed. The name's hash follows, so that no replica computes it again.
+ * An operation that names its stream: a command as on the wire, a {@link StreamUpdate}, or the
+ * maintenance of a stream whose deadline has passed. The name's hash follows, so that no replica
+ * computes it again.
  */
 final class StreamOperation extends Operation {
   static final int COMMAND_TAG = 1;
   static final int MAINTENANCE_TAG = 2;
+  static final int UPDATE_TAG = 20;
 
   final String streamName;
   final long streamHash;
@@ -30,7 +34,12 @@ final class StreamOperation extends Operation {
   }
 
   static StreamOperation readFrom(int tag, ByteBuf input) {
-    Command command = tag == COMMAND_TAG ? RequestCodec.readCommand(input) : null;
+    Command command =
+        switch (tag) {
+          case COMMAND_TAG -> RequestCodec.readCommand(input);
+          case UPDATE_TAG -> StreamUpdateCodec.readUpdate(input);
+          default -> null;
+        };
     return new StreamOperation(
         command != null ? command.stream() : Fields.readString(input),
         input.readUnsignedInt(),
@@ -39,7 +48,9 @@ final class StreamOperation extends Operation {
 
   @Override
   void writeTo(ByteBuf output, boolean packsRecords) {
-    if (command != null) {
+    if (command instanceof StreamUpdate update) {
+      StreamUpdateCodec.writeUpdate(output.writeByte(UPDATE_TAG), update);
+    } else if (command != null) {
       RequestCodec.writeCommand(output.writeByte(COMMAND_TAG), command);
     } else {
       Fields.writeString(output.writeByte(MAINTENANCE_TAG), streamName);

@@ -20,7 +20,10 @@ final class StreamRowCache {
   private static final int MIN_SLABS_PER_BUDGET = 128;
   private static final byte[] NO_ROW = {};
 
-  /** By stream hash: the name's length, the name, and the row if the name has one. */
+  /**
+   * By {@link CachedStream#computeKey}: the name's length, the name, and the row if the name has
+   * one.
+   */
   private final FifoByteCache rows;
 
   private final MemoryAccount memory;
@@ -37,17 +40,17 @@ final class StreamRowCache {
   }
 
   /** The store must have all changes of {@code state}, which must have no undecided attempt. */
-  void addStream(long hash, StreamState state) {
+  void addStream(long key, StreamState state) {
     byte[] name = state.getName().getBytes(UTF_8);
     byte[] row = requireNonNullElse(RowCodec.encodeStream(state), NO_ROW);
     ByteBuffer value = ByteBuffer.allocate(Integer.BYTES + name.length + row.length);
-    rows.putValue(hash, value.putInt(name.length).put(name).put(row).flip());
+    rows.putValue(key, value.putInt(name.length).put(name).put(row).flip());
     updateMemory();
   }
 
   /** Removes and returns the state of {@code name}, or returns null if it is not cached. */
-  @Nullable StreamState pollStream(String name, long hash) {
-    ByteBuffer value = rows.findValue(hash);
+  @Nullable StreamState pollStream(String name, long key) {
+    ByteBuffer value = rows.findValue(key);
     if (value == null) {
       return null;
     }
@@ -57,7 +60,7 @@ final class StreamRowCache {
     }
     byte[] row = new byte[value.remaining() - nameBytes];
     value.get(Integer.BYTES + nameBytes, row);
-    rows.removeValue(hash);
+    rows.removeValue(key);
     return RowCodec.decodeStream(name, row.length == 0 ? null : row);
   }
 

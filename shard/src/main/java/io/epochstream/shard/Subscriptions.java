@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,6 +27,7 @@ final class Subscriptions {
   private final Map<String, Subscription> firstSubscriptionByStream = new LinkedHashMap<>();
   private final Map<String, TailedStream> absentStreams = new LinkedHashMap<>();
   private final StreamCache cache;
+  private int conversationSubscriptionCount;
 
   /** One subscriber, which gets no change before {@link #start}. */
   final class Subscription implements Cancellable {
@@ -39,6 +41,9 @@ final class Subscriptions {
     private @Nullable TailedStream tailedStream;
 
     private boolean cancelled;
+
+    /** Whether the subscriber's last snapshot had no stream. */
+    boolean awaitsStream;
 
     Subscription(String streamName, boolean provisional, ShardService.Subscriber subscriber) {
       this.streamName = streamName;
@@ -55,6 +60,8 @@ final class Subscriptions {
               streamName,
               StreamHash.hashName(streamName),
               stream.exists() ? TailedStream.EXISTS : nowMs);
+      awaitsStream = !stream.exists();
+      conversationSubscriptionCount += StreamNames.isConversation(streamName) ? 1 : 0;
       next = firstSubscriptionByStream.put(streamName, this);
       if (next != null) {
         next.previous = this;
@@ -91,6 +98,7 @@ final class Subscriptions {
     }
 
     private void unlink() {
+      conversationSubscriptionCount -= StreamNames.isConversation(streamName) ? 1 : 0;
       if (next != null) {
         next.previous = previous;
       }
@@ -125,11 +133,45 @@ final class Subscriptions {
     return stream.firstSubscription;
   }
 
+  /**
+   * Returns the head of the subscriptions of the conversation that {@code stream} belongs to, or
+   * null.
+   */
+  @Nullable Subscription findFirstOfConversation(String stream) {
+    return conversationSubscriptionCount == 0
+        ? null
+        : firstSubscriptionByStream.get(StreamNames.getConversation(stream));
+  }
+
+  /**
+   * Makes the readers that wait for {@code plainName} describe it again, because it has a new
+   * alias.
+   */
+  void wakeAliasReaders(String plainName) {
+    for (var subscription = firstSubscriptionByStream.get(plainName);
+        subscription != null;
+        subscription = subscription.next) {
+      if (subscription.awaitsStream) {
+        subscription.subscriber.onChange(new StreamChange.Snapshot(null, List.of()));
+      }
+    }
+  }
+
+  void markDeleted(CachedStream stream) {
+    for (var subscription = findFirst(stream);
+        subscription != null;
+        subscription = subscription.next) {
+      subscription.awaitsStream = true;
+      subscription.subscriber.onChange(new StreamChange.Snapshot(null, List.of()));
+    }
+  }
+
   void markCreated(CachedStream stream) {
     absentStreams.remove(stream.name);
     for (var subscription = findFirst(stream);
         subscription != null;
         subscription = subscription.next) {
+      subscription.awaitsStream = false;
       subscription.tailedStream =
           new TailedStream(stream.name, stream.getHash(), TailedStream.EXISTS);
     }

@@ -10,6 +10,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.StoredStream;
 import io.epochstream.storage.KeyValueReader;
 import java.util.ArrayList;
@@ -111,7 +112,11 @@ final class TailedStreamScan {
         streams.add(new StreamInfo(name, 0, "", 0, 0, false, null, Expiry.NEVER, "", 0, idleMs));
       }
     }
-    streams.removeIf(stream -> stream.closed() || stream.idleMs() < query.minIdleMs());
+    streams.removeIf(
+        stream ->
+            StreamNames.isConversation(stream.name())
+                || stream.closed()
+                || stream.idleMs() < query.minIdleMs());
     // As in the other listings, only the cursor at the end of a shard has an empty position.
     String position = endHash < state.route.endHash() ? "." : "";
     return new Response.StreamPage(

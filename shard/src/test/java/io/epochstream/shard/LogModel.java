@@ -9,6 +9,7 @@ import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.ObjectPool;
 import java.util.ArrayList;
@@ -89,8 +90,8 @@ final class LogModel implements StreamEffects {
   }
 
   @Override
-  public void onPlainRecordsCommitted(
-      StreamState stream, long attemptNumber, long offset, RecordBatch records) {
+  public void onCommitAdded(
+      StreamState stream, long attemptNumber, CommitInfo commit, RecordBatch records) {
     getCommittedRecords(stream.getIncarnation()).addAll(TestAttempt.toStrings(records));
   }
 

@@ -73,6 +73,8 @@ class RandomizedShardTest {
       model.catchUp(shard.log);
     }
     resumeDisks();
+    // A leader that has not started yet would not count the following time.
+    shard.runUntilIdle();
     shard.runFor(ExpiryScheduler.UNOBSERVED_EXPIRY_DELAY_MS);
     model.catchUp(shard.log);
     // A follower may apply the last entry one tick late, and does not count that tick.

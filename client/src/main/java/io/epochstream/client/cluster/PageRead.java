@@ -13,6 +13,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,7 +33,12 @@ public record PageRead(
   }
 
   public void start(TailPosition start) {
-    if (start.isRelativeToTail()) {
+    if (StreamNames.isConversation(stream)) {
+      onRefusal.accept(
+          new Response.Refused(
+              ErrorCode.INVALID_REQUEST,
+              "stream is a conversation, whose pages have entries instead of records"));
+    } else if (start.isRelativeToTail()) {
       sender.accept(new Query.Describe(stream), response -> handleResponse(start, start, response));
     } else {
       readRecords(start, start);

@@ -96,6 +96,8 @@ final class DeliveredState {
           committed.attemptKey(), committed.offset() + committed.records().getRecordCount());
     } else if (event instanceof TailEvent.Commit commit) {
       commitAttempt(commit.attemptKey(), commit.offset() + commit.recordCount());
+    } else if (event instanceof TailEvent.Conversation conversation) {
+      offset = conversation.entry().getEndOffset();
     } else if (event instanceof TailEvent.Withdraw withdraw) {
       provisionalCounts.removeAttempt(withdraw.attemptKey());
     } else if (event instanceof TailEvent.Reset) {

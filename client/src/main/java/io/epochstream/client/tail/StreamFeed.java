@@ -126,6 +126,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     return end;
   }
 
+  boolean hasCursors() {
+    return !cursors.isEmpty();
+  }
+
   void addCursor(TailCursor cursor) {
     cursors.add(cursor);
     cursorList = null;
@@ -193,6 +197,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
           records.getRecordCount() == 0 ? List.of() : List.of(event), records.getSizeBytes(), null);
     }
     List<TailEvent> events = new ArrayList<>();
+    if (response instanceof Response.ConversationPage page) {
+      page.entries().forEach(entry -> events.add(new TailEvent.Conversation(stream, entry)));
+      return new Page(events, ResponseSize.estimateBytes(response), null);
+    }
     for (CommittedRecords range : ((Response.Records) response).ranges()) {
       events.add(
           new TailEvent.Records(
@@ -227,7 +235,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       getCursors().forEach(cursor -> cursor.onWithdrawn(event));
     } else if (change instanceof StreamChange.Ended ended) {
       stagedCounts.clear();
-      end = new TailEvent.End(stream, ended.offset(), ended.reason());
+      end = new TailEvent.End(stream, ended.offset(), ended.reason(), ended.next());
       updateCharge();
       getCursors().forEach(TailCursor::advance);
     } else {
@@ -279,7 +287,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     snapshotCount++;
     nextOffset = info == null ? 0 : info.nextOffset();
     String endReason = info == null ? null : info.endReason();
-    end = endReason == null ? null : new TailEvent.End(stream, nextOffset, endReason);
+    end =
+        info == null || endReason == null
+            ? null
+            : new TailEvent.End(stream, nextOffset, endReason, info.getNextToRead());
     stagedCounts.clear();
     for (StreamChange.StagedAttempt attempt : change.attempts()) {
       stagedCounts.setCount(attempt.producer(), attempt.epoch(), attempt.recordCount());
@@ -302,7 +313,9 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             info.expiry(),
             /* reference= */ "",
             info.undecidedAttemptCount(),
-            info.idleMs());
+            info.idleMs(),
+            info.next(),
+            /* redirection= */ null);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +36,14 @@ public final class TailCursor implements Cancellable {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final EventLoop loop;
-  private final StreamFeed feed;
+  private final Function<String, StreamFeed> feedProvider;
   private final TailListener listener;
   private final boolean resumed;
   private final DeliveredState delivered;
   private final PageSizer pageSizer = new PageSizer();
+
+  /** The feed of the requested name, until a description shows that the name is an alias. */
+  private StreamFeed feed;
 
   /** Whether the content type that the listener knows is the default one. */
   private boolean hasDefaultContentType = true;
@@ -85,7 +90,8 @@ public final class TailCursor implements Cancellable {
 
   TailCursor(
       EventLoop loop,
-      StreamFeed feed,
+      Function<String, StreamFeed> feedProvider,
+      String stream,
       TailView view,
       TailPosition start,
       boolean resumed,
@@ -93,7 +99,8 @@ public final class TailCursor implements Cancellable {
       long maxDeletedIncarnation,
       TailListener listener) {
     this.loop = loop;
-    this.feed = feed;
+    this.feedProvider = feedProvider;
+    this.feed = feedProvider.apply(stream);
     boolean isProvisional = view == TailView.PROVISIONAL;
     Map<AttemptKey, Long> retainedCounts =
         isProvisional && provisionalCounts != null && start.incarnation() != 0
@@ -106,10 +113,22 @@ public final class TailCursor implements Cancellable {
     this.listener = listener;
   }
 
-  /** Reports that the feed had subscribed before this cursor was created. */
-  void onFeedShared() {
-    mayBeAheadOfFeed = delivered.hasProvisionalRecords();
-    findOmittedAttempts();
+  void joinFeed() {
+    if (feed.hasCursors()) {
+      mayBeAheadOfFeed = delivered.hasProvisionalRecords();
+      findOmittedAttempts();
+    }
+    feed.addCursor(this);
+  }
+
+  /** Follows the generation {@code stream} from now on, whatever its alias means later. */
+  private void pinGeneration(String stream) {
+    feed.removeCursor(this);
+    feed = feedProvider.apply(stream);
+    describedSnapshotCount = 0;
+    outcomesDelivered = false;
+    mayBeAheadOfFeed = false;
+    joinFeed();
   }
 
   /**
@@ -197,7 +216,7 @@ public final class TailCursor implements Cancellable {
     feed.describeStream(
         mayWait
             ? new Query.DescribeAwaited(feed.getStream(), maxDeletedIncarnation)
-            : new Query.Describe(feed.getStream()),
+            : new Query.Describe(feed.getStream(), delivered.getIncarnation()),
         response -> {
           if (generation != descriptionGeneration) {
             return;
@@ -230,7 +249,11 @@ public final class TailCursor implements Cancellable {
         fail(refusal);
         return;
       }
-      bindIncarnation(info, position.resolveOffset(info));
+      boolean isAlias = StreamNames.isPlain(feed.getStream()) && !StreamNames.isPlain(info.name());
+      if (isAlias) {
+        pinGeneration(info.name());
+      }
+      bindIncarnation(info, position.resolveOffset(info), isAlias);
     }
     if (!started) {
       started = true;
@@ -241,8 +264,9 @@ public final class TailCursor implements Cancellable {
     advance();
   }
 
-  private void bindIncarnation(StreamInfo info, long offset) {
-    boolean created = started && delivered.getIncarnation() == 0;
+  private void bindIncarnation(StreamInfo info, long offset, boolean isAlias) {
+    // A generation can take over the incarnation of an empty plain stream.
+    boolean created = started && (delivered.getIncarnation() == 0 || isAlias);
     if (created || !started) {
       hasDefaultContentType = info.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE);
     }
@@ -562,6 +586,9 @@ public final class TailCursor implements Cancellable {
     if (event instanceof TailEvent.Records records
         && records.offset() == delivered.getReadOffset()) {
       deliverCommitted(records);
+    } else if (event instanceof TailEvent.Conversation conversation
+        && conversation.entry().offset() == delivered.getOffset()) {
+      deliverEvent(event);
     } else if (event instanceof TailEvent.Provisional staged
         && delivered.getIncarnation() == feed.getIncarnation()) {
       AttemptKey key = staged.attemptKey();

@@ -1,13 +1,16 @@
 package io.epochstream.client.tail;
 
+import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable event that a reader receives. Readers of one client that are at the same position
  * receive the same instance, so a consumer can cache its encoding by identity.
  */
 public sealed interface TailEvent {
+  /** Returns the stream's name. For a reader of an alias, it includes the generation. */
   String stream();
 
   /** An event that concerns the records of one attempt. */
@@ -28,8 +31,27 @@ public sealed interface TailEvent {
   record Records(String stream, long offset, String producer, Epoch epoch, RecordBatch records)
       implements AttemptEvent {}
 
-  /** The end marker, which is the cursor's last event. */
-  record End(String stream, long offset, String reason) implements TailEvent {}
+  /**
+   * The end marker, which is the cursor's last event.
+   *
+   * @param next the stream that replaces this one, or null. A reader that follows it gets {@link
+   *     Superseded} instead
+   */
+  record End(String stream, long offset, String reason, @Nullable String next)
+      implements TailEvent {
+    public End(String stream, long offset, String reason) {
+      this(stream, offset, reason, null);
+    }
+  }
+
+  /**
+   * A fork has replaced the stream. The consumer must drop all its records, committed ones too.
+   * Those of {@code next} follow from its start.
+   */
+  record Superseded(String stream, String next) implements TailEvent {}
+
+  /** The next entry of a conversation, which has no other events but {@link CaughtUp}. */
+  record Conversation(String stream, ConversationEntry entry) implements TailEvent {}
 
   /** Staged records, which continue those of the attempt that were already delivered. */
   record Provisional(

@@ -79,33 +79,28 @@ public final class TailHub {
       @Nullable Map<AttemptKey, Long> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
-    boolean sharesFeed = feeds.containsKey(key);
-    StreamFeed feed =
-        feeds.computeIfAbsent(
-            key,
-            unused ->
-                new StreamFeed(
-                    loop,
-                    channel,
-                    pageScheduler,
-                    key.stream(),
-                    key.view(),
-                    () -> feeds.remove(key)));
+
     TailCursor cursor =
         new TailCursor(
             loop,
-            feed,
+            stream -> getFeed(new FeedKey(stream, key.view())),
+            key.stream(),
             key.view(),
             start,
             resumed,
             provisionalCounts,
             maxDeletedIncarnation,
             listener);
-    if (sharesFeed) {
-      cursor.onFeedShared();
-    }
-    feed.addCursor(cursor);
+    cursor.joinFeed();
     cursor.describeStream();
     return cursor;
+  }
+
+  private StreamFeed getFeed(FeedKey key) {
+    return feeds.computeIfAbsent(
+        key,
+        unused ->
+            new StreamFeed(
+                loop, channel, pageScheduler, key.stream(), key.view(), () -> feeds.remove(key)));
   }
 }

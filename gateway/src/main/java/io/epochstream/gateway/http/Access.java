@@ -65,7 +65,12 @@ public record Access(Action action, String stream, boolean isPrefix) {
     }
     if (request instanceof Command command) {
       boolean dropsRecords = command instanceof Command.Delete || command instanceof Command.Trim;
-      return new Access(dropsRecords ? Action.ADMIN : Action.WRITE, command.stream());
+      // A fork makes readers drop records, and a redirect sends writers to another name.
+      boolean forks =
+          command instanceof Command.Supersede
+              || command instanceof Command.Seed
+              || command instanceof Command.Redirect;
+      return new Access(dropsRecords || forks ? Action.ADMIN : Action.WRITE, command.stream());
     }
     return new Access(Action.ADMIN, null);
   }

@@ -7,6 +7,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +38,13 @@ final class EventEncoder {
    * Those made since the loop last ran its tasks. Readers that share a page each get all of its
    * events in turn, so {@link #lastEvent} does not cover them.
    */
-  private final IdentityHashMap<TailEvent, byte[]> largeEncodings = new IdentityHashMap<>();
+  private final IdentityHashMap<TailEvent, Encoding> largeEncodings = new IdentityHashMap<>();
+
+  /**
+   * The stream's name in {@link #lastEvent}'s encoding. The readers of a generation and of its
+   * alias share events, but not that name.
+   */
+  private byte[] lastQuotedName = {};
 
   private @Nullable TailEvent lastEvent;
 
@@ -48,6 +55,16 @@ final class EventEncoder {
   private byte @Nullable [] sharedEncoding;
 
   private int lastEventReaderCount;
+
+  private static final class Encoding {
+    final byte[] quotedName;
+    final byte[] bytes;
+
+    Encoding(byte[] quotedName, byte[] bytes) {
+      this.quotedName = quotedName;
+      this.bytes = bytes;
+    }
+  }
 
   EventEncoder(EventLoop loop) {
     this.loop = loop;
@@ -60,10 +77,13 @@ final class EventEncoder {
    */
   @SuppressWarnings("ReferenceEquality") // Cursors share an event by identity.
   void writeEvent(SseWriter writer, TailEvent event, byte[] quotedName, ContentKind kind) {
-    if (event != lastEvent) {
+    if (event != lastEvent || !Arrays.equals(quotedName, lastQuotedName)) {
+      lastEventReaderCount = event == lastEvent ? lastEventReaderCount : 0;
       lastEvent = event;
-      lastEventReaderCount = 0;
-      sharedEncoding = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
+      lastQuotedName = quotedName;
+      Encoding large = largeEncodings.isEmpty() ? null : largeEncodings.get(event);
+      sharedEncoding =
+          large != null && Arrays.equals(large.quotedName, quotedName) ? large.bytes : null;
       if (sharedEncoding == null) {
         encodeEvent(event, quotedName, kind);
       }
@@ -94,7 +114,7 @@ final class EventEncoder {
         loop.execute(this::releaseLargeEncodings);
       }
       sharedEncoding = output.removeBytes();
-      largeEncodings.put(event, sharedEncoding);
+      largeEncodings.put(event, new Encoding(quotedName, sharedEncoding));
     }
     if (sizeBytes > MAX_RETAINED_BYTES) {
       output = new JsonOutput(0);
@@ -130,6 +150,14 @@ final class EventEncoder {
       output.writeRaw(encodeEventStart("end")).writeRaw(quotedName);
       writeNumber(OFFSET, end.offset());
       output.writeRaw(encodeFieldStart("reason")).writeString(end.reason());
+      if (end.next() != null) {
+        output.writeRaw(encodeFieldStart("next")).writeString(end.next());
+      }
+    } else if (event instanceof TailEvent.Conversation conversation) {
+      output
+          .writeRaw(encodeEventStart(ConversationFormat.getType(conversation.entry())))
+          .writeRaw(quotedName);
+      ConversationFormat.writeFields(output, conversation.entry(), kind);
     } else if (event instanceof TailEvent.CaughtUp caughtUp) {
       output.writeRaw(encodeEventStart("caught-up")).writeRaw(quotedName);
       writeNumber(OFFSET, caughtUp.offset());

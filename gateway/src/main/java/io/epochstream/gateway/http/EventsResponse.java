@@ -15,6 +15,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,6 +47,7 @@ final class EventsResponse {
   private final int unchargedBytesPerStream;
   private final EventId eventId;
   private final TailView view;
+  private final boolean followsConversations;
   private final boolean reportsCaughtUp;
   private final boolean reportsContentType;
   private final List<TailCursor> cursors = new ArrayList<>(1);
@@ -67,11 +69,21 @@ final class EventsResponse {
     this.encoder = encoder;
     this.streams = parseStreams(exchange);
     this.unchargedBytesPerStream = TailRegistry.computeUnchargedBytes(streams.size());
-    this.eventId = new EventId(streams);
+    followsConversations =
+        request.getChoiceParameter("conversation", "true", "false").equals("true");
+    this.eventId =
+        new EventId(
+            followsConversations
+                ? streams.stream().map(TextValues::toConversation).toList()
+                : streams);
     this.view =
         request.getChoiceParameter("view", "committed", "provisional").equals("provisional")
             ? TailView.PROVISIONAL
             : TailView.COMMITTED;
+    if (followsConversations && view == TailView.PROVISIONAL) {
+      throw RefusalException.invalidRequest(
+          "view is provisional, but a conversation has only the committed view");
+    }
     this.reportsCaughtUp = request.getChoiceParameter("caughtUp", "true", "false").equals("true");
     this.reportsContentType =
         request.getChoiceParameter("contentType", "true", "false").equals("true");
@@ -144,7 +156,10 @@ final class EventsResponse {
         eventId.setEntry(index, entry.position(), true);
         continue;
       }
-      String stream = streams.get(index);
+      String stream =
+          followsConversations
+              ? StreamNames.getConversation(streams.get(index))
+              : streams.get(index);
       TailCursor cursor =
           tails.openCursor(
               exchange,
@@ -239,6 +254,7 @@ final class EventsResponse {
     private final byte[] quotedName;
     private ContentKind kind = ContentKind.JSON;
     private @Nullable String unreportedContentType;
+    private String unreportedGeneration = "";
     private long chargedBytes;
 
     StreamListener(int streamIndex, int cursorIndex) {
@@ -269,6 +285,7 @@ final class EventsResponse {
     public void onCreated(StreamInfo stream) {
       kind = ContentKind.of(stream.contentType());
       unreportedContentType = reportsContentType ? stream.contentType() : null;
+      unreportedGeneration = stream.getGeneration();
       updateEventId(/* ended= */ false);
       if (!tryUpdateCharge()) {
         sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
@@ -294,8 +311,13 @@ final class EventsResponse {
         sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
         return;
       }
-      if (unreportedContentType != null && event instanceof TailEvent.AttemptEvent) {
-        writeContentType(unreportedContentType);
+      if (!unreportedGeneration.isEmpty()) {
+        writeProperty("generation", "generation", unreportedGeneration);
+        unreportedGeneration = "";
+      }
+      if (unreportedContentType != null
+          && (event instanceof TailEvent.AttemptEvent || event instanceof TailEvent.Conversation)) {
+        writeProperty("content-type", "contentType", unreportedContentType);
         unreportedContentType = null;
       }
       encoder.writeEvent(writer, event, quotedName, kind);
@@ -315,11 +337,12 @@ final class EventsResponse {
       }
     }
 
-    private void writeContentType(String contentType) {
-      writer.writeText("event: content-type\ndata: {\"stream\":");
+    /** Its id is that of the previous event, because the cursor has passed the one that follows. */
+    private void writeProperty(String eventName, String field, String value) {
+      writer.writeText("event: " + eventName + "\ndata: {\"stream\":");
       writer.writeBytes(quotedName);
-      writer.writeText(",\"contentType\":");
-      writer.writeBytes(JsonReplies.serialize(contentType));
+      writer.writeText(",\"" + field + "\":");
+      writer.writeBytes(JsonReplies.serialize(value));
       writer.writeText("}\n");
       writeId();
     }

@@ -101,6 +101,11 @@ public final class HttpGateway {
     putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
     putRoute(HttpMethod.POST, "/v1/streams/close", AdminEndpoint::closeStream);
     putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
+    putRoute(HttpMethod.GET, "/v1/streams/commits", GenerationEndpoint::listCommits);
+    putRoute(HttpMethod.GET, "/v1/streams/conversation", GenerationEndpoint::readConversation);
+    putRoute(HttpMethod.POST, "/v1/streams/supersede", GenerationEndpoint::supersedeStream);
+    putRoute(HttpMethod.POST, "/v1/streams/seed", GenerationEndpoint::seedStream);
+    putRoute(HttpMethod.POST, "/v1/streams/redirect", GenerationEndpoint::redirectStream);
     putRoute(
         HttpMethod.GET,
         "/v1/events",

@@ -33,6 +33,8 @@ final class JsonBody {
   /** Bounds the values outside records, each of which becomes an object. */
   private static final int MAX_SCALAR_COUNT = 1 << 18;
 
+  private static final List<String> RANGE_FIELD_NAMES =
+      List.of("stream", "incarnation", "fromOffset", "toOffset");
   private static final int MAX_LONG_DIGITS = 18;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -160,6 +162,9 @@ final class JsonBody {
       } else if (name.equals("operations") && isRoot) {
         operations =
             readArray(name, MAX_OPERATION_COUNT, json -> json.readObject(fieldNames, false));
+      } else if (name.equals("ranges") && isRoot) {
+        operations =
+            readArray(name, MAX_SCALAR_COUNT, json -> json.readObject(RANGE_FIELD_NAMES, false));
       } else {
         value = new ArrayNode(NODES, readArray(name, MAX_SCALAR_COUNT, JsonBody::readScalar));
       }

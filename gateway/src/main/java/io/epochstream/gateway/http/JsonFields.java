@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Utf8;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,15 +17,17 @@ import org.jspecify.annotations.Nullable;
 final class JsonFields {
   private final Map<String, JsonNode> values;
   private final @Nullable RecordBatch records;
-  private final @Nullable List<JsonFields> operations;
+
+  /** The elements of {@code operations} or {@code ranges}. No request has both. */
+  private final @Nullable List<JsonFields> objects;
 
   JsonFields(
       Map<String, JsonNode> values,
       @Nullable RecordBatch records,
-      @Nullable List<JsonFields> operations) {
+      @Nullable List<JsonFields> objects) {
     this.values = values;
     this.records = records;
-    this.operations = operations;
+    this.objects = objects;
   }
 
   String getString(String name) {
@@ -60,6 +63,29 @@ final class JsonFields {
     return List.of(integers);
   }
 
+  /** Returns an empty list if the field is missing. */
+  List<String> getStrings(String name) {
+    String expected = "an array of strings";
+    List<String> strings = new ArrayList<>();
+    if (hasField(name)) {
+      for (JsonNode element : getValue(name, expected, JsonNode::isArray)) {
+        if (!element.isTextual()) {
+          throw createTypeRefusal(name, expected);
+        }
+        strings.add(checkWellFormed(name, element.textValue()));
+      }
+    }
+    return strings;
+  }
+
+  /** Returns an empty list if the field is missing. */
+  List<JsonFields> getRanges() {
+    if (hasField("ranges")) {
+      throw createTypeRefusal("ranges", "an array of objects");
+    }
+    return objects == null ? List.of() : objects;
+  }
+
   boolean hasRecords() {
     return records != null;
   }
@@ -73,10 +99,10 @@ final class JsonFields {
   }
 
   List<JsonFields> getOperations() {
-    if (operations == null) {
+    if (objects == null) {
       throw createTypeRefusal("operations", "an array of objects");
     }
-    return operations;
+    return objects;
   }
 
   boolean hasField(String name) {

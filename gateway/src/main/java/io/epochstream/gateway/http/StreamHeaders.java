@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import com.google.common.net.UrlEscapers;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.StreamInfo;
@@ -14,6 +15,8 @@ final class StreamHeaders {
   static final String CLOSED = "Stream-Closed";
   static final String CLOSE_REASON = "Stream-Close-Reason";
   static final String INCARNATION = "Stream-Incarnation";
+  static final String GENERATION = "Stream-Generation";
+  static final String NEXT = "Stream-Next";
   static final String CURSOR = "Stream-Cursor";
   static final String SEQUENCE = "Stream-Seq";
   static final String TTL = "Stream-TTL";
@@ -37,6 +40,13 @@ final class StreamHeaders {
 
   static void setPosition(HttpHeaders headers, StreamInfo stream, long nextOffset, boolean closed) {
     headers.set(NEXT_OFFSET, TextValues.formatOffset(stream.incarnation(), nextOffset));
+    if (!stream.getGeneration().isEmpty()) {
+      headers.set(GENERATION, UrlEscapers.urlPathSegmentEscaper().escape(stream.getGeneration()));
+    }
+    String next = stream.getNextToRead();
+    if (closed && next != null) {
+      headers.set(NEXT, UrlEscapers.urlPathSegmentEscaper().escape(next));
+    }
     if (closed) {
       headers.set(CLOSED, "true");
     }

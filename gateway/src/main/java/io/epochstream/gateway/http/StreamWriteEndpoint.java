@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Strings;
+import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
@@ -105,11 +106,33 @@ final class StreamWriteEndpoint {
   }
 
   static void deleteStream(HttpExchange exchange) {
+    if (!exchange.getRequest().getChoiceParameter("generations", "all").isEmpty()) {
+      deleteGenerations(exchange);
+      return;
+    }
     exchange.forwardRequest(
         new Command.Delete(
             StreamHeaders.getStreamName(exchange), parseIncarnation(exchange.getRequest())),
         Response.Done.class,
         done -> exchange.sendEmpty(204));
+  }
+
+  private static void deleteGenerations(HttpExchange exchange) {
+    if (exchange.getRequest().getHeader(StreamHeaders.INCARNATION) != null) {
+      throw RefusalException.invalidRequest(
+          "%s and generations=all are both set; remove one of them", StreamHeaders.INCARNATION);
+    }
+    new GenerationDeleter(
+            exchange::forwardRequest,
+            StreamHeaders.getStreamName(exchange),
+            response -> {
+              if (response instanceof Response.Refused refusal) {
+                exchange.sendRefusal(refusal);
+              } else {
+                exchange.sendEmpty(204);
+              }
+            })
+        .start();
   }
 
   private static void closeStream(HttpExchange exchange, Command.Close close) {

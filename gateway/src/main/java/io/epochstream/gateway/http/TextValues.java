@@ -5,6 +5,7 @@ import com.google.common.base.Utf8;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.StreamNames;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +73,24 @@ final class TextValues {
     if (name == null || name.isEmpty()) {
       throw RefusalException.invalidRequest("the stream name is missing or empty");
     }
+    if (StreamNames.isConversation(name)) {
+      throw RefusalException.invalidRequest(
+          "the stream name ends with U+001F, expected a generation after it");
+    }
     int size = Utf8.encodedLength(name);
     if (size > limits.maxNameBytes()) {
       throw RefusalException.limitExceeded(
           "the stream name has %d bytes, the limit is %d", size, limits.maxNameBytes());
     }
     return name;
+  }
+
+  /** Returns the conversation of the plain name {@code name}. */
+  static String toConversation(String name) {
+    if (!StreamNames.isPlain(name)) {
+      throw RefusalException.invalidRequest(
+          "stream is \"%s\", but a conversation needs a name without a generation", name);
+    }
+    return StreamNames.getConversation(name);
   }
 }

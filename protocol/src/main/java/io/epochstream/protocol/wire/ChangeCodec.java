@@ -12,6 +12,7 @@ import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 
+import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.StreamChange;
@@ -60,6 +61,7 @@ final class ChangeCodec {
       output.writeByte(ENDED);
       writeVarLong(output, ended.offset());
       writeString(output, ended.reason());
+      writeOptional(output, ended.next(), Fields::writeString);
     } else {
       throw new IllegalArgumentException("no encoding for " + change);
     }
@@ -84,7 +86,9 @@ final class ChangeCodec {
               readOptional(input, ValueCodec::readStreamInfo),
               readList(input, ChangeCodec::readStagedAttempt),
               tag == SNAPSHOT ? 0 : readVarLong(input));
-      case ENDED -> new StreamChange.Ended(readVarLong(input), readString(input));
+      case ENDED ->
+          new StreamChange.Ended(
+              readVarLong(input), readString(input), readOptional(input, Fields::readString));
       default -> throw new MalformedDataException("unknown change tag " + tag);
     };
   }

@@ -15,8 +15,8 @@ import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeStreamInfo;
 
-import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.RecordBatch;
@@ -41,8 +41,14 @@ public final class ResponseCodec {
   private static final int ABSENT = 14;
   private static final int COMMIT_PAGE = 20;
   private static final int SUPERSEDED = 21;
+  private static final int CONVERSATION_PAGE = 22;
   private static final int NOTIFIED = 30;
   private static final int RESOLVER_REQUESTS = 31;
+
+  // The tags of a ConversationEntry.
+  private static final int RECORDS_ENTRY = 1;
+  private static final int FORK_ENTRY = 2;
+  private static final int OMITTED_ENTRY = 3;
 
   private ResponseCodec() {}
 
@@ -83,7 +89,11 @@ public final class ResponseCodec {
     } else if (response instanceof Response.CommitPage page) {
       output.writeByte(COMMIT_PAGE);
       writeStreamInfo(output, page.stream());
-      writeList(output, page.commits(), ResponseCodec::writeCommit);
+      writeList(output, page.commits(), ValueCodec::writeCommitInfo);
+    } else if (response instanceof Response.ConversationPage page) {
+      output.writeByte(CONVERSATION_PAGE);
+      writeStreamInfo(output, page.stream());
+      writeList(output, page.entries(), ResponseCodec::writeEntry);
     } else if (response instanceof Response.Superseded superseded) {
       output.writeByte(SUPERSEDED);
       writeString(output, superseded.next());
@@ -155,7 +165,10 @@ public final class ResponseCodec {
               readOptional(input, ValueCodec::readAttemptId));
       case COMMIT_PAGE ->
           new Response.CommitPage(
-              readStreamInfo(input), readList(input, ResponseCodec::readCommit));
+              readStreamInfo(input), readList(input, ValueCodec::readCommitInfo));
+      case CONVERSATION_PAGE ->
+          new Response.ConversationPage(
+              readStreamInfo(input), readList(input, ResponseCodec::readEntry));
       case SUPERSEDED ->
           new Response.Superseded(
               readString(input), readOptional(input, ValueCodec::readStreamInfo));
@@ -175,21 +188,36 @@ public final class ResponseCodec {
         readVarLong(input), readString(input), readEpoch(input), RecordBatch.readFrom(input));
   }
 
-  private static void writeCommit(ByteBuf output, CommitInfo commit) {
-    writeVarLong(output, commit.offset());
-    writeVarLong(output, commit.recordCount());
-    writeString(output, commit.producer());
-    writeEpoch(output, commit.epoch());
-    writeVarLong(output, commit.committedAtMs());
+  private static void writeEntry(ByteBuf output, ConversationEntry entry) {
+    writeVarLong(output, entry.offset());
+    writeString(output, entry.generation());
+    if (entry instanceof ConversationEntry.Records records) {
+      writeString(output.writeByte(RECORDS_ENTRY), records.producer());
+      writeEpoch(output, records.epoch());
+      records.records().writeTo(output);
+    } else if (entry instanceof ConversationEntry.Fork fork) {
+      writeString(output.writeByte(FORK_ENTRY), fork.next());
+      writeList(output, fork.discarded(), ValueCodec::writeOffsetRange);
+    } else {
+      writeVarLong(
+          output.writeByte(OMITTED_ENTRY), ((ConversationEntry.Omitted) entry).recordCount());
+    }
   }
 
-  private static CommitInfo readCommit(ByteBuf input) {
-    return new CommitInfo(
-        readVarLong(input),
-        readVarLong(input),
-        readString(input),
-        readEpoch(input),
-        readVarLong(input));
+  private static ConversationEntry readEntry(ByteBuf input) {
+    long offset = readVarLong(input);
+    String generation = readString(input);
+    int tag = readVarInt(input);
+    return switch (tag) {
+      case RECORDS_ENTRY ->
+          new ConversationEntry.Records(
+              offset, generation, readString(input), readEpoch(input), RecordBatch.readFrom(input));
+      case FORK_ENTRY ->
+          new ConversationEntry.Fork(
+              offset, generation, readString(input), readList(input, ValueCodec::readOffsetRange));
+      case OMITTED_ENTRY -> new ConversationEntry.Omitted(offset, generation, readVarLong(input));
+      default -> throw new MalformedDataException("unknown conversation entry tag " + tag);
+    };
   }
 
   private static void writeErrorCode(ByteBuf output, ErrorCode code) {

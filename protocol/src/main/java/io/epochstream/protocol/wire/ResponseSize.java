@@ -6,6 +6,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response;
@@ -79,6 +80,15 @@ public final class ResponseSize {
       for (CommittedRecords range : page.ranges()) {
         sizeBytes += ITEM_OVERHEAD_BYTES + page.stream().name().length();
         sizeBytes += range.producer().length() + range.records().getSizeBytes();
+      }
+    } else if (response instanceof Response.ConversationPage page) {
+      for (ConversationEntry entry : page.entries()) {
+        sizeBytes += ITEM_OVERHEAD_BYTES + entry.generation().length();
+        if (entry instanceof ConversationEntry.Records records) {
+          sizeBytes += records.producer().length() + records.records().getSizeBytes();
+        } else if (entry instanceof ConversationEntry.Fork fork) {
+          sizeBytes += (long) ITEM_OVERHEAD_BYTES * fork.discarded().size();
+        }
       }
     } else if (response instanceof Response.CommitPage page) {
       for (CommitInfo commit : page.commits()) {

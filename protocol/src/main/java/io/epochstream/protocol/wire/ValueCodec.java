@@ -13,10 +13,12 @@ import static io.epochstream.protocol.Fields.writeVarLong;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.OffsetRange;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.RoutingTable;
@@ -248,5 +250,33 @@ public final class ValueCodec {
         readVarLong(input),
         readVarLong(input),
         readList(input, Fields::readVarInt));
+  }
+
+  public static void writeCommitInfo(ByteBuf output, CommitInfo commit) {
+    writeVarLong(output, commit.offset());
+    writeVarLong(output, commit.recordCount());
+    writeString(output, commit.producer());
+    writeEpoch(output, commit.epoch());
+    writeVarLong(output, commit.committedAtMs());
+    writeVarLong(output, commit.conversationOffset() + 1);
+  }
+
+  public static CommitInfo readCommitInfo(ByteBuf input) {
+    return new CommitInfo(
+        readVarLong(input),
+        readVarLong(input),
+        readString(input),
+        readEpoch(input),
+        readVarLong(input),
+        readVarLong(input) - 1);
+  }
+
+  public static void writeOffsetRange(ByteBuf output, OffsetRange range) {
+    writeVarLong(output, range.fromOffset());
+    writeVarLong(output, range.toOffset());
+  }
+
+  public static OffsetRange readOffsetRange(ByteBuf input) {
+    return new OffsetRange(readVarLong(input), readVarLong(input));
   }
 }

@@ -1,6 +1,7 @@
 package io.epochstream.protocol.wire;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.RecordBatch;
@@ -69,7 +70,11 @@ final class RandomValues {
       return drawElement(rawType.getEnumConstants());
     }
     return rawType.isSealed()
-        ? createObject(drawElement(rawType.getPermittedSubclasses()))
+        ? createObject(
+            drawElement(
+                Arrays.stream(rawType.getPermittedSubclasses())
+                    .filter(subtype -> subtype != Command.Internal.class)
+                    .toArray(Class<?>[]::new)))
         : createRecord(rawType);
   }
 

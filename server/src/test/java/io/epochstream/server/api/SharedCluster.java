@@ -1,6 +1,7 @@
 package io.epochstream.server.api;
 
 import com.google.common.io.MoreFiles;
+import io.epochstream.client.EpochStreamClient;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,10 @@ final class SharedCluster implements AutoCloseable {
   SharedCluster() throws IOException {
     dataDirectory = Files.createTempDirectory("epochstream-http");
     cluster = EmbeddedCluster.start(dataDirectory, 3);
+  }
+
+  EpochStreamClient createJavaClient() {
+    return EpochStreamClient.builder().url(cluster.getUrls().get(1)).build();
   }
 
   ApiClient createClient(int nodeIndex) {

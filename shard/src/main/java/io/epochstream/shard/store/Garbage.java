@@ -25,7 +25,9 @@ public record Garbage(StreamId stream, Type type, long from, long to) {
      */
     FOREIGN_DEADLINES(5),
     /** After a split: the child has yet to write their replacements, from hash {@code from}. */
-    MISSING_DEADLINES(6);
+    MISSING_DEADLINES(6),
+    /** A deleted incarnation whose idle producers stay. */
+    RECORDS(7);
 
     private final int id;
 

@@ -110,7 +110,9 @@ public final class Listings {
 
     @Override
     public void addStreamItems(long hash, StreamState stream, ListingScan<StreamInfo> scan) {
-      if (!stream.exists() || !ReservedNames.isListed(stream.getName(), query.prefix())) {
+      if (!stream.exists()
+          || StreamNames.isConversation(stream.getName())
+          || !ReservedNames.isListed(stream.getName(), query.prefix())) {
         return;
       }
       StreamInfo info = stream.getInfo(nowMs);

@@ -66,12 +66,17 @@ public final class ReclaimPass {
         startDeadlineStep().addMissingRows(garbage);
         addedDeadlines = true;
       }
+      case RECORDS -> deleteRecords(stream);
       case INCARNATION -> {
         deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
-        deleteRange(RowKind.COMMIT.getStreamRange(stream));
-        deleteRange(RowKind.CHUNK.getStreamRange(stream));
+        deleteRecords(stream);
       }
     }
+  }
+
+  private void deleteRecords(StreamId stream) {
+    deleteRange(RowKind.COMMIT.getStreamRange(stream));
+    deleteRange(RowKind.CHUNK.getStreamRange(stream));
   }
 
   /** Ends the step after this task. A later task would move the cursor past its remainder. */
@@ -92,14 +97,16 @@ public final class ReclaimPass {
     long offset = fromOffset;
     for (int i = 0; i < rows.size() && offset < toOffset; i++) {
       ByteBuf input = Unpooled.EMPTY_BUFFER;
+      int version = 0;
       if (ValueFormat.isLostRow(rows.get(i).value())) {
         // Only the row named its chunks, so they remain until the stream is deleted.
         offset = RowKind.getNumber(rows.get(i).key(), 1);
       } else {
-        input = ValueFormat.openValue(rows.get(i).value());
+        input = Unpooled.wrappedBuffer(rows.get(i).value());
+        version = ValueFormat.readCommitRowVersion(input);
       }
       while (input.isReadable()) {
-        CommitRow commit = CommitRow.readFrom(input);
+        CommitRow commit = CommitRow.readFrom(input, version);
         boolean hasChunks = RecordRows.readRecords(input).recordCount() < commit.recordCount();
         offset = commit.getEndOffset();
         if (commit.offset() < toOffset && hasChunks) {

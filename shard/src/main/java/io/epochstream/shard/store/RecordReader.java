@@ -1,5 +1,6 @@
 package io.epochstream.shard.store;
 
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.storage.KeyValueReader;
@@ -7,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One blocking read of about {@code maxBytes} of records, from the store and from copies of what
@@ -28,6 +30,9 @@ public final class RecordReader {
 
   private final List<CommittedRecords> ranges = new ArrayList<>();
   private long nextOffset;
+
+  /** Takes the commits instead of {@link #ranges} during {@link #listCommits}. */
+  private @Nullable List<CommitInfo> listedCommits;
 
   private final List<RecordRun> attemptParts = new ArrayList<>();
   private long nextSequence;
@@ -60,21 +65,25 @@ public final class RecordReader {
           .getCommitRange(offset)
           .scan(
               reader,
-              (key, value) ->
-                  checkIntact(value)
-                      && countRow(
-                          addCommitRow(
-                              ValueFormat.openValue(value),
-                              BufferedRecords.NONE,
-                              storedEndOffset)));
+              (key, value) -> checkIntact(value) && countRow(addStoredRow(value, storedEndOffset)));
     }
     for (BufferedRow row : bufferedRows) {
       ByteBuf input = row.commits().writeTo(Unpooled.buffer(row.commits().getSizeBytes()));
-      if (!addCommitRow(input, row.firstRecords(), Long.MAX_VALUE)) {
+      if (!addCommitRow(
+          input, ValueFormat.COMMIT_ROW_VERSION, row.firstRecords(), Long.MAX_VALUE)) {
         break;
       }
     }
     return ranges;
+  }
+
+  /** Like {@link #readCommitted}, but returns the whole commits without reading their chunks. */
+  public List<CommitInfo> listCommits(
+      long offset, long storedEndOffset, List<BufferedRow> bufferedRows) {
+    List<CommitInfo> commits = new ArrayList<>();
+    listedCommits = commits;
+    List<CommittedRecords> unused = readCommitted(offset, storedEndOffset, bufferedRows);
+    return commits;
   }
 
   /** Returns whether the read ended at a row that {@link RecordRows#markLostRows} has written. */
@@ -95,12 +104,19 @@ public final class RecordReader {
     return continues && remainingBytes > 0;
   }
 
+  private boolean addStoredRow(byte[] value, long endOffset) {
+    ByteBuf input = Unpooled.wrappedBuffer(value);
+    return addCommitRow(
+        input, ValueFormat.readCommitRowVersion(input), BufferedRecords.NONE, endOffset);
+  }
+
   /** Returns whether the read continues with the next row. */
-  private boolean addCommitRow(ByteBuf input, BufferedRecords firstRecords, long endOffset) {
+  private boolean addCommitRow(
+      ByteBuf input, int version, BufferedRecords firstRecords, long endOffset) {
     for (BufferedRecords earlier = firstRecords;
         input.isReadable();
         earlier = BufferedRecords.NONE) {
-      CommitRow commit = CommitRow.readFrom(input);
+      CommitRow commit = CommitRow.readFrom(input, version);
       RecordRun records = RecordRows.readRecords(input);
       if (commit.getEndOffset() > nextOffset
           && !(addCommit(commit, earlier.appendRecords(records, commit.recordCount()))
@@ -115,6 +131,12 @@ public final class RecordReader {
   private boolean addCommit(CommitRow commit, BufferedRecords buffered) {
     if (commit.offset() > nextOffset || remainingBytes <= 0) {
       return false;
+    }
+    if (listedCommits != null) {
+      listedCommits.add(commit.toInfo());
+      nextOffset = commit.getEndOffset();
+      remainingBytes -= RANGE_OVERHEAD_BYTES + commit.producer().length();
+      return remainingBytes > 0;
     }
     RecordBatch records =
         readAttempt(

@@ -75,7 +75,7 @@ public final class RecordRows {
     return new Mutation.LazyPut(
         Table.CHUNKS,
         stream.getCommitKey(endOffset),
-        output -> commits.writeTo(ValueFormat.startValue(output)));
+        output -> commits.writeTo(output.writeByte(ValueFormat.COMMIT_ROW_VERSION)));
   }
 
   static void addChunks(

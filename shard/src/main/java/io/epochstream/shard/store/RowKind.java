@@ -24,6 +24,8 @@ enum RowKind {
   DEADLINE('D', Table.STATE),
   /** Stream hash, incarnation, garbage type, number: rows that await deletion. */
   GARBAGE('G', Table.STATE),
+  /** Stream hash, incarnation: the name of an existing generation. */
+  GENERATION('I', Table.STATE),
   /** The shard's start hash: its applied index and shard state. */
   SHARD('M', Table.STATE),
   /** Stream hash, incarnation, producer name. An active row of the same producer overrides it. */

@@ -8,6 +8,7 @@ import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Fields;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
@@ -52,7 +53,9 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
     }
     String missing = firstCommand == null ? null : state.findMissingProducer(firstCommand);
     if (missing != null) {
-      state.loadProducer(missing, readIdleProducer(reader, id, missing));
+      state.loadProducer(
+          missing,
+          readIdleProducer(reader, new StreamId(hash, state.getProducersIncarnation()), missing));
     }
     return new StoredStream(state, activeProducers);
   }
@@ -88,6 +91,32 @@ public record StoredStream(StreamState state, List<String> activeProducers) {
   public static byte @Nullable [] readIdleProducer(
       KeyValueReader reader, StreamId stream, String producer) {
     return reader.get(Table.STATE, stream.getProducerKey(RowKind.IDLE_PRODUCER, producer));
+  }
+
+  /** Returns the name of the generation {@code id}, if it exists. Blocks. */
+  public static Optional<String> findGenerationName(KeyValueReader reader, StreamId id) {
+    return Optional.ofNullable(
+            reader.get(Table.STATE, RowKind.GENERATION.createKey(id.hash(), id.incarnation())))
+        .map(row -> Fields.readString(ValueFormat.openValue(row)));
+  }
+
+  /** Reads the names of the streams with {@code hash} that have an undecided attempt. Blocks. */
+  public static List<String> readActiveNames(KeyValueReader reader, long hash) {
+    List<String> names = new ArrayList<>();
+    KeyRange range =
+        new KeyRange(
+            Table.STATE,
+            RowKind.ACTIVE_PRODUCER.createKey(hash),
+            RowKind.ACTIVE_PRODUCER.createKey(hash + 1));
+    for (List<KeyRange.Row> rows = range.readRows(reader, 1);
+        !rows.isEmpty();
+        rows = range.readRows(reader, 1)) {
+      names.add(ActiveProducerRow.decode(rows.get(0).value()).streamName());
+      range =
+          range.startAt(
+              RowKind.ACTIVE_PRODUCER.createKey(hash, RowKind.getNumber(rows.get(0).key(), 0) + 1));
+    }
+    return names;
   }
 
   /** Reads the names of the streams and tombstones with {@code hash}. Blocks. */

@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 
 /** The version byte that starts each value and snapshot page that this package defines. */
 final class ValueFormat {
+  /** Commit rows have their own version. */
+  static final int COMMIT_ROW_VERSION = 3;
+
   private static final byte VERSION = 2;
 
   /** The whole value of a commit row or a chunk whose records a salvage could not restore. */
@@ -33,6 +36,10 @@ final class ValueFormat {
 
   static ByteBuf startValue(ByteBuf output) {
     return output.writeByte(VERSION);
+  }
+
+  static int readCommitRowVersion(ByteBuf input) {
+    return Fields.readFormatVersion(input, "commit row", VERSION, COMMIT_ROW_VERSION);
   }
 
   /** Checks the version of {@code value} and returns its content. */

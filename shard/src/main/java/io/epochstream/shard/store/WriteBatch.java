@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -55,6 +56,18 @@ public final class WriteBatch {
     if (deadlineMs != StreamState.NO_DEADLINE) {
       setRow(new Deadline(deadlineMs, name).getKey(route), value);
     }
+  }
+
+  /**
+   * Indexes the generation {@code name} by its incarnation, or removes the index row if {@code
+   * name} is null.
+   */
+  public void setGeneration(StreamId stream, @Nullable String name) {
+    setRow(
+        RowKind.GENERATION.createKey(stream.hash(), stream.incarnation()),
+        name == null
+            ? null
+            : ValueFormat.encodeValue(name.length(), output -> Fields.writeString(output, name)));
   }
 
   public void putActiveProducer(StreamId stream, String streamName, String producer, byte[] row) {

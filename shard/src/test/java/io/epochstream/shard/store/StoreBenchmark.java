@@ -6,6 +6,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.epochstream.core.ShardState;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.ShardRoute;
@@ -134,7 +135,13 @@ public final class StoreBenchmark {
       }
       CommitRow commit =
           new CommitRow(
-              endOffsets[index], RECORDS_PER_ATTEMPT, number, "", new Epoch(1, number, 1));
+              endOffsets[index],
+              RECORDS_PER_ATTEMPT,
+              number,
+              "",
+              new Epoch(1, number, 1),
+              0,
+              CommitInfo.NO_OFFSET);
       RecordBatch inline = RecordRun.gatherRuns(records.runs());
       ByteBuf row = Unpooled.buffer(inline.getSizeBytes() + 64);
       RecordRows.writeCommitHeader(commit, inline.getRecordCount(), inline.getSizeBytes(), row);

@@ -1,0 +1,273 @@
+package io.epochstream.core;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs, on the leader, the commands that involve several streams of one name.
+ *
+ * <p>The command itself changes only its own stream. The coordinator compares that stream before
+ * and after, and derives the {@link StreamUpdate}s that keep the name's alias and conversation in
+ * step. The log has all of them in one group, which a replica applies at once.
+ *
+ * <p>A generation that has committed last is <em>linked</em>: its own row says where its records
+ * are in the conversation. Its later opens, appends and commits therefore involve no other stream.
+ * See journal/generations.md.
+ */
+public final class GenerationCoordinator {
+  private final ShardState shard;
+  private final StreamStateMachine machine;
+
+  /**
+   * One operation of a group: {@code command} on the stream {@code stream}, or its maintenance if
+   * that is null.
+   */
+  public record Step(String stream, @Nullable Command command) {}
+
+  /**
+   * A command's response, and the operations that have changed the speculative state.
+   *
+   * @param steps in log order. Empty after a refusal or a duplicate
+   */
+  public record Result(Response response, List<Step> steps) {}
+
+  /** {@code machine} runs on the speculative {@code shard}, and has no effects. */
+  public GenerationCoordinator(ShardState shard, StreamStateMachine machine) {
+    this.shard = shard;
+    this.machine = machine;
+  }
+
+  /**
+   * Returns whether {@code command}, or due maintenance if that is null, must run through {@link
+   * #execute}.
+   */
+  public static boolean isInvolved(@Nullable Command command, StreamState stream) {
+    if (command instanceof Command.Open open) {
+      return stream.getNext() != null
+          || stream.header.seedPlan != null
+          || (stream.isGeneration() && mayChangeDirectory(open, stream));
+    }
+    return stream.isGeneration()
+        ? mayChangeDirectory(command, stream)
+        : command instanceof Command.Create && !stream.exists();
+  }
+
+  private static boolean mayChangeDirectory(@Nullable Command command, StreamState stream) {
+    if (command instanceof Command.Open) {
+      return !stream.exists() || stream.header.lineage.startedAtMs() == 0;
+    }
+    if (command instanceof Command.Commit || command instanceof Command.PlainAppend) {
+      return stream.isInConversation() && !stream.isLinked();
+    }
+    if (command == null) {
+      return stream.exists() || stream.getNext() != null;
+    }
+    return command instanceof Command.Create
+        || command instanceof Command.Delete
+        || command instanceof StreamUpdate;
+  }
+
+  /**
+   * Returns whether {@code streams} has all that {@link #execute} needs. Otherwise loads have
+   * started.
+   */
+  public static boolean loadStreams(
+      @Nullable Command command, StreamState stream, StreamLookup streams) {
+    if (command instanceof Command.Open open && stream.getNext() != null) {
+      return OpenRouter.loadStreams(stream, open.seed(), streams);
+    }
+    String plainName = StreamNames.getPlainName(stream.getName());
+    // Both loads start before either is awaited.
+    boolean hasPlain = !mayBecomeAlias(command, stream) || streams.findStream(plainName) != null;
+    StreamState conversation = streams.findStream(StreamNames.getConversation(plainName));
+    if (conversation == null) {
+      return false;
+    }
+    NameDirectory.Position segment = conversation.getDirectory().openSegment();
+    String alias = needsAlias(command, stream) ? conversation.findAliasName() : null;
+    boolean hasSegment =
+        segment == null
+            || !stream.isGeneration()
+            || streams.findStream(StreamNames.pinGeneration(plainName, segment.generation()))
+                != null;
+    return (alias == null || streams.findStream(alias) != null) && hasSegment && hasPlain;
+  }
+
+  private static boolean mayBecomeAlias(@Nullable Command command, StreamState stream) {
+    return !stream.exists()
+        && (command instanceof Command.Open || command instanceof StreamUpdate.BeginSeed);
+  }
+
+  private static boolean needsAlias(@Nullable Command command, StreamState stream) {
+    return !stream.isGeneration() || (command == null && !stream.exists());
+  }
+
+  /**
+   * Runs {@code command}, or due maintenance if that is null. {@link #loadStreams} must have just
+   * succeeded.
+   */
+  public Result execute(
+      @Nullable Command command, StreamState stream, StreamLookup streams, long nowMs) {
+    shard.advanceTime(nowMs);
+    Response response = findResponseWithoutChange(command, stream, streams);
+    if (response != null) {
+      return new Result(response, List.of());
+    }
+    if (!stream.isGeneration() || (command instanceof Command.Open && stream.getNext() != null)) {
+      return executeStep(command, stream);
+    }
+    StreamState conversation = streams.getStream(StreamNames.getConversation(stream.getName()));
+    if (command == null && !stream.exists()) {
+      return executeStep(
+          hasRunningFork(conversation, streams)
+              ? new StreamUpdate.RetainTombstone(stream.getName())
+              : null,
+          stream);
+    }
+    return executeOnGeneration(command, stream, conversation, streams);
+  }
+
+  private @Nullable Response findResponseWithoutChange(
+      @Nullable Command command, StreamState stream, StreamLookup streams) {
+    if (command instanceof Command.Open open) {
+      Response refusal = OpenRouter.findRefusal(open.attempt(), open.seed(), stream, streams);
+      if (refusal != null || stream.exists() || !stream.isGeneration()) {
+        return refusal;
+      }
+      StreamState plain = findAdoptableStream(stream, streams);
+      return plain == null || plain.header.matchesContentType(open.contentType())
+          ? null
+          : Refusals.refuseContentType(plain, open.contentType());
+    }
+    if (command instanceof Command.Create create && !stream.isGeneration()) {
+      // A new plain stream would hide the alias.
+      StreamState alias =
+          findAlias(streams.getStream(StreamNames.getConversation(stream.getName())), streams);
+      return alias == null
+          ? null
+          : PlainWrites.compareConfiguration(create, alias, shard.getTimeMs());
+    }
+    return null;
+  }
+
+  private static @Nullable StreamState findAlias(StreamState conversation, StreamLookup streams) {
+    String name = conversation.findAliasName();
+    StreamState alias = name == null ? null : streams.getStream(name);
+    return alias != null && alias.exists() ? alias : null;
+  }
+
+  /**
+   * The surviving children of a fork still name a superseded generation, and need its {@code next}.
+   */
+  private static boolean hasRunningFork(StreamState conversation, StreamLookup streams) {
+    StreamState alias = findAlias(conversation, streams);
+    return alias != null
+        && !alias.isClosed()
+        && alias.header.lineage.origin() == Lineage.Origin.SEED;
+  }
+
+  /**
+   * Returns the plain stream if a create has only configured it in advance, for the absent {@code
+   * generation}.
+   */
+  private @Nullable StreamState findAdoptableStream(StreamState generation, StreamLookup streams) {
+    StreamState plain = streams.getStream(StreamNames.getPlainName(generation.getName()));
+    return plain.exists()
+            && plain.header.writeMode == StreamHeader.WriteMode.PLAIN
+            && plain.getNextOffset() == 0
+            && !plain.isClosed()
+            && plain.header.keptProducersIncarnation == 0
+            && plain.getProducerRowCount() == 0
+            && plain.getIncarnation() > generation.getDeletedIncarnation()
+            && !shard.mayLackCommits(plain)
+            && mayHaveAlias(generation)
+        ? plain
+        : null;
+  }
+
+  private static boolean mayHaveAlias(StreamState generation) {
+    return !StreamNames.isSideGeneration(generation.getName())
+        && generation.header.lineage.startedAtMs() != Lineage.DISCARDED;
+  }
+
+  private Result executeStep(@Nullable Command command, StreamState stream) {
+    long changeCount = stream.getChangeCount();
+    Response response = StreamStateMachine.DONE;
+    if (command == null) {
+      machine.runMaintenance(stream, shard.getTimeMs());
+    } else {
+      response = machine.executeNewCommand(command, stream, shard.getTimeMs());
+    }
+    return new Result(
+        response,
+        stream.getChangeCount() == changeCount
+            ? List.of()
+            : List.of(new Step(stream.getName(), command)));
+  }
+
+  private Result executeOnGeneration(
+      @Nullable Command command,
+      StreamState stream,
+      StreamState conversation,
+      StreamLookup streams) {
+    DirectoryEdit edit = new DirectoryEdit(stream, conversation, streams);
+    StreamState adopted = null;
+    StreamUpdate.Preset preset = null;
+    if (mayBecomeAlias(command, stream)
+        && mayHaveAlias(stream)
+        && !(command instanceof StreamUpdate.BeginSeed seed && seed.startedAtMs() == 0)) {
+      adopted = findAdoptableStream(stream, streams);
+      if (adopted != null
+          && command instanceof StreamUpdate.BeginSeed seed
+          && !adopted.header.matchesContentType(seed.contentType())) {
+        adopted = null;
+      }
+      preset = createPreset(stream, adopted, conversation.getDirectory().expiry());
+    }
+    // Only a creation reads the preset, so a refusal leaves no trace of it.
+    stream.header.preset = preset;
+    Result result = executeStep(command, stream);
+    stream.header.preset = null;
+    if (result.steps().isEmpty()) {
+      return result;
+    }
+
+    List<Step> steps = new ArrayList<>();
+    if (preset != null) {
+      steps.add(new Step(stream.getName(), preset));
+    }
+    if (adopted != null) {
+      edit.setExpiry(adopted.header.expiry);
+    }
+    edit.finish(command instanceof StreamUpdate.BeginSeed seed ? seed.notice() : null);
+    // No command reads a link, so the replicas can apply it first, and store the commit's
+    // conversation offset.
+    edit.listLinks()
+        .forEach(link -> steps.addAll(executeStep(link, streams.getStream(link.stream())).steps()));
+    steps.addAll(result.steps());
+    if (adopted != null) {
+      steps.addAll(executeStep(new StreamUpdate.Vacate(adopted.getName()), adopted).steps());
+    }
+    StreamUpdate update = edit.findUpdate();
+    if (update != null) {
+      steps.addAll(executeStep(update, conversation).steps());
+    }
+    return new Result(result.response(), steps);
+  }
+
+  private StreamUpdate.@Nullable Preset createPreset(
+      StreamState stream, @Nullable StreamState adopted, Expiry nameExpiry) {
+    if (adopted != null) {
+      return new StreamUpdate.Preset(
+          stream.getName(), adopted.getIncarnation(), adopted.header.expiry);
+    }
+    boolean applies =
+        nameExpiry.ttlMs() != Expiry.UNSET || nameExpiry.expiresAtMs() > shard.getCommitTimeMs();
+    return applies ? new StreamUpdate.Preset(stream.getName(), 0, nameExpiry) : null;
+  }
+}

@@ -1,0 +1,92 @@
+package io.epochstream.core;
+
+import static io.epochstream.protocol.Fields.readVarInt;
+import static io.epochstream.protocol.Fields.readVarLong;
+import static io.epochstream.protocol.Fields.writeVarLong;
+import static io.epochstream.protocol.wire.ValueCodec.readList;
+import static io.epochstream.protocol.wire.ValueCodec.readOptional;
+import static io.epochstream.protocol.wire.ValueCodec.writeList;
+import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
+
+import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.wire.ValueCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a stream relates to the other generations of its name. It outlives a delete, in the
+ * tombstone.
+ *
+ * @param startedAtMs the start time with which the generation competes for the alias, 0 until its
+ *     first open, or {@link #DISCARDED}
+ * @param producerPrefixes the producers of its predecessors that continue in this generation
+ * @param next the successor, or null
+ * @param redirection set if attempts go to {@code next} without a seed
+ */
+record Lineage(
+    Origin origin,
+    long startedAtMs,
+    List<String> producerPrefixes,
+    @Nullable String next,
+    @Nullable Redirection redirection) {
+  /** The start time of a generation that is neither the alias nor part of the conversation. */
+  static final long DISCARDED = -1;
+
+  static final Lineage NONE = new Lineage(Origin.WRITE, 0, List.of(), null, null);
+
+  private static final List<Origin> ORIGINS = List.of(Origin.values());
+  private static final int LINEAGE_BYTES = 40;
+  private static final int STRING_BYTES = 48;
+
+  /** What created the generation. The ordinals are part of the row format. */
+  enum Origin {
+    /** An open or a create. */
+    WRITE,
+    SEED,
+    /** A supersede or a redirect of an absent generation, which only holds {@code next}. */
+    PLACEHOLDER
+  }
+
+  static Lineage ofPlaceholder(String next, @Nullable Redirection redirection) {
+    return new Lineage(Origin.PLACEHOLDER, DISCARDED, List.of(), next, redirection);
+  }
+
+  Lineage withStartTime(long timeMs) {
+    return new Lineage(origin, timeMs, producerPrefixes, next, redirection);
+  }
+
+  Lineage withNext(String stream) {
+    return new Lineage(origin, startedAtMs, producerPrefixes, stream, redirection);
+  }
+
+  boolean continuesProducer(String producer) {
+    return producerPrefixes.stream().anyMatch(producer::startsWith);
+  }
+
+  long estimateBytes() {
+    long sizeBytes = LINEAGE_BYTES + (next == null ? 0 : STRING_BYTES + 2L * next.length());
+    for (int i = 0; i < producerPrefixes.size(); i++) {
+      sizeBytes += STRING_BYTES + 2L * producerPrefixes.get(i).length();
+    }
+    return sizeBytes;
+  }
+
+  void writeTo(ByteBuf output) {
+    output.writeByte(ORIGINS.indexOf(origin));
+    writeVarLong(output, startedAtMs - DISCARDED);
+    writeList(output, producerPrefixes, Fields::writeString);
+    writeOptional(output, next, Fields::writeString);
+    writeOptional(output, redirection, ValueCodec::writeRedirection);
+  }
+
+  static Lineage readFrom(ByteBuf input) {
+    return new Lineage(
+        ORIGINS.get(readVarInt(input)),
+        readVarLong(input) + DISCARDED,
+        readList(input, Fields::readString),
+        readOptional(input, Fields::readString),
+        readOptional(input, ValueCodec::readRedirection));
+  }
+}

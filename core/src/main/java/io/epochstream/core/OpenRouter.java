@@ -1,0 +1,131 @@
+package io.epochstream.core;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.StreamNames;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an open may run on the stream that it names, must wait for a seed, or belongs in
+ * another stream. It changes nothing.
+ */
+public final class OpenRouter {
+  /**
+   * Bounds the loads of one open. A writer passes a longer chain of successors in several opens.
+   */
+  private static final int MAX_CHAIN_LENGTH = 16;
+
+  private OpenRouter() {}
+
+  /**
+   * Returns whether {@code streams} has all that {@link #findRefusal} needs. Otherwise a load has
+   * started.
+   */
+  public static boolean loadStreams(StreamState stream, SeedPolicy seed, StreamLookup streams) {
+    if (stream.getNext() != null) {
+      return findLastSuccessor(stream, streams) != null;
+    }
+    return seed != SeedPolicy.IF_PLAIN
+        || !stream.isUnused()
+        || streams.findStream(StreamNames.getPlainName(stream.getName())) != null;
+  }
+
+  /** Returns the refusal of an open of {@code id}, or null if the stream's own fences decide. */
+  public static @Nullable Refused findRefusal(
+      AttemptId id, SeedPolicy seed, StreamState stream, StreamLookup streams) {
+    if (stream.header.seedPlan != null) {
+      return Refusals.refuseSeeding(stream);
+    }
+    if (stream.getNext() != null) {
+      // The resend of a prepared attempt's pipeline must succeed.
+      return stream.findAttempt(id) != null ? null : refuseSuperseded(id, stream, streams);
+    }
+    return stream.isUnused() && requiresSeed(seed, stream, streams) ? refuseUnseeded(stream) : null;
+  }
+
+  private static boolean requiresSeed(SeedPolicy seed, StreamState stream, StreamLookup streams) {
+    if (seed != SeedPolicy.IF_PLAIN) {
+      return seed == SeedPolicy.REQUIRED;
+    }
+    StreamState plain = streams.getStream(StreamNames.getPlainName(stream.getName()));
+    return plain.exists() ? !plain.header.reference.isEmpty() : plain.header.startThreshold.isSet();
+  }
+
+  private static Refused refuseSuperseded(AttemptId id, StreamState stream, StreamLookup streams) {
+    Redirection redirection = stream.header.lineage.redirection();
+    if (redirection != null) {
+      return redirectAttempt(id, requireNonNull(stream.getNext()), redirection);
+    }
+    if (id.producer().equals(AttemptId.DEFAULT_PRODUCER)) {
+      return Refusals.refuseAttempt(
+          ErrorCode.FENCED, id, "is fenced: '" + stream.getNext() + "' has superseded its stream");
+    }
+    StreamState last = requireNonNull(findLastSuccessor(stream, streams));
+    if (last.isUnused() || last.header.seedPlan != null) {
+      return refuseUnseeded(last);
+    }
+    boolean continues =
+        last.getNext() != null || last.header.lineage.continuesProducer(id.producer());
+    String target = continues ? last.getName() : StreamNames.getSideGeneration(last.getName());
+    return refuseWithTarget(id, new AttemptId(target, id.producer(), id.epoch(), id.writer()));
+  }
+
+  /**
+   * Returns null while a successor loads. A redirected stream ends the chain, because its target
+   * may be on another shard.
+   */
+  private static @Nullable StreamState findLastSuccessor(StreamState stream, StreamLookup streams) {
+    StreamState last = stream;
+    for (int length = 0; last != null && length < MAX_CHAIN_LENGTH; length++) {
+      String next = last.getNext();
+      if (next == null || last.isRedirected()) {
+        break;
+      }
+      last = streams.findStream(next);
+    }
+    return last;
+  }
+
+  private static Refused redirectAttempt(AttemptId id, String target, Redirection redirection) {
+    if (!id.producer().equals(AttemptId.DEFAULT_PRODUCER)) {
+      return refuseWithTarget(
+          id,
+          new AttemptId(
+              target, redirection.producerPrefix() + id.producer(), id.epoch(), id.writer()));
+    }
+    long run = id.epoch().run() + redirection.runOffset();
+    return run > Epoch.MAX_COMPONENT
+        ? Refusals.refuseAttempt(
+            ErrorCode.INVALID_REQUEST,
+            id,
+            "would have the run " + run + " in '" + target + "', above " + Epoch.MAX_COMPONENT)
+        : refuseWithTarget(
+            id,
+            new AttemptId(
+                target,
+                redirection.ownerProducer(),
+                new Epoch(run, id.epoch().task(), id.epoch().attempt()),
+                id.writer()));
+  }
+
+  private static Refused refuseWithTarget(AttemptId id, AttemptId target) {
+    Refused refusal =
+        Refusals.refuseAttempt(
+            ErrorCode.SUPERSEDED, id, "must be opened on the stream '" + target.stream() + "'");
+    return new Refused(refusal.code(), refusal.detail(), List.of(), null, null, target);
+  }
+
+  private static Refused refuseUnseeded(StreamState stream) {
+    return Refusals.refuseStream(
+        ErrorCode.NOT_SEEDED,
+        stream,
+        "waits for its seed; check that a resolver ('epochstream resolver') is running");
+  }
+}

@@ -1,0 +1,72 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
+import java.util.List;
+
+/** The JSON form of a {@link ConversationEntry}, in events and in pages. */
+final class ConversationFormat {
+  private ConversationFormat() {}
+
+  /** Returns the name of the entry's event. */
+  static String getType(ConversationEntry entry) {
+    if (entry instanceof ConversationEntry.Records) {
+      return "records";
+    }
+    return entry instanceof ConversationEntry.Fork ? "superseded" : "omitted";
+  }
+
+  /** Writes the fields of {@code entry}, each after a comma. */
+  static void writeFields(JsonOutput output, ConversationEntry entry, ContentKind kind) {
+    startField(output, "offset").writeNumber(entry.offset());
+    startField(output, "generation").writeString(entry.generation());
+    if (entry instanceof ConversationEntry.Records records) {
+      Epoch epoch = records.epoch();
+      startField(output, "producer").writeString(records.producer());
+      startField(output, "epoch")
+          .writeRaw(JsonReplies.serialize(List.of(epoch.run(), epoch.task(), epoch.attempt())));
+      RecordFormats.writeRecordsField(output, records.records(), kind);
+    } else if (entry instanceof ConversationEntry.Fork fork) {
+      startField(output, "next").writeString(fork.next());
+      startField(output, "discarded")
+          .writeRaw(
+              JsonReplies.serialize(
+                  fork.discarded().stream()
+                      .map(range -> List.of(range.fromOffset(), range.toOffset()))
+                      .toList()));
+    } else {
+      startField(output, "recordCount").writeNumber(entry.getEndOffset() - entry.offset());
+    }
+  }
+
+  static byte[] encodePage(Response.ConversationPage page, long startOffset) {
+    StreamInfo stream = page.stream();
+    JsonOutput output = new JsonOutput(0).writeRaw("{\"entries\":[".getBytes(UTF_8));
+    long nextOffset = startOffset;
+    for (ConversationEntry entry : page.entries()) {
+      if (nextOffset > startOffset) {
+        output.writeAscii(',');
+      }
+      output.writeRaw("{\"type\":".getBytes(UTF_8)).writeString(getType(entry));
+      writeFields(output, entry, ContentKind.of(stream.contentType()));
+      output.writeAscii('}');
+      nextOffset = entry.getEndOffset();
+    }
+    output.writeAscii(']');
+    startField(output, "contentType").writeString(stream.contentType());
+    startField(output, "nextOffset")
+        .writeString(TextValues.formatOffset(stream.incarnation(), nextOffset));
+    startField(output, "upToDate")
+        .writeRaw(JsonReplies.serialize(nextOffset == stream.nextOffset()));
+    return output.writeAscii('}').toByteArray();
+  }
+
+  private static JsonOutput startField(JsonOutput output, String name) {
+    return output.writeRaw((",\"" + name + "\":").getBytes(UTF_8));
+  }
+}

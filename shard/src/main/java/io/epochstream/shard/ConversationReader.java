@@ -1,0 +1,295 @@
+package io.epochstream.shard;
+
+import com.google.common.math.LongMath;
+import io.epochstream.core.ForkNotice;
+import io.epochstream.core.NameDirectory;
+import io.epochstream.core.StreamLookup;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.store.RecordReader;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one query about a conversation.
+ *
+ * <p>A conversation stores no records but its fork notices. Each of its commit rows is a
+ * <em>segment</em>, which refers to consecutive records of one generation. The last segment is in
+ * the {@link NameDirectory}, and grows with its generation.
+ */
+final class ConversationReader {
+  /** Bounds the reads of generations for one page. */
+  private static final int MAX_STEP_COUNT = 64;
+
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /**
+   * A read of a generation cannot stop at the end of a segment, so a short segment asks for this
+   * much per record.
+   */
+  private static final int EXPECTED_RECORD_BYTES = 1024;
+
+  private final AppliedState state;
+  private final RequestSender sender;
+  private final Query.StreamQuery query;
+  private final Consumer<Response> callback;
+
+  private final ArrayDeque<Segment> segments = new ArrayDeque<>();
+  private final List<ConversationEntry> entries = new ArrayList<>();
+  private long offset;
+  private long remainingBytes;
+  private int stepCount;
+
+  /**
+   * The conversation's offsets from {@code offset} to {@code endOffset}. {@code start} is null for
+   * a fork notice.
+   */
+  private record Segment(long offset, long endOffset, NameDirectory.@Nullable Position start) {}
+
+  ConversationReader(
+      AppliedState state,
+      RequestSender sender,
+      Query.StreamQuery query,
+      Consumer<Response> callback) {
+    this.state = state;
+    this.sender = sender;
+    this.query = query;
+    this.callback = callback;
+  }
+
+  /**
+   * Returns the description of an existing conversation with its open segment, or null while that
+   * segment's generation loads.
+   */
+  static @Nullable StreamInfo findInfo(StreamState conversation, StreamLookup streams, long nowMs) {
+    StreamInfo row = conversation.getInfo(nowMs);
+    NameDirectory.Position segment = conversation.getDirectory().openSegment();
+    if (segment == null) {
+      return row;
+    }
+    StreamState generation = streams.findStream(row.name() + segment.generation());
+    return generation == null
+        ? null
+        : new StreamInfo(
+            row.name(),
+            row.incarnation(),
+            row.contentType(),
+            row.firstOffset(),
+            row.nextOffset() + segment.countRecords(generation),
+            false,
+            null,
+            Expiry.NEVER,
+            "",
+            0,
+            Math.min(row.idleMs(), generation.getInfo(nowMs).idleMs()));
+  }
+
+  void start() {
+    if (query instanceof Query.ReadStaged || query instanceof Query.ListCommits) {
+      callback.accept(
+          new Refused(
+              ErrorCode.INVALID_REQUEST,
+              "a conversation has only committed records; name one of its generations"));
+      return;
+    }
+    sender.send(
+        query instanceof Query.Read ? new Query.Describe(query.stream()) : query,
+        response -> {
+          if (response instanceof Response.Described) {
+            runWhenLoaded(this::tryAnswer);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  private boolean tryAnswer(StreamLookup streams) {
+    StreamState conversation = streams.findStream(query.stream());
+    if (conversation == null) {
+      return false;
+    }
+    if (!conversation.exists()) {
+      callback.accept(
+          new Refused(
+              ErrorCode.STREAM_NOT_FOUND,
+              "the conversation of \"%s\" has no generation left"
+                  .formatted(StreamNames.getPlainName(query.stream()))));
+      return true;
+    }
+    StreamInfo info = findInfo(conversation, streams, state.clock.getTimeMs());
+    if (info != null && query instanceof Query.Read read) {
+      startRead(
+          read,
+          info,
+          new Segment(
+              conversation.getNextOffset(),
+              info.nextOffset(),
+              conversation.getDirectory().openSegment()));
+    } else if (info != null) {
+      callback.accept(new Response.Described(info));
+    }
+    return info != null;
+  }
+
+  private void startRead(Query.Read read, StreamInfo info, Segment openSegment) {
+    boolean isReplaced = read.incarnation() != 0 && read.incarnation() != info.incarnation();
+    if (isReplaced || read.offset() > info.nextOffset()) {
+      String detail =
+          "the conversation has incarnation %d and ends at offset %d, but the read has incarnation %d and offset %d"
+              .formatted(info.incarnation(), info.nextOffset(), read.incarnation(), read.offset());
+      callback.accept(
+          new Refused(
+              isReplaced ? ErrorCode.STREAM_REPLACED : ErrorCode.INVALID_REQUEST,
+              detail,
+              List.of(),
+              info,
+              null));
+      return;
+    }
+    offset = read.offset();
+    remainingBytes = Math.max(1, Math.min(read.maxBytes(), MAX_PAGE_BYTES));
+    if (offset >= openSegment.offset()) {
+      segments.add(openSegment);
+      readNextEntries(info);
+      return;
+    }
+    sender.send(
+        new Query.ListCommits(info.name(), info.incarnation(), offset),
+        response -> {
+          if (!(response instanceof Response.CommitPage page)) {
+            callback.accept(response);
+            return;
+          }
+          page.commits().stream()
+              .takeWhile(row -> row.offset() < openSegment.offset())
+              .forEach(
+                  row ->
+                      segments.add(
+                          new Segment(
+                              row.offset(),
+                              row.getEndOffset(),
+                              NameDirectory.Position.ofSegmentRow(row))));
+          if (segments.getLast().endOffset() == openSegment.offset()) {
+            segments.add(openSegment);
+          }
+          readNextEntries(info);
+        });
+  }
+
+  private void readNextEntries(StreamInfo info) {
+    while (!segments.isEmpty() && segments.element().endOffset() <= offset) {
+      segments.remove();
+    }
+    if (segments.isEmpty() || remainingBytes <= 0 || ++stepCount > MAX_STEP_COUNT) {
+      callback.accept(new Response.ConversationPage(info, List.copyOf(entries)));
+      return;
+    }
+    Segment segment = segments.element();
+    NameDirectory.Position start = segment.start();
+    if (start == null) {
+      sendRead(
+          info,
+          new Query.Read(info.name(), info.incarnation(), offset, 1, /* live= */ true),
+          range -> addNotice(range.records().toList().get(0)));
+    } else {
+      runWhenLoaded(
+          streams -> {
+            StreamState generation = streams.findStream(info.name() + start.generation());
+            if (generation != null) {
+              readSegment(info, segment, start, generation);
+            }
+            return generation != null;
+          });
+    }
+  }
+
+  private void readSegment(
+      StreamInfo info, Segment segment, NameDirectory.Position start, StreamState generation) {
+    long generationOffset = start.offset() + offset - segment.offset();
+    long recordCount = segment.endOffset() - offset;
+    boolean isReadable =
+        generation.getStorageIncarnation() == start.incarnation()
+            && ContentKind.getMediaType(generation.getInfo(0).contentType())
+                .equals(ContentKind.getMediaType(info.contentType()));
+    long omittedCount =
+        isReadable
+            ? Math.min(recordCount, generation.getFirstOffset() - generationOffset)
+            : recordCount;
+    if (omittedCount > 0) {
+      addEntry(new ConversationEntry.Omitted(offset, start.generation(), omittedCount), 0);
+      readNextEntries(info);
+      return;
+    }
+    // The records are applied, so a live read needs no barrier. It also restarts no TTL.
+    int maxBytes =
+        (int)
+            Math.min(
+                remainingBytes, LongMath.saturatedMultiply(recordCount, EXPECTED_RECORD_BYTES));
+    sendRead(
+        info,
+        new Query.Read(
+            generation.getName(),
+            generation.getIncarnation(),
+            generationOffset,
+            maxBytes,
+            /* live= */ true),
+        range -> {
+          // A segment ends with a commit.
+          if (offset < segment.endOffset()) {
+            addEntry(
+                new ConversationEntry.Records(
+                    offset, start.generation(), range.producer(), range.epoch(), range.records()),
+                range.records().getSizeBytes());
+          }
+        });
+  }
+
+  private void sendRead(StreamInfo info, Query.Read read, Consumer<CommittedRecords> onRange) {
+    sender.send(
+        read,
+        response -> {
+          if (response instanceof Response.Records page) {
+            page.ranges().forEach(onRange);
+            readNextEntries(info);
+          } else if (!read.stream().equals(info.name())
+              && (SeedCopier.isDeleted(response)
+                  || (response instanceof Refused refusal
+                      && refusal.code() == ErrorCode.OFFSET_TRIMMED))) {
+            // The generation's applied state now shows what to omit.
+            readNextEntries(info);
+          } else {
+            callback.accept(
+                entries.isEmpty()
+                    ? response
+                    : new Response.ConversationPage(info, List.copyOf(entries)));
+          }
+        });
+  }
+
+  private void addNotice(byte[] record) {
+    addEntry(ForkNotice.decodeEntry(offset, record), record.length);
+  }
+
+  private void addEntry(ConversationEntry entry, long sizeBytes) {
+    entries.add(entry);
+    offset = entry.getEndOffset();
+    remainingBytes -= sizeBytes + RecordReader.RANGE_OVERHEAD_BYTES;
+  }
+
+  private void runWhenLoaded(Predicate<StreamLookup> task) {
+    state.loader.runWhenLoaded(task, () -> callback.accept(new Response.NotLeader(false)));
+  }
+}

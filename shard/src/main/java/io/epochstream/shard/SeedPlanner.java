@@ -1,0 +1,297 @@
+package io.epochstream.shard;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstream.core.ForkNotice;
+import io.epochstream.core.SeedPlan;
+import io.epochstream.core.StreamLookup;
+import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamUpdate;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one {@link Command.Seed} on the leader. It lists the commits of the predecessor and of the
+ * sources, to find what the conversation loses and what it has already. It logs the result as a
+ * {@link StreamUpdate.BeginSeed}, and then starts a {@link SeedCopier}. Nothing changes before that
+ * entry, so a failure only repeats the work.
+ */
+final class SeedPlanner {
+  private final AppliedState state;
+  private final RequestSender sender;
+  private final Command.Seed seed;
+  private final Consumer<Response> callback;
+
+  /** The streams from the seed's predecessor to its generation. */
+  private final Set<String> chain = new HashSet<>();
+
+  /**
+   * The conversation's offsets of the replaced generation's commits. Each leaves the set once a
+   * part copies it.
+   */
+  private final RangeSet<Long> discardedOffsets = TreeRangeSet.create();
+
+  private final List<SeedPlan.Part> parts = new ArrayList<>();
+
+  /** The last stream of {@link #chain} that was more than a placeholder, or null. */
+  private @Nullable String replacedStream;
+
+  private @Nullable String contentType;
+  private Expiry expiry = Expiry.NEVER;
+  private long firstOffset;
+
+  SeedPlanner(
+      AppliedState state, RequestSender sender, Command.Seed seed, Consumer<Response> callback) {
+    this.state = state;
+    this.sender = sender;
+    this.seed = seed;
+    this.callback = callback;
+  }
+
+  void start() {
+    sender.send(
+        new Query.DescribeAwaited(seed.stream(), Query.DescribeAwaited.ANY),
+        response -> {
+          if (response instanceof Response.Described) {
+            copyRecords();
+          } else if (!(response instanceof Response.Absent absent)) {
+            callback.accept(response);
+          } else if (absent.deletedIncarnation() != 0) {
+            callback.accept(new Response.Done());
+          } else if (seed.predecessor().isEmpty()) {
+            planRange(0);
+          } else {
+            followChain(seed.predecessor());
+          }
+        });
+  }
+
+  private void followChain(String start) {
+    runWhenLoaded(
+        streams -> {
+          StreamState stream = streams.findStream(start);
+          if (stream == null) {
+            return false;
+          }
+          chain.add(start);
+          if (!stream.isUnused() && !stream.isPlaceholder()) {
+            replacedStream = start;
+          }
+          String next = stream.getNext();
+          if (next == null
+              || stream.isRedirected()
+              || next.equals(seed.stream())
+              || chain.contains(next)) {
+            listReplacedCommits();
+          } else {
+            // In a new task, because a chain of cached streams would otherwise deepen the stack.
+            state.context.loop.execute(() -> followChain(next));
+          }
+          return true;
+        });
+  }
+
+  private void listReplacedCommits() {
+    if (replacedStream == null) {
+      planRange(0);
+      return;
+    }
+    listCommits(
+        new SeedRange(replacedStream, 0, 0, Long.MAX_VALUE),
+        page -> {
+          contentType = page.stream().contentType();
+          expiry = page.stream().expiry();
+          page.commits().stream()
+              .filter(commit -> commit.conversationOffset() != CommitInfo.NO_OFFSET)
+              .forEach(commit -> discardedOffsets.add(getConversationRange(commit)));
+        },
+        () -> planRange(0));
+  }
+
+  private void planRange(int index) {
+    if (index == seed.ranges().size()) {
+      beginSeed();
+      return;
+    }
+    SeedRange range = seed.ranges().get(index);
+    listCommits(
+        range,
+        page -> addParts(range, index, page),
+        () -> state.context.loop.execute(() -> planRange(index + 1)));
+  }
+
+  private void addParts(SeedRange range, int rangeIndex, Response.CommitPage page) {
+    if (rangeIndex == 0) {
+      firstOffset = page.stream().firstOffset();
+    }
+    if (contentType == null) {
+      contentType = page.stream().contentType();
+    }
+    for (CommitInfo listed : page.commits()) {
+      if (listed.offset() >= range.toOffset() || range.fromOffset() == range.toOffset()) {
+        break;
+      }
+      CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
+      boolean isInConversation =
+          commit.conversationOffset() != CommitInfo.NO_OFFSET
+              && discardedOffsets.encloses(getConversationRange(commit));
+      if (isInConversation) {
+        discardedOffsets.remove(getConversationRange(commit));
+      }
+      addPart(range, commit, isInConversation);
+    }
+  }
+
+  private void addPart(SeedRange range, CommitInfo commit, boolean isInConversation) {
+    long fromOffset = commit.offset();
+    SeedPlan.Part last = parts.isEmpty() ? null : parts.get(parts.size() - 1);
+    if (last != null
+        && last.isInConversation() == isInConversation
+        && last.range().incarnation() == range.incarnation()
+        && last.range().toOffset() == fromOffset) {
+      fromOffset = parts.remove(parts.size() - 1).range().fromOffset();
+    }
+    parts.add(
+        new SeedPlan.Part(
+            new SeedRange(range.stream(), range.incarnation(), fromOffset, commit.getEndOffset()),
+            isInConversation));
+  }
+
+  private static Range<Long> getConversationRange(CommitInfo commit) {
+    return Range.closedOpen(
+        commit.conversationOffset(), commit.conversationOffset() + commit.recordCount());
+  }
+
+  /**
+   * Passes the pages of {@code range} to {@code onPage}, and then runs {@code onEnd}. A deleted
+   * stream has no page.
+   */
+  private void listCommits(SeedRange range, Consumer<Response.CommitPage> onPage, Runnable onEnd) {
+    listCommits(range, range.fromOffset(), onPage, onEnd);
+  }
+
+  private void listCommits(
+      SeedRange range, long offset, Consumer<Response.CommitPage> onPage, Runnable onEnd) {
+    sender.send(
+        new Query.ListCommits(range.stream(), range.incarnation(), offset),
+        response -> {
+          if (!(response instanceof Response.CommitPage page)) {
+            if (SeedCopier.isDeleted(response)) {
+              onEnd.run();
+            } else {
+              callback.accept(response);
+            }
+            return;
+          }
+          Refused refusal = range.incarnation() == 0 ? null : checkSource(range, page.stream());
+          if (refusal != null) {
+            callback.accept(refusal);
+            return;
+          }
+          onPage.accept(page);
+          long endOffset =
+              page.commits().isEmpty()
+                  ? page.stream().nextOffset()
+                  : page.commits().get(page.commits().size() - 1).getEndOffset();
+          if (endOffset < Math.min(range.toOffset(), page.stream().nextOffset())) {
+            listCommits(range, endOffset, onPage, onEnd);
+          } else {
+            onEnd.run();
+          }
+        });
+  }
+
+  private @Nullable Refused checkSource(SeedRange range, StreamInfo source) {
+    if (range.toOffset() > source.nextOffset()) {
+      return new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "toOffset is %d, but stream \"%s\" ends at offset %d"
+              .formatted(range.toOffset(), source.name(), source.nextOffset()));
+    }
+    boolean hasOtherType =
+        contentType != null
+            && range.fromOffset() < range.toOffset()
+            && !ContentKind.getMediaType(contentType)
+                .equals(ContentKind.getMediaType(source.contentType()));
+    return hasOtherType
+        ? new Refused(
+            ErrorCode.STREAM_CONFLICT,
+            "stream \"%s\" has the content type \"%s\", but the seed has \"%s\""
+                .formatted(source.name(), source.contentType(), contentType))
+        : null;
+  }
+
+  private void beginSeed() {
+    runWhenLoaded(
+        streams -> {
+          StreamState conversation = streams.findStream(StreamNames.getConversation(seed.stream()));
+          if (conversation == null) {
+            return false;
+          }
+          // A fork takes the alias from its predecessor, whatever the engine's clocks say.
+          long startedAtMs =
+              seed.startedAtMs() != 0 && chain.contains(conversation.findAliasName())
+                  ? Math.max(
+                      seed.startedAtMs(), conversation.getDirectory().aliases().startedAtMs())
+                  : seed.startedAtMs();
+          sender.send(
+              new StreamUpdate.BeginSeed(
+                  seed.stream(),
+                  Objects.requireNonNullElse(contentType, seed.contentType()),
+                  expiry,
+                  seed.reference(),
+                  startedAtMs,
+                  seed.producerPrefixes(),
+                  firstOffset,
+                  List.copyOf(parts),
+                  createNotice()),
+              response -> {
+                if (response instanceof Response.Done) {
+                  copyRecords();
+                } else {
+                  callback.accept(response);
+                }
+              });
+          return true;
+        });
+  }
+
+  private @Nullable ForkNotice createNotice() {
+    if (replacedStream == null || StreamNames.isPlain(replacedStream)) {
+      return null;
+    }
+    return new ForkNotice(
+        StreamNames.getGeneration(replacedStream),
+        StreamNames.getGeneration(seed.stream()),
+        discardedOffsets.asRanges().stream()
+            .map(range -> new OffsetRange(range.lowerEndpoint(), range.upperEndpoint()))
+            .toList());
+  }
+
+  private void copyRecords() {
+    new SeedCopier(state, sender, seed.stream(), callback).copyNextPage();
+  }
+
+  private void runWhenLoaded(Predicate<StreamLookup> task) {
+    state.loader.runWhenLoaded(task, () -> callback.accept(new Response.NotLeader(false)));
+  }
+}

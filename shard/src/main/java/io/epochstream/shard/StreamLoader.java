@@ -1,0 +1,126 @@
+package io.epochstream.shard;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
+import io.epochstream.core.StreamLookup;
+import io.epochstream.core.StreamState;
+import io.epochstream.shard.store.StreamId;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Lets a task that needs several streams at once wait for them. The streams that it has asked for
+ * stay in memory until it has run again.
+ */
+final class StreamLoader {
+  private final StreamCache cache;
+  private final ListMultimap<CachedStream, Wait> waitsByStream =
+      MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
+
+  /** The callbacks of the running reads of the generation index. */
+  private final Multiset<Runnable> indexReads = LinkedHashMultiset.create();
+
+  private boolean closed;
+
+  private static final class Wait {
+    final List<CachedStream> streams = new ArrayList<>(3);
+    final Runnable retry;
+    int loadingCount;
+
+    Wait(Runnable retry) {
+      this.retry = retry;
+    }
+  }
+
+  StreamLoader(StreamCache cache) {
+    this.cache = cache;
+  }
+
+  /**
+   * Returns the result of {@code task}, which must be true unless it has asked for a stream that is
+   * not loaded. Then {@code retry} runs once, after those loads or at {@link #close}.
+   *
+   * @param view selects the applied or the speculative state of a loaded stream
+   */
+  boolean tryRun(
+      Function<CachedStream, StreamState> view, Predicate<StreamLookup> task, Runnable retry) {
+    Wait wait = new Wait(retry);
+    boolean hasRun =
+        task.test(
+            name -> {
+              CachedStream stream = cache.getStream(name, null);
+              wait.streams.add(stream);
+              return stream.state == null ? null : view.apply(stream);
+            });
+    if (!hasRun) {
+      for (CachedStream stream : wait.streams) {
+        stream.pinCount++;
+        if (stream.state == null) {
+          wait.loadingCount++;
+          waitsByStream.put(stream, wait);
+        }
+      }
+      checkState(
+          wait.loadingCount > 0,
+          "a task waits although its %s streams are loaded",
+          wait.streams.size());
+    }
+    return hasRun;
+  }
+
+  /**
+   * Runs {@code task} on the applied states until it returns true, or else {@code onClosed} once.
+   */
+  void runWhenLoaded(Predicate<StreamLookup> task, Runnable onClosed) {
+    if (closed) {
+      onClosed.run();
+    } else {
+      boolean unused = tryRun(CachedStream::getState, task, () -> runWhenLoaded(task, onClosed));
+    }
+  }
+
+  /**
+   * Like {@link StreamCache#readGenerationName}, but runs {@code onClosed} instead if the replica's
+   * state closes first.
+   */
+  void readGenerationName(StreamId id, Consumer<Optional<String>> callback, Runnable onClosed) {
+    indexReads.add(onClosed);
+    cache.readGenerationName(
+        id,
+        name -> {
+          indexReads.remove(onClosed);
+          callback.accept(name);
+        });
+  }
+
+  void resumeTasks(CachedStream stream) {
+    if (waitsByStream.isEmpty()) {
+      return;
+    }
+    for (Wait wait : waitsByStream.removeAll(stream)) {
+      if (--wait.loadingCount == 0) {
+        wait.retry.run();
+        wait.streams.forEach(pinned -> pinned.pinCount--);
+      }
+    }
+  }
+
+  void close() {
+    closed = true;
+    Set<Wait> waits = new LinkedHashSet<>(waitsByStream.values());
+    waitsByStream.clear();
+    waits.forEach(wait -> wait.retry.run());
+    List.copyOf(indexReads).forEach(Runnable::run);
+    indexReads.clear();
+  }
+}

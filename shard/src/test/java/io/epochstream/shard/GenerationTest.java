@@ -1,0 +1,328 @@
+package io.epochstream.shard;
+
+import static io.epochstream.shard.TestShard.START_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
+import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamNames;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Aliases, forks and conversations, through a shard's requests. */
+class GenerationTest {
+  private static final String NAME = "chat";
+  private static final String FIRST = StreamNames.pinGeneration(NAME, "run-1");
+  private static final String SECOND = StreamNames.pinGeneration(NAME, "run-2");
+  private static final String THIRD = StreamNames.pinGeneration(NAME, "run-3");
+  private static final String CONVERSATION = StreamNames.getConversation(NAME);
+
+  private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
+
+  @Test
+  void plainNameMeansTheGenerationThatStartedLast() {
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+    write(FIRST, "workflow", 1, START_MS, "first");
+    restartLeader();
+
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(SECOND);
+    assertThat(shard.readStream(NAME, 1024)).containsExactly("second");
+    var page =
+        (Response.Records)
+            shard.call(new Query.Read(NAME, shard.describeStream(FIRST).incarnation(), 0, 1024));
+    assertThat(page.stream().name()).isEqualTo(FIRST);
+    assertThat(shard.listStreams(CONVERSATION, 1)).containsExactly(FIRST, SECOND);
+  }
+
+  @Test
+  void storedPlainStreamKeepsItsNameUntilItIsDeleted() {
+    write(NAME, "workflow", 1, START_MS, "plain");
+    write(FIRST, "workflow", 1, START_MS, "pinned");
+    assertThat(shard.readStream(NAME, 1024)).containsExactly("plain");
+
+    shard.execute(new Command.Delete(NAME, 0));
+
+    assertThat(shard.readStream(NAME, 1024)).containsExactly("pinned");
+  }
+
+  @Test
+  void cleanupByPlainNameSparesALaterRunningExecution() {
+    write(FIRST, "workflow", 1, START_MS, "first");
+    shard.execute(new Command.Close(NAME, 0, "completed"));
+    long firstIncarnation = shard.describeStream(NAME).incarnation();
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+
+    for (Command cleanup :
+        List.of(
+            new Command.Delete(NAME, 0),
+            new Command.Close(NAME, 0, ""),
+            new Command.Trim(NAME, 0, 1))) {
+      assertThat(shard.getErrorCode(cleanup)).isEqualTo(ErrorCode.STREAM_CONFLICT);
+    }
+    shard.execute(new Command.Delete(NAME, firstIncarnation));
+
+    assertThat(shard.listStreams(CONVERSATION, 10)).containsExactly(SECOND);
+    assertThat(shard.readStream(NAME, 1024)).containsExactly("second");
+  }
+
+  @Test
+  void readerThatWaitedGetsTheFirstGenerationThatAppeared() {
+    var absent =
+        (Response.Absent) shard.call(new Query.DescribeAwaited(NAME, Query.DescribeAwaited.ANY));
+    write(FIRST, "workflow", 1, START_MS, "first");
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+    Query awaited = new Query.DescribeAwaited(NAME, absent.deletedIncarnation());
+
+    assertThat(((Response.Described) shard.call(awaited)).stream().name()).isEqualTo(FIRST);
+    shard.execute(new Command.Delete(FIRST, 0));
+    assertThat(shard.getErrorCode(awaited)).isEqualTo(ErrorCode.STREAM_NOT_FOUND);
+  }
+
+  @Test
+  void emptyPlainStreamBecomesTheFirstGenerationAndSetsTheExpiryOfAll() {
+    Expiry expiry = new Expiry(3_600_000, Expiry.UNSET);
+    Command create =
+        new Command.Create(NAME, TestAttempt.CONTENT_TYPE, expiry, RecordBatch.EMPTY, false);
+    shard.execute(create);
+    long incarnation = shard.describeStream(NAME).incarnation();
+    assertThat(
+            shard.getErrorCode(
+                new Command.Open(
+                    new TestAttempt(FIRST, 1, 1).id(),
+                    START_MS,
+                    List.of(),
+                    0,
+                    "application/json",
+                    "")))
+        .isEqualTo(ErrorCode.STREAM_CONFLICT);
+
+    write(FIRST, "workflow", 1, START_MS, "first");
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+
+    assertThat(shard.describeStream(FIRST).incarnation()).isEqualTo(incarnation);
+    assertThat(List.of(shard.describeStream(FIRST).expiry(), shard.describeStream(SECOND).expiry()))
+        .containsOnly(expiry);
+    assertThat(((Response.Written) shard.call(create)).stream().name()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void forkWaitsForItsSeedAndRoutesTheChildren() {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    write(FIRST, "workflow", 2, START_MS, "discarded");
+    TestAttempt prepared = new TestAttempt(FIRST, "child/1/a", 1, 1);
+    TestAttempt unprepared = new TestAttempt(FIRST, "child/2/a", 1, 1);
+    shard.execute(
+        prepared.open(), prepared.append(0, "child"), prepared.prepare(1), unprepared.open());
+    Command survivor = new TestAttempt(FIRST, "child/1/a", 2, 1).open();
+    assertThat(shard.getErrorCode(createOpen(SECOND, SeedPolicy.REQUIRED)))
+        .isEqualTo(ErrorCode.NOT_SEEDED);
+
+    shard.execute(new Command.Supersede(FIRST, SECOND), prepared.open(), prepared.commit());
+    assertThat(shard.getErrorCode(unprepared.append(0, "late"))).isEqualTo(ErrorCode.SUPERSEDED);
+    assertThat(shard.getErrorCode(survivor)).isEqualTo(ErrorCode.NOT_SEEDED);
+    assertThat(((Response.Superseded) shard.call(new Command.Supersede(FIRST, THIRD))).next())
+        .isEqualTo(SECOND);
+    // The engine's clock has gone back.
+    Command seed =
+        createSeed(SECOND, FIRST, START_MS - 5, getRange(FIRST, 0, 1), getRange(FIRST, 2, 3));
+    shard.execute(seed, seed);
+    restartLeader();
+
+    assertThat(shard.describeStream(FIRST).getNextToRead()).isEqualTo(SECOND);
+    assertThat(shard.readStream(NAME, 1024)).containsExactly("kept", "child");
+    assertThat(((Response.CommitPage) shard.call(new Query.ListCommits(SECOND, 0, 0))).commits())
+        .extracting(CommitInfo::producer, CommitInfo::committedAtMs)
+        .containsExactly(tuple("workflow", START_MS), tuple("child/1/a", START_MS));
+    assertThat(getTarget(survivor).stream()).isEqualTo(SECOND);
+    assertThat(getTarget(unprepared.open()).stream())
+        .isEqualTo(StreamNames.getSideGeneration(SECOND));
+    assertThat(shard.getErrorCode(new TestAttempt(FIRST, 9, 1).open())).isEqualTo(ErrorCode.FENCED);
+    shard.execute(createOpen(SECOND, SeedPolicy.REQUIRED));
+  }
+
+  @Test
+  void seedKeepsTheTrimPointAndIsEmptyAfterADelete() {
+    write(FIRST, "workflow", 1, START_MS, "a", "b", "c");
+    SeedRange range = getRange(FIRST, 0, 3);
+    shard.execute(new Command.Trim(FIRST, 0, 2), new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1, range));
+    shard.execute(new Command.Delete(FIRST, 0));
+    shard.execute(createSeed(THIRD, "", START_MS + 2, range));
+
+    assertThat(shard.describeStream(SECOND).firstOffset()).isEqualTo(2);
+    assertThat(shard.readStream(SECOND, 1024)).containsExactly("c");
+    assertThat(shard.describeStream(THIRD).nextOffset()).isZero();
+  }
+
+  @Test
+  void seedOfALargeStreamContinuesAfterAFailover() {
+    String[] records =
+        IntStream.range(0, 40)
+            .mapToObj(index -> index + "x".repeat(100_000))
+            .toArray(String[]::new);
+    write(FIRST, "workflow", 1, START_MS, records);
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    int entryCount = shard.log.size();
+    List<Response> responses =
+        shard.submit(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 40)));
+    shard.runUntil(() -> shard.log.size() > entryCount + 2);
+    shard.electLeader(1);
+
+    assertThat(responses).singleElement().isInstanceOf(Response.NotLeader.class);
+    assertThat(shard.describeStream(SECOND).nextOffset()).isBetween(1L, 39L);
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(FIRST);
+    assertThat(shard.getErrorCode(createOpen(SECOND, SeedPolicy.NONE)))
+        .isEqualTo(ErrorCode.NOT_SEEDED);
+    shard.execute(new Command.Supersede(SECOND, THIRD));
+    assertThat(shard.readStream(NAME, 1 << 20)).containsExactly(records);
+  }
+
+  @Test
+  void invalidSeedChangesNothing() {
+    write(FIRST, "workflow", 1, START_MS, "a");
+
+    assertThat(shard.getErrorCode(createSeed(SECOND, "", START_MS, getRange(FIRST, 0, 2))))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(shard.listStreams(CONVERSATION, 10)).containsExactly(FIRST);
+  }
+
+  @Test
+  void redirectMapsAttemptsEvenAfterItsDelete() {
+    shard.execute(createOpen(NAME, SeedPolicy.NONE));
+    assertThat(shard.getErrorCode(createOpen(FIRST, SeedPolicy.IF_PLAIN)))
+        .isEqualTo(ErrorCode.NOT_SEEDED);
+    shard.execute(createOpen(StreamNames.pinGeneration("other", "run"), SeedPolicy.IF_PLAIN));
+
+    shard.execute(new Command.Redirect(FIRST, "chat~old", new Redirection("owner", "old/", 100)));
+    assertThat(shard.describeStream(FIRST).getNextToRead()).isEqualTo("chat~old");
+    shard.execute(new Command.Delete(FIRST, 0));
+    restartLeader();
+
+    assertThat(getTarget(createOpen(FIRST, SeedPolicy.IF_PLAIN)))
+        .isEqualTo(new AttemptId("chat~old", "owner", new Epoch(101, 9, 1), "writer"));
+    assertThat(getTarget(new TestAttempt(FIRST, "child", 2, 1).open()))
+        .isEqualTo(new AttemptId("chat~old", "old/child", new Epoch(1, 2, 1), "writer"));
+  }
+
+  @Test
+  void conversationOrdersAnswersMessagesAndForks() {
+    writeMessage("m1", "question");
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    writeMessage("m2", "remark");
+    writeMessage("m2", "remark");
+    write(FIRST, "workflow", 2, START_MS, "wrong-1", "wrong-2");
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(FIRST);
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1)));
+    write(SECOND, "workflow", 2, START_MS + 1, "right");
+    write(StreamNames.getSideGeneration(SECOND), "child", 1, START_MS + 2, "discarded child");
+    shard.execute(new Command.Delete(StreamNames.pinGeneration(NAME, "m1"), 0));
+    restartLeader();
+
+    var page = (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, 1 << 20));
+
+    assertThat(page.entries())
+        .containsExactly(
+            new ConversationEntry.Omitted(0, "m1", 1),
+            new ConversationEntry.Records(
+                1, "run-1", "workflow", new Epoch(1, 1, 1), RecordBatch.ofStrings("kept")),
+            new ConversationEntry.Records(
+                2, "m2", "", new Epoch(0, 0, 0), RecordBatch.ofStrings("remark")),
+            new ConversationEntry.Records(
+                3,
+                "run-1",
+                "workflow",
+                new Epoch(1, 2, 1),
+                RecordBatch.ofStrings("wrong-1", "wrong-2")),
+            new ConversationEntry.Fork(5, "run-1", "run-2", List.of(new OffsetRange(3, 5))),
+            new ConversationEntry.Records(
+                6, "run-2", "workflow", new Epoch(1, 2, 1), RecordBatch.ofStrings("right")));
+    assertThat(page.stream().nextOffset()).isEqualTo(7);
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(SECOND);
+  }
+
+  @Test
+  void laterAttemptsOfAGenerationLoadAndWriteNoOtherStream() {
+    write(FIRST, "workflow", 1, START_MS, "a");
+    restartLeader();
+
+    write(FIRST, "workflow", 2, START_MS, "b");
+
+    assertThat(shard.getLeader().replica.getCachedStreamCount()).isEqualTo(1);
+    assertThat(shard.describeStream(CONVERSATION).nextOffset()).isEqualTo(2);
+  }
+
+  private void restartLeader() {
+    shard.writeCheckpoints();
+    shard.crashNode(shard.leaderIndex);
+    shard.runUntilIdle();
+  }
+
+  private void write(
+      String stream, String producer, long task, long startedAtMs, String... records) {
+    TestAttempt attempt = new TestAttempt(stream, producer, task, 1);
+    shard.execute(
+        attempt.open(startedAtMs, 0),
+        attempt.append(0, records),
+        attempt.prepare(records.length),
+        attempt.commit());
+  }
+
+  private void writeMessage(String id, String record) {
+    shard.execute(
+        new Command.Create(
+            StreamNames.pinGeneration(NAME, id),
+            TestAttempt.CONTENT_TYPE,
+            Expiry.NEVER,
+            RecordBatch.ofStrings(record),
+            true));
+  }
+
+  private SeedRange getRange(String stream, long fromOffset, long toOffset) {
+    return new SeedRange(stream, shard.describeStream(stream).incarnation(), fromOffset, toOffset);
+  }
+
+  private AttemptId getTarget(Command open) {
+    var refusal = (Response.Refused) shard.call(open);
+    assertThat(refusal.code()).isEqualTo(ErrorCode.SUPERSEDED);
+    return refusal.next();
+  }
+
+  private static Command createSeed(
+      String stream, String predecessor, long startedAtMs, SeedRange... ranges) {
+    return new Command.Seed(
+        stream,
+        predecessor,
+        List.of(ranges),
+        List.of("child/1/"),
+        TestAttempt.CONTENT_TYPE,
+        "",
+        startedAtMs);
+  }
+
+  private static Command createOpen(String stream, SeedPolicy seed) {
+    return new Command.Open(
+        new TestAttempt(stream, 9, 1).id(),
+        START_MS,
+        List.of(),
+        0,
+        TestAttempt.CONTENT_TYPE,
+        "reference",
+        seed,
+        0);
+  }
+}
