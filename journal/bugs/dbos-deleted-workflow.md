@@ -11,4 +11,7 @@ has that id but not the workflow ends the stream as `unknown`. A step checks its
 checkpoint, so an operator must decide that attempt. Until then the stream gets no end marker. No safe default exists: an abort
 could lose a checkpointed step's records, and a commit could publish a failed attempt's.
 
-**Test.** `dbos.test.js`, with an expected failure for the prepared attempt.
+**Test.** `dbos.test.js`.
+
+**Final fix.** The source answers `lost` for such an attempt. The resolver closes the stream with `outcome-lost` and then aborts the attempt, so
+readers get an end marker that says that records may be missing.

@@ -15,11 +15,16 @@ reply and its `getOutcome` call, and that step then got `OUTCOME_CONFLICT`.
 **Cost.** An execution keeps one number per failed step. If a nested step commits and its workflow ends between the resolver's listing
 and its `getOutcome` call, the resolver sends an abort, which the cluster refuses.
 
-**Open.** An attempt that the 0.2.0 adapter prepared still names its caller's step. If this adapter recovers the workflow and the caller
+**Open at first.** An attempt that the 0.2.0 adapter prepared still names its caller's step. If this adapter recovers the workflow and the caller
 completes without a write, the next step gets `IN_DOUBT` until an operator decides the attempt. The 0.2.0 adapter also returned
 after a lost commit, so the caller's checkpoint fits both outcomes. Resolving earlier runs at the workflow's start would precede that
 checkpoint, but a cluster outage would then delay or fail each recovery outside its steps' retries.
 
-**Test.** `dbos.test.js`, with an expected failure for the open case.
+**Test.** `dbos.test.js`.
 On real processes, 725 random workflows with kills, pauses and an upgrade from the 0.2.0 adapter matched their checkpoints.
 Another 200, with overlapping steps inside plain steps and delayed commits, matched their results.
+
+**Final fix.** [Nested steps are refused](dbos-nested-step.md). An execution also lists the checkpoints at its start. An earlier run's attempt whose
+step was not among them has failed, whatever this execution checkpoints later. It decides those attempts before its first step, so a workflow that
+writes nothing more is covered too. Comparing the checkpoint's start time with the `prepare` was rejected: they come from two clocks, and an error
+would withdraw records. An attempt stays undecided if the cluster is down for the whole recovery, or if 0.2.0 itself checkpointed the caller.

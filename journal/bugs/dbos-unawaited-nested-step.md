@@ -6,7 +6,7 @@ From reading the code, such a step's `close` is ignored, so the stream ends only
 
 **Cause.** A [nested step](dbos-nested-step.md) writes to its caller's attempt, which is sealed when the caller returns.
 
-**Open.** These designs were rejected without an implementation:
+**Open at first.** These designs were rejected without an implementation:
 
 | Design | Problem |
 | --- | --- |
@@ -16,4 +16,6 @@ From reading the code, such a step's `close` is ignored, so the stream ends only
 
 The caller must await the nested step, or the enclosing plain step must start it.
 
-**Test.** An expected failure in `dbos.test.js`.
+**Test.** `dbos.test.js`.
+
+**Final fix.** [Nested steps are refused](dbos-nested-step.md) at their start, with an error that names the alternative.

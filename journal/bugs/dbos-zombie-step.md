@@ -15,5 +15,10 @@ that this one has written to. The number contains Postgres's clock: if that goes
 recovery are fenced, where only the interrupted one was. That stays open: `recoveryAttempts` alone restarts at `resumeWorkflow`, and
 the stream's description does not include its highest run.
 
-**Test.** `dbos.test.js`, with an expected failure for the clock. On real processes, 560 random workflows with nested steps, kills, pauses and a change from the 0.2.0 adapter
+**Test.** `dbos.test.js`. On real processes, 560 random workflows with nested steps, kills, pauses and a change from the 0.2.0 adapter
 matched their checkpoints.
+
+**Final fix.** The reference, now `dbos3`, holds the run, so a stream's description gives its highest one. An execution reads it, checks its
+ownership, and opens task 0 of the next run. A zombie read before its successor did, so it takes at most the same run, and only one of them can open
+that epoch. The loser reads again. After a `dbos2` reference, runs continue above 2^48, which exceeds any time in milliseconds. `dbos.test.js` runs
+both orders of that race.

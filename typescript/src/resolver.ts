@@ -13,7 +13,7 @@ import { awaitCallback } from "./timeout.js";
 
 /** Reports a workflow engine's decisions. A call that throws decides nothing, and is repeated later. */
 export interface OutcomeSource {
-  /** Reads the history of the attempt's own run. A missing history or a foreign reference is `unknown`. */
+  /** Reads the history of the attempt's own run. A foreign reference is `unknown`. */
   getOutcome(attempt: PreparedAttempt): Outcome | Promise<Outcome>;
   /** Returns the end marker's reason once no further run can write to `stream`. */
   getEndReason?(stream: string, reference: string): string | undefined | Promise<string | undefined>;
@@ -69,6 +69,11 @@ export async function runResolver(
     if (isDecided(outcome)) {
       await admin.deliverOutcome(attempt, outcome);
       await closeIfEnded(await admin.describeStream(attempt.stream));
+    } else if (outcome === "lost" && attempt.state === "prepared") {
+      // The close comes first, so that no reader takes the stream for complete.
+      const stream = await admin.describeStream(attempt.stream);
+      await (stream && admin.closeStream(stream, "outcome-lost"));
+      await admin.deliverOutcome(attempt, "failed");
     }
   }
 

@@ -6,8 +6,11 @@ import { waitForResolver } from "./resolver-wait.js";
 /** The producer that owns a stream. */
 export const DEFAULT_PRODUCER = "workflow";
 
-/** `failed` means that the attempt did not complete and never can. `running` and `unknown` decide nothing. */
-export type Outcome = "completed" | "failed" | "running" | "unknown";
+/**
+ * `failed` means that the attempt did not complete and never can. `running` and `unknown` decide nothing. `lost` means
+ * that the engine has deleted the evidence for good, and makes a resolver end the stream with `outcome-lost`.
+ */
+export type Outcome = "completed" | "failed" | "running" | "unknown" | "lost";
 
 /**
  * When an absent generation must wait for the resolver to seed it: `required` always, and `if-plain` if a

@@ -7,7 +7,6 @@ import { DBOSClient } from "@dbos-inc/dbos-sdk";
 import { afterAll, inject, test } from "vitest";
 import { createWorkflowStream, DbosOutcomeSource } from "../examples/dbos/adapter.js";
 import { EpochStreamClient } from "../src/index.js";
-import { expectFailure } from "./support/known-issues.js";
 import { startPostgres } from "./support/postgres.js";
 import { requireProgram } from "./support/programs.js";
 import { followStream } from "./support/transcript.js";
@@ -170,17 +169,20 @@ test.concurrent("a workflow that exceeds maxRecoveryAttempts gets an end marker"
   await reader.expectTranscript("end:failed");
 });
 
-test.concurrent("a nested step writes and closes in its caller's attempt", async (context) => {
-  const { reader, startWorker } = await createFixture(context, "nested");
+test.concurrent("a function that a step calls writes to that step's attempt", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "helperInStep");
   startWorker();
   await reader.expectTranscript("question", "tool 2", "answer", "end:completed");
 });
 
-test.concurrent("a recovery that skips a nested step is not fenced", async (context) => {
-  const { reader, startWorker } = await createFixture(context, "nestedInPlainStep");
-  context.expect(await startWorker("killed", "kill between steps").exited).toBe("SIGKILL");
-  startWorker("recovered");
-  await reader.expectTranscript("tool 1", "recovered 2", "end:completed");
+test.concurrent("runStep outside workflow code throws, and writes nothing", async (context) => {
+  const { reader, startWorker } = await createFixture(context, "nested");
+  const worker = startWorker();
+  await worker.waitForMessage("started");
+  worker.send("resume");
+  const callers = "plain step,sibling,plain step,sibling,own step,other stream's step,callback,unawaited";
+  await reader.expectTranscript("model", callers, "end:completed");
+  context.expect(reader.log).not.toContain("nested");
 });
 
 test.concurrent("a zombie's finally block does not fence its successor", async (context) => {
@@ -242,116 +244,70 @@ test.concurrent(
   },
 );
 
-test.concurrent("a step inside a plain DBOS step commits only with its caller", async (context) => {
-  const { reader, startWorker } = await createFixture(context, "nestedInPlainStep");
-  startWorker("step", "fail first attempt");
-  const transcript = await reader.transcript;
-  await expectFailure("A DBOS step that writes inside a plain step commits once per attempt", () =>
-    context.expect(transcript).toEqual(["tool 2", "step 2", "end:completed"]),
-  );
-});
-
 test.concurrent.for([
-  ["after its sibling has committed", "serialInPlainStep", ["tool 1", "tool 2"]],
-  ["although its sibling fails", "overlappingInPlainStep", ["sibling"]],
-  ["although a parallel step starts during its commit", "delayedCommitInPlainStep", ["record", "record"]],
-  ["while a parallel step requests its outcome", "staleListingInPlainStep", ["tool", "parallel"]],
-])("a plain step's nested step commits %s", async ([, scenario, expectedRecords], context) => {
-  const { reader, startWorker, startResolver } = await createFixture(context, scenario);
-  await startWorker().waitForMessage("returned");
-  startResolver({ sweepIdleThresholdMs: 100 });
-  await reader.expectTranscript(...expectedRecords, "end:completed");
-});
-
-test.concurrent("a plain step's nested step is withdrawn if the recovery omits it", async (context) => {
-  const { reader, startWorker } = await createFixture(context, "optionalInPlainStep");
-  context.expect(await startWorker("killed", "kill before commit").exited).toBe("SIGKILL");
-  await startWorker("recovered").waitForMessage("returned");
-  await context.expect.poll(() => reader.log, { timeout: 10_000 }).toContain("recovered 2");
-  await reader.expectTranscript("recovered 2", "end:completed");
-});
-
-test.concurrent(
-  "a step inside another stream's step joins only a caller of its own stream",
-  async (context) => {
-    const { reader, startWorker, startResolver } = await createFixture(context, "nestedInOtherStream");
-    await startWorker().waitForMessage("returned");
+  ["0.2.0", undefined, ["recovered 2"]],
+  ["0.2.0", "fail first claim", ["recovered 2"]],
+  ["0.2.0", "end without a write", []],
+  ["0.3.0", undefined, ["recovered 2"]],
+])(
+  "a recovery withdraws a nested step of %s, with fault %s",
+  async ([release, fault, expectedRecords], context) => {
+    const { reader, startWorker, startResolver } = await createFixture(context, "releasedNestedStep");
+    context.expect(await startWorker(release).exited).toBe("SIGKILL");
     startResolver({ sweepIdleThresholdMs: 100 });
-    await reader.expectTranscript("tool 1", "tool 2", "question", "tool 1", "tool 2", "end:completed");
+    startWorker("recovered", fault);
+    await reader.expectTranscript(...expectedRecords, "end:completed");
   },
 );
-
-test.concurrent("a recovery withdraws a nested step that has a dbos1 reference", async (context) => {
-  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(
-    context,
-    "optionalInPlainStep",
-  );
-  context.expect(await startWorker("killed", "kill with dbos1 reference").exited).toBe("SIGKILL");
-  startWorker("recovered");
-  startResolver();
-  await context.expect.poll(() => dbos.listWorkflowSteps(stream)).not.toHaveLength(0);
-  const transcript = await Promise.race([reader.transcript, setTimeout(3000)]);
-  await expectFailure("A nested DBOS step that 0.2.0 prepared can block its stream", () =>
-    context.expect(transcript).toEqual(["recovered 2", "end:completed"]),
-  );
-});
 
 test.concurrent("a recovery writes after the Postgres clock has gone back", async (context) => {
-  const { reader, startWorker, startResolver } = await createFixture(context, "serial");
+  const { reader, startWorker } = await createFixture(context, "serial");
   context.expect(await startWorker("killed", "kill before checkpoint").exited).toBe("SIGKILL");
   context.expect(await startWorker("killed", "kill with clock ahead").exited).toBe("SIGKILL");
-  await startWorker("recovered").waitForMessage("returned");
-  startResolver({ sweepIdleThresholdMs: 100 });
-  const transcript = await reader.transcript;
-  await expectFailure("A Postgres clock that goes back fences a DBOS recovery", () =>
-    context.expect(transcript).toEqual(["recovered 1", "recovered 2", "end:completed"]),
-  );
+  startWorker("recovered");
+  await reader.expectTranscript("recovered 1", "recovered 2", "end:completed");
 });
 
-test.concurrent("a workflow that is deleted with a prepared attempt gets an end marker", async (context) => {
-  const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "serial");
-  context.expect(await startWorker("killed", "kill before checkpoint").exited).toBe("SIGKILL");
-  await dbos.deleteWorkflow(stream);
-  startResolver({ sweepIdleThresholdMs: 100 });
-  const transcript = await Promise.race([reader.transcript, setTimeout(3000)]);
-  await expectFailure("A DBOS workflow that is deleted with a prepared attempt gets no end marker", () =>
-    context.expect(transcript).toEqual(["end:unknown"]),
-  );
-});
-
-test.concurrent("a recovery continues if a zombie's nested commit precedes its abort", async (context) => {
-  const { reader, startWorker, startResolver } = await createFixture(context, "optionalInPlainStep");
-  const zombie = startWorker("killed", "pause before checkpoint");
-  await zombie.waitForMessage("prepared");
-  const worker = startWorker("recovered", "delay predecessor outcome");
-  await worker.waitForMessage("decided");
-  zombie.kill("SIGCONT");
-  await reader.waitForCommit("tool");
-  worker.send("resume");
-  await worker.waitForMessage("returned");
-  startResolver({ sweepIdleThresholdMs: 100 });
-  context.expect(await reader.transcript).toEqual(["tool", "recovered 2", "end:completed"]);
-});
-
-test.concurrent.for([
-  ["outside the workflow's async context", "callbackInPlainStep", ["tool"]],
-  ["that arrives just before the next step's abort", "lateCommitInPlainStep", ["tool", "summary"]],
-])(
-  "a workflow continues after a timed-out nested commit %s",
-  async ([, scenario, expectedRecords], context) => {
-    const { reader, startWorker, startResolver } = await createFixture(context, scenario);
-    await startWorker().waitForMessage("returned");
-    startResolver({ sweepIdleThresholdMs: 100 });
-    context.expect(await reader.transcript).toEqual([...expectedRecords, "end:completed"]);
+test.concurrent.for(["zombie", "recovered"])(
+  "a zombie and its successor that claim the same run get distinct ones, if %s opens first",
+  async (firstLabel, context) => {
+    const { reader, startWorker } = await createFixture(context, "blocking");
+    const zombie = startWorker("zombie", "pause before claim");
+    await zombie.waitForMessage("claiming");
+    // A running zombie could dequeue the recovery itself.
+    zombie.kill("SIGSTOP");
+    const recovered = startWorker("recovered", "pause before claim");
+    await recovered.waitForMessage("claiming");
+    zombie.kill("SIGCONT");
+    if (firstLabel === "recovered") {
+      recovered.send("resume");
+      await reader.waitForRecord("recovered 2");
+    }
+    zombie.send("resume");
+    await zombie.waitForMessage("returned");
+    if (firstLabel === "zombie") {
+      recovered.send("resume");
+      await reader.waitForRecord("recovered 2");
+    }
+    recovered.send("resume");
+    await reader.expectTranscript("recovered 1", "recovered 2", "end:completed");
   },
 );
 
-test.concurrent("a nested step commits after its caller has returned", async (context) => {
-  const { reader, startWorker, startResolver } = await createFixture(context, "unawaitedInPlainStep");
-  await startWorker().waitForMessage("returned");
-  startResolver({ sweepIdleThresholdMs: 100 });
-  const transcript = await reader.transcript;
-  await expectFailure("A nested DBOS step that outlives its caller fails", () =>
-    context.expect(transcript).toEqual(["model", "tool", "end:completed"]),
-  );
-});
+test.concurrent.for([
+  ["kill before checkpoint", false],
+  ["kill before commit", false],
+  ["kill before checkpoint", true],
+])(
+  "a workflow that is deleted after %s ends with outcome-lost, isClosed %s",
+  async ([fault, isClosed], context) => {
+    const { dbos, stream, reader, startWorker, startResolver } = await createFixture(context, "serial");
+    context.expect(await startWorker("killed", fault).exited).toBe("SIGKILL");
+    await dbos.deleteWorkflow(stream);
+    if (isClosed) {
+      await client.admin.closeStream(await client.admin.describeStream(stream), "unknown");
+    }
+    startResolver({ sweepIdleThresholdMs: 100 });
+    await reader.expectTranscript("end:outcome-lost");
+  },
+);

@@ -1,7 +1,6 @@
 // Connects DBOS to epochstream. docs/adapting-an-engine.md explains each choice.
 /** @import { DBOSClient, StepConfig } from "@dbos-inc/dbos-sdk" */
-/** @import { AttemptWriter, EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
-import { AsyncLocalStorage } from "node:async_hooks";
+/** @import { Epoch, EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
 import { DBOS } from "@dbos-inc/dbos-sdk";
 import { assertStillOwnsWorkflow } from "@dbos-inc/dbos-sdk/datasource";
 import { EpochStreamError } from "epochstream";
@@ -16,19 +15,13 @@ const END_REASONS = {
   MAX_RECOVERY_ATTEMPTS_EXCEEDED: "failed",
 };
 const CREATION_RETRY_DELAY_MS = 1000;
-const MAX_PREPARE_RETRIES = 16;
 const CONCURRENT_OPEN_CODES = ["FENCED", "STREAM_CLOSED", "WRITER_CONFLICT"];
 /** A step id that never has a checkpoint. */
 const UNUSED_STEP_ID = Number.MAX_SAFE_INTEGER;
+/** Exceeds every run of a `dbos2` reference, which was a time in milliseconds. */
+const MAX_DBOS2_RUN = 2 ** 48;
 /** @type {WeakMap<DBOSClient, string>} */
 const databaseIds = new WeakMap();
-/**
- * The attempts of the enclosing `runStep` calls, by `outputKey`. `DBOS.stepStatus` cannot identify
- * a caller, because sibling calls inside one plain step share it.
- *
- * @type {AsyncLocalStorage<Map<symbol, { write: (record: unknown) => Promise<void>, close: boolean }>>}
- */
-const callerAttempts = new AsyncLocalStorage();
 
 /** Decides attempts from the checkpoints in DBOS's system database. */
 export class DbosOutcomeSource {
@@ -45,10 +38,10 @@ export class DbosOutcomeSource {
    */
   async getOutcome({ reference, writer }) {
     // The status is read first: once a workflow has ended, it adds no checkpoint.
-    const { workflow, stepId } = await this.#findWorkflow(reference);
+    const { workflow, isDeleted, stepId } = await this.#findWorkflow(reference);
     const steps = workflow && (await this.#dbos.listWorkflowSteps(workflow.workflowID));
     if (!workflow || !steps) {
-      return "unknown";
+      return isDeleted ? "lost" : "unknown";
     }
     const checkpoint = steps.find((step) => step.functionID === stepId);
     if (checkpoint === undefined) {
@@ -69,45 +62,45 @@ export class DbosOutcomeSource {
    * @param {string} reference
    */
   async getEndReason(stream, reference) {
-    const { workflow, databaseId } = await this.#findWorkflow(reference);
-    if (workflow) {
-      return END_REASONS[workflow.status];
-    }
-    // An absent workflow was deleted only if the reference names this database.
-    const versions = databaseId ? await this.#dbos.listApplicationVersions() : [];
-    return versions.some(({ versionId }) => versionId === databaseId) ? "unknown" : undefined;
+    const { workflow, isDeleted } = await this.#findWorkflow(reference);
+    return isDeleted ? "unknown" : workflow && END_REASONS[workflow.status];
   }
 
   /** @param {string} reference */
   async #findWorkflow(reference) {
     const { databaseId, stepId, workflowId } = parseReference(reference);
-    return {
-      workflow: workflowId ? await this.#dbos.getWorkflow(workflowId) : undefined,
-      databaseId,
-      stepId,
-    };
+    const workflow = workflowId ? await this.#dbos.getWorkflow(workflowId) : undefined;
+    // An absent workflow was deleted only if the reference names this database.
+    const versions = !workflow && databaseId ? await this.#dbos.listApplicationVersions() : [];
+    return { workflow, isDeleted: versions.some(({ versionId }) => versionId === databaseId), stepId };
   }
 }
 
-/** @param {string} reference `dbos2/DATABASE_ID/STEP_ID/WORKFLOW_ID` or `dbos1/STEP_ID/WORKFLOW_ID`. */
+/**
+ * @param {string} reference `dbos3/RUN/DATABASE_ID/STEP_ID/WORKFLOW_ID`. `dbos2` lacks the run, and `dbos1`
+ *   also the database.
+ */
 function parseReference(reference) {
-  const [, databaseId, stepId, workflowId] = /^dbos(?:1|2\/([^/]*))\/(\d+)\/(.+)$/s.exec(reference) ?? [];
-  return { databaseId, stepId: Number(stepId), workflowId };
+  const [, run, databaseId, stepId, workflowId] =
+    /^dbos(?:1|(?:2|3\/(\d+))\/([^/]*))\/(\d+)\/(.+)$/s.exec(reference) ?? [];
+  const maxRun = Number(run ?? (workflowId ? MAX_DBOS2_RUN : 0));
+  return { maxRun, databaseId, stepId: Number(stepId), workflowId };
 }
 
 /**
  * Identifies the system database by the random id of an application version, or by "" if none is available.
  *
  * @param {DBOSClient} dbos
+ * @param {number} run
  * @param {number} stepId
  * @param {string} workflowId
  */
-async function createReference(dbos, stepId, workflowId) {
+async function createReference(dbos, run, stepId, workflowId) {
   // DBOS does not retry this query, and its failure must not fail a step.
   const databaseId =
     databaseIds.get(dbos) || ((await dbos.listApplicationVersions().catch(() => []))[0]?.versionId ?? "");
   databaseIds.set(dbos, databaseId);
-  return `dbos2/${databaseId}/${stepId}/${workflowId}`;
+  return `dbos3/${run}/${databaseId}/${stepId}/${workflowId}`;
 }
 
 /**
@@ -132,12 +125,12 @@ export async function createWorkflowStream(client, dbos, stream, workflowId) {
       stream,
       epoch: [0, 0, 0],
       startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
-      reference: await createReference(dbos, 0, workflowId),
+      reference: await createReference(dbos, 0, UNUSED_STEP_ID, workflowId),
     });
     await writer.abort();
   } catch (error) {
     // The workflow or another caller has opened an attempt meanwhile.
-    if (!(error instanceof EpochStreamError && CONCURRENT_OPEN_CODES.includes(error.code))) {
+    if (!isConcurrentOpenError(error)) {
       throw error;
     }
   }
@@ -152,84 +145,95 @@ export async function createWorkflowStream(client, dbos, stream, workflowId) {
  */
 export async function openWorkflowStream(client, dbos, stream) {
   const workflow = await dbos.getWorkflow(DBOS.workflowID ?? "");
-  if (workflow === undefined) {
-    throw new Error("openWorkflowStream must be called in a DBOS workflow");
+  if (workflow === undefined || !DBOS.isInWorkflow()) {
+    throw new Error("openWorkflowStream must be called in a DBOS workflow, and not in a step");
   }
-  // An error here would fail the workflow without a retry, so the resends continue in the background.
-  /** @returns {Promise<void>} */
-  const createStream = () =>
-    createWorkflowStream(client, dbos, stream, workflow.workflowID).catch((error) => {
-      DBOS.logger.warn(`Stream ${stream} was not created before the first step: ${error}`);
-      if (error instanceof EpochStreamError && error.isRetryable) {
-        setTimeout(() => void createStream(), CREATION_RETRY_DELAY_MS).unref();
-      }
-    });
-  await createStream();
+  const { workflowID } = workflow;
   const source = new DbosOutcomeSource(dbos);
-  // recoveryAttempts restarts at resumeWorkflow, which dequeues the workflow again.
-  // Both are read only once, so a zombie keeps its own number.
-  const executionNumber = (workflow.recoveryAttempts ?? 0) + (workflow.dequeuedAt ?? 0);
+  /** The steps that earlier executions have checkpointed. They can add no more, because this one owns the workflow. */
+  const earlierStepIds = new Set((await dbos.listWorkflowSteps(workflowID))?.map((step) => step.functionID));
   /** @type {Set<number>} */
   const pendingTasks = new Set();
   let taskCount = 0;
   /** The tasks whose `runStep` call has thrown, and task 0, which never commits. */
   const failedTasks = new Set([0]);
-  const outputKey = Symbol(stream);
 
   /**
-   * While this execution owns the workflow, an attempt without a checkpoint has failed
-   * if it belongs to another execution or to `failedTasks`.
+   * Also decides the attempts that can no longer get a checkpoint, although the workflow runs.
    *
+   * @param {number} ownRun
    * @param {PreparedAttempt} attempt
    * @returns {Promise<Outcome>}
    */
-  const getPredecessorOutcome = async (attempt) => {
-    await assertStillOwnsWorkflow(workflow.workflowID);
+  const getPredecessorOutcome = async (ownRun, attempt) => {
+    await assertStillOwnsWorkflow(workflowID);
     const [run, task] = attempt.epoch;
-    const hasTaskEnded =
-      parseReference(attempt.reference).workflowId === workflow.workflowID &&
-      (run !== executionNumber || failedTasks.has(task));
+    const { workflowId, stepId } = parseReference(attempt.reference);
+    if (workflowId === workflowID && run !== ownRun && !earlierStepIds.has(stepId)) {
+      return "failed";
+    }
     const outcome = await source.getOutcome(attempt);
-    return outcome === "running" && hasTaskEnded ? "failed" : outcome;
+    return outcome === "running" && run === ownRun && failedTasks.has(task) ? "failed" : outcome;
   };
 
   /**
-   * @param {number} task
-   * @param {number} attemptNumber
+   * @param {Epoch} epoch
    * @param {number} stepId
    * @param {number[]} concurrentTasks
    */
-  const openAttempt = async (task, attemptNumber, stepId, concurrentTasks) =>
+  const openAttempt = async (epoch, stepId, concurrentTasks) =>
     client.openAttempt({
       stream,
-      epoch: [executionNumber, task, attemptNumber],
+      epoch,
       concurrentTasks,
       startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
       timeoutMs: ATTEMPT_TIMEOUT_MS,
-      reference: await createReference(dbos, stepId, workflow.workflowID),
-      getOutcome: getPredecessorOutcome,
+      reference: await createReference(dbos, epoch[0], stepId, workflowID),
+      getOutcome: (attempt) => getPredecessorOutcome(epoch[0], attempt),
     });
 
-  /** @type {Promise<void> | undefined} */
-  let earlierRunResolution = executionNumber > 1 ? undefined : Promise.resolve();
-  let resolutionAttemptCount = 0;
-  // Provisional readers see a prepared attempt of an earlier run until it has an outcome.
-  // The prepare of an empty task 0 delivers those outcomes before this run's first record.
-  const resolveEarlierRuns = async () => {
-    try {
-      const writer = await openAttempt(0, ++resolutionAttemptCount, UNUSED_STEP_ID, []);
-      await prepareAttempt(writer).finally(() => writer.abort().catch(logLostOutcome));
-    } catch (error) {
-      earlierRunResolution = undefined;
-      throw error;
+  /**
+   * Takes the run after the stream's highest, whose task 0 only one writer can open. The ownership check follows
+   * the read of that run, so a zombie never takes a higher one than its successor.
+   *
+   * @returns {Promise<number>}
+   */
+  const claimRun = async () => {
+    const readNextRun = async () =>
+      parseReference((await client.admin.describeStream(stream))?.reference ?? "").maxRun + 1;
+    for (let run = await readNextRun(); ;) {
+      await assertStillOwnsWorkflow(workflowID);
+      try {
+        const writer = await openAttempt([run, 0, 1], UNUSED_STEP_ID, []);
+        // The prepare decides the attempts of earlier runs, which provisional readers would otherwise still see.
+        await Promise.resolve(run > 1 && writer.prepare()).finally(() =>
+          writer.abort().catch(logLostOutcome),
+        );
+        return run;
+      } catch (error) {
+        const nextRun = isConcurrentOpenError(error) ? await readNextRun() : run;
+        if (nextRun === run) {
+          throw error;
+        }
+        run = nextRun;
+      }
     }
   };
+
+  /** @type {Promise<number> | undefined} */
+  let runClaim;
+  const getRun = () =>
+    (runClaim ??= claimRun().catch((error) => {
+      runClaim = undefined;
+      throw error;
+    }));
+  // An error here would fail the workflow without a retry, so the first step repeats a failed claim.
+  await getRun().catch(() => void createStreamWithRetries(client, dbos, stream, workflowID));
 
   return {
     /**
      * Like `DBOS.runStep`. The records that `step` writes commit if and only if DBOS checkpoints its result.
-     * Inside another `runStep` of this stream, the records and `close` belong to the caller's attempt.
-     * Inside any other step, the records commit when `step` returns, once per attempt of the caller.
+     * Call it only in workflow code. A step passes `write` to the functions that it calls.
      *
      * @template Result
      * @param {(write: (record: unknown) => Promise<void>) => Promise<Result>} step
@@ -237,32 +241,25 @@ export async function openWorkflowStream(client, dbos, stream) {
      * @returns {Promise<Result>}
      */
     async runStep(step, { close = false, ...config }) {
-      // DBOS calls a nested step as a function, without a checkpoint, retries or a timeout.
-      const callerAttempt = callerAttempts.getStore()?.get(outputKey);
-      if (callerAttempt) {
-        const result = await step(callerAttempt.write);
-        callerAttempt.close ||= close;
-        return result;
+      // DBOS would call the step as a function, without a checkpoint that could decide its records.
+      if (!DBOS.isInWorkflow() || DBOS.workflowID !== workflowID) {
+        throw new Error(
+          `runStep ${config.name} must be called in the code of workflow ${workflowID}, and not in a step or a callback; pass a step's write function instead`,
+        );
       }
-      // DBOS does the same outside the workflow's async context, such as in a job queue's callback.
-      const isNested = !DBOS.isInWorkflow();
       const task = ++taskCount;
       const concurrentTasks = [...pendingTasks];
       const runAttempt = async () => {
+        const run = await getRun();
         // DBOS checks ownership only at the checkpoint, so it lets a zombie start further steps.
-        await assertStillOwnsWorkflow(workflow.workflowID);
-        await (earlierRunResolution ??= resolveEarlierRuns());
+        await assertStillOwnsWorkflow(workflowID);
         const { currentAttempt = 1, stepID = UNUSED_STEP_ID } = DBOS.stepStatus ?? {};
-        // In a nested step, stepID is the caller's, whose checkpoint cannot decide this attempt.
-        const checkpointStepId = isNested ? UNUSED_STEP_ID : stepID;
-        const writer = await openAttempt(task, currentAttempt, checkpointStepId, concurrentTasks);
-        const attempt = { write: writer.append.bind(writer), close };
-        const attempts = new Map(callerAttempts.getStore()).set(outputKey, attempt);
+        const writer = await openAttempt([run, task, currentAttempt], stepID, concurrentTasks);
         try {
-          const result = await callerAttempts.run(attempts, step, attempt.write);
-          // A prepared attempt of a deleted workflow has no outcome, and would block the end marker.
-          await assertStillOwnsWorkflow(workflow.workflowID);
-          await prepareAttempt(writer, { close: attempt.close });
+          const result = await step((record) => writer.append(record));
+          // A delete of the workflow would lose the outcome of a prepared attempt.
+          await assertStillOwnsWorkflow(workflowID);
+          await writer.prepare({ close });
           return { result, writerId: writer.id };
         } catch (error) {
           await writer.abort().catch(logLostOutcome);
@@ -275,9 +272,8 @@ export async function openWorkflowStream(client, dbos, stream) {
         const { result, writerId } = await DBOS.runStep(runAttempt, config).finally(() =>
           pendingTasks.delete(task),
         );
-        // Replay repeats the commit, which delivers one that a crash lost. A nested step has no checkpoint for that.
-        const commit = client.admin.deliverOutcome(writerId, "completed");
-        await (isNested ? commit : commit.catch(logLostOutcome));
+        // Replay repeats the commit, which delivers one that a crash lost.
+        await client.admin.deliverOutcome(writerId, "completed").catch(logLostOutcome);
         return result;
       } catch (error) {
         failedTasks.add(task);
@@ -287,25 +283,22 @@ export async function openWorkflowStream(client, dbos, stream) {
   };
 }
 
-/**
- * Retries `prepare` after `OUTCOME_CONFLICT`. A nested step commits without a checkpoint, so a zombie's
- * or a timed-out commit can precede the abort that `prepare` sends. That predecessor is then decided.
- *
- * @param {AttemptWriter} writer
- * @param {{ close?: boolean }} [options]
- */
-async function prepareAttempt(writer, options) {
-  for (let retryCount = 0; ; retryCount++) {
-    try {
-      return await writer.prepare(options);
-    } catch (error) {
-      const isConflict = error instanceof EpochStreamError && error.code === "OUTCOME_CONFLICT";
-      if (!isConflict || retryCount === MAX_PREPARE_RETRIES) {
-        throw error;
-      }
-      DBOS.logger.warn(`Retrying prepare, because a predecessor was decided concurrently: ${error}`);
+/** @type {typeof createWorkflowStream} */
+async function createStreamWithRetries(client, dbos, stream, workflowId) {
+  try {
+    await createWorkflowStream(client, dbos, stream, workflowId);
+  } catch (error) {
+    DBOS.logger.warn(`Stream ${stream} was not created before the first step: ${error}`);
+    if (error instanceof EpochStreamError && error.isRetryable) {
+      const retry = () => void createStreamWithRetries(client, dbos, stream, workflowId);
+      setTimeout(retry, CREATION_RETRY_DELAY_MS).unref();
     }
   }
+}
+
+/** @param {unknown} error */
+function isConcurrentOpenError(error) {
+  return error instanceof EpochStreamError && CONCURRENT_OPEN_CODES.includes(error.code);
 }
 
 /** @param {unknown} error */

@@ -1,7 +1,6 @@
 // A DBOS process for dbos.test.js. Its records start with `label`, and it injects `fault` into its first step.
 import { AsyncLocalStorage } from "node:async_hooks";
-import { EventEmitter, once } from "node:events";
-import { setTimeout } from "node:timers/promises";
+import { once } from "node:events";
 import { DBOS, DBOSClient } from "@dbos-inc/dbos-sdk";
 import { EpochStreamClient, EpochStreamError } from "epochstream";
 import { openWorkflowStream } from "../../examples/dbos/adapter.js";
@@ -16,19 +15,27 @@ const RETRIES = { retriesAllowed: true, intervalSeconds: 0.01 };
 const runInRootContext = AsyncLocalStorage.snapshot();
 
 const openAttempt = client.openAttempt.bind(client);
-let failureCount = fault === "fail first opens" ? 2 : 0;
+let failureCount = { "fail first opens": 2, "fail first claim": 1 }[fault] ?? 0;
+let isClaimPaused = fault === "pause before claim";
 client.openAttempt = async (options) => {
   if (failureCount-- > 0) {
     throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
   }
+  if (isClaimPaused) {
+    isClaimPaused = false;
+    process.send("claiming");
+    await once(process, "message");
+  }
   // Has the effect of the server option --attempt-timeout-ms=1.
   const defaults = fault === "short default timeout" ? { timeoutMs: 1 } : {};
-  const overrides = fault === "kill with dbos1 reference" ? { reference: `dbos1/0/${stream}` } : {};
-  const writer = await openAttempt({ ...defaults, ...options, ...overrides });
+  const writer = await openAttempt({ ...defaults, ...options });
+  if (options.epoch[1] === 0) {
+    return writer;
+  }
   const prepare = writer.prepare.bind(writer);
   writer.prepare = async (options) => {
     await prepare(options);
-    if (["kill before checkpoint", "kill with clock ahead", "kill with dbos1 reference"].includes(fault)) {
+    if (["kill before checkpoint", "kill with clock ahead"].includes(fault)) {
       process.kill(process.pid, "SIGKILL");
     } else if (fault === "pause before checkpoint") {
       await new Promise((resolve) => process.send("prepared", resolve));
@@ -41,17 +48,6 @@ if (fault === "kill before commit") {
   client.admin.deliverOutcome = () => process.kill(process.pid, "SIGKILL");
 } else if (fault === "drop commits") {
   client.admin.deliverOutcome = async () => {};
-} else if (fault === "delay predecessor outcome") {
-  client.openAttempt = (options) =>
-    openAttempt({
-      ...options,
-      async getOutcome(attempt) {
-        const outcome = await options.getOutcome(attempt);
-        process.send("decided");
-        await once(process, "message");
-        return outcome;
-      },
-    });
 } else if (fault === "kill with clock ahead") {
   // Has the effect of a Postgres clock that was 10 minutes ahead at this execution's dequeue.
   const getWorkflow = dbos.getWorkflow.bind(dbos);
@@ -59,6 +55,21 @@ if (fault === "kill before commit") {
     const workflow = await getWorkflow(workflowId);
     return { ...workflow, dequeuedAt: workflow.dequeuedAt + 600_000 };
   };
+}
+
+/** With the label of a release, prepares a nested step's attempt as that release's adapter did, and dies. */
+async function prepareReleasedAttempt() {
+  const nowMs = Date.now();
+  const fields = {
+    "0.2.0": { epoch: [0, 1, nowMs * 1000], reference: `dbos1/0/${stream}` },
+    "0.3.0": { epoch: [nowMs, 1, 1], reference: `dbos2//${Number.MAX_SAFE_INTEGER}/${stream}` },
+  }[label];
+  if (fields) {
+    const writer = await openAttempt({ stream, startedAtMs: nowMs, ...fields });
+    await writer.append("tool");
+    await writer.prepare();
+    process.kill(process.pid, "SIGKILL");
+  }
 }
 
 const scenarios = {
@@ -92,160 +103,53 @@ const scenarios = {
     const fast = output.runStep((write) => write("fast"), { name: "fast" });
     await late;
   },
-  async nested(output) {
+  async helperInStep(output) {
+    const callTool = (write) => write(`tool ${DBOS.stepStatus.currentAttempt}`);
     const callModel = async (write) => {
-      const { currentAttempt } = DBOS.stepStatus;
       await write("question");
-      await output.runStep((write) => write(`tool ${currentAttempt}`), { name: "tool", close: true });
-      if (currentAttempt === 1) {
+      await DBOS.runStep(() => callTool(write), { name: "tool" });
+      if (DBOS.stepStatus.currentAttempt === 1) {
         throw new Error("injected failure");
       }
       await write("answer");
     };
-    await output.runStep(callModel, { name: "first", ...RETRIES });
+    await output.runStep(callModel, { name: "first", close: true, ...RETRIES });
   },
-  async nestedInPlainStep(output) {
-    const callModel = async () => {
-      const { currentAttempt } = DBOS.stepStatus;
-      await output.runStep((write) => write(`tool ${currentAttempt}`), { name: "tool" });
-      if (fault === "fail first attempt" && currentAttempt === 1) {
-        throw new Error("injected failure");
-      }
-    };
-    await DBOS.runStep(callModel, { name: "first", ...RETRIES });
-    if (fault === "kill between steps") {
-      process.kill(process.pid, "SIGKILL");
-    }
-    await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
-  },
-  async serialInPlainStep(output) {
-    const callModel = async () => {
-      await output.runStep((write) => write("tool 1"), { name: "tool" });
-      await output.runStep((write) => write("tool 2"), { name: "tool" });
-    };
-    await DBOS.runStep(callModel, { name: "first", ...RETRIES });
-  },
-  async overlappingInPlainStep(output) {
-    const callModel = async () => {
-      const events = new EventEmitter();
-      const sibling = once(events, "start").then(() =>
-        output.runStep((write) => write("sibling"), { name: "sibling" }),
-      );
-      const failAfterSibling = async () => {
-        events.emit("start");
-        await sibling;
-        throw new Error("injected failure");
-      };
-      await output.runStep(failAfterSibling, { name: "tool" }).catch(() => sibling);
-    };
-    await DBOS.runStep(callModel, { name: "first" });
-  },
-  async delayedCommitInPlainStep(output) {
-    const events = new EventEmitter();
-    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
-    // Delays the first commit until the parallel step has delivered a decided outcome, or for 2 s.
-    client.admin.deliverOutcome = async (...commitArguments) => {
-      client.admin.deliverOutcome = async (attempt, outcome) => {
-        await deliverOutcome(attempt, outcome);
-        events.emit(outcome);
-      };
-      events.emit("commit");
-      await Promise.race([once(events, "failed"), once(events, "completed"), setTimeout(2000)]);
-      await deliverOutcome(...commitArguments);
-    };
-    const callModel = () => output.runStep((write) => write("record"), { name: "tool" });
-    await Promise.allSettled([
-      DBOS.runStep(callModel, { name: "first" }),
-      once(events, "commit").then(() => output.runStep((write) => write("record"), { name: "parallel" })),
-    ]);
-  },
-  async staleListingInPlainStep(output) {
-    const events = new EventEmitter();
-    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
-    // The first commit completes between the parallel step's IN_DOUBT reply and its getOutcome call.
-    client.admin.deliverOutcome = async (...commitArguments) => {
-      client.admin.deliverOutcome = deliverOutcome;
-      events.emit("commit");
-      await once(events, "getOutcome");
-      await deliverOutcome(...commitArguments);
-    };
-    client.openAttempt = (options) =>
-      openAttempt({
-        ...options,
-        async getOutcome(attempt) {
-          events.emit("getOutcome");
-          await caller;
-          return options.getOutcome(attempt);
-        },
-      });
-    const callModel = () => output.runStep((write) => write("tool"), { name: "tool" });
-    const caller = DBOS.runStep(callModel, { name: "first" });
-    await once(events, "commit");
-    await output.runStep((write) => write("parallel"), { name: "parallel" });
-  },
-  async nestedInOtherStream(output) {
+  /** Each call of `runNestedStep` must be refused. The last step writes the errors. */
+  async nested(output) {
     const otherOutput = await openWorkflowStream(client, dbos, `${stream}-other`);
-    const callTools = async () => {
-      await output.runStep((write) => write("tool 1"), { name: "tool" });
-      await output.runStep((write) => write("tool 2"), { name: "tool" });
-    };
-    await otherOutput.runStep(callTools, { name: "first" });
-    const callModel = async (write) => {
-      await write("question");
-      await otherOutput.runStep(callTools, { name: "tools" });
-    };
-    await output.runStep(callModel, { name: "second" });
-  },
-  async optionalInPlainStep(output) {
-    const callModel = async () => {
-      if (label === "killed") {
-        await output.runStep((write) => write("tool"), { name: "tool" });
+    const errors = [];
+    const runNestedStep = (caller) =>
+      output
+        .runStep((write) => write("nested"), { name: "tool", close: true })
+        .catch(
+          ({ message }) =>
+            void (/runStep tool must be called in the code of workflow/.test(message) && errors.push(caller)),
+        );
+    const failOnce = async () => {
+      await Promise.all([runNestedStep("plain step"), runNestedStep("sibling")]);
+      if (DBOS.stepStatus.currentAttempt === 1) {
+        throw new Error("injected failure");
       }
     };
-    await DBOS.runStep(callModel, { name: "first" });
-    await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+    await DBOS.runStep(failOnce, { name: "plain", ...RETRIES });
+    await output.runStep((write) => write("model").then(() => runNestedStep("own step")), { name: "own" });
+    await otherOutput.runStep(() => runNestedStep("other stream's step"), { name: "other" });
+    await DBOS.runStep(() => runInRootContext(runNestedStep, "callback"), { name: "callback" });
+    let unawaited;
+    const startUnawaited = async () =>
+      void (unawaited = once(process, "message").then(() => runNestedStep("unawaited")));
+    await output.runStep(startUnawaited, { name: "unawaited" });
+    process.send("started");
+    await unawaited;
+    await output.runStep((write) => write(errors.join()), { name: "last", close: true });
   },
-  async unawaitedInPlainStep(output) {
-    const runTurn = async () => {
-      const events = new EventEmitter();
-      let tool;
-      const callModel = async (write) => {
-        await write("model");
-        tool = output.runStep((write) => once(events, "returned").then(() => write("tool")), {
-          name: "tool",
-        });
-      };
-      await output.runStep(callModel, { name: "model" });
-      events.emit("returned");
-      await tool;
-    };
-    await DBOS.runStep(runTurn, { name: "first" });
-  },
-  async callbackInPlainStep(output) {
-    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
-    client.admin.deliverOutcome = async () => {
-      client.admin.deliverOutcome = deliverOutcome;
-      throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
-    };
-    const callTool = () => output.runStep((write) => write("tool"), { name: "tool" });
-    await DBOS.runStep(() => runInRootContext(callTool), { name: "first", ...RETRIES });
-  },
-  async lateCommitInPlainStep(output) {
-    const deliverOutcome = client.admin.deliverOutcome.bind(client.admin);
-    // The first commit throws, and arrives between the next step's IN_DOUBT reply and its abort.
-    client.admin.deliverOutcome = async (...commitArguments) => {
-      client.admin.deliverOutcome = deliverOutcome;
-      client.openAttempt = (options) =>
-        openAttempt({
-          ...options,
-          getOutcome: (attempt) => deliverOutcome(...commitArguments).then(() => options.getOutcome(attempt)),
-        });
-      throw new EpochStreamError({ status: 503, code: "UNAVAILABLE", detail: "injected" });
-    };
-    const callTool = () => output.runStep((write) => write("tool"), { name: "tool" });
-    await DBOS.runStep(callTool, { name: "first" }).catch(() =>
-      output.runStep((write) => write("summary"), { name: "second" }),
-    );
+  /** The killed execution prepares what an earlier adapter's nested step did, and the recovery omits that. */
+  async releasedNestedStep(output) {
+    await DBOS.runStep(() => prepareReleasedAttempt(), { name: "first" });
+    if (fault !== "end without a write") {
+      await output.runStep((write) => write(`${label} 2`), { name: "second", close: true });
+    }
   },
   async finallyBlock(output) {
     const writeAndBlock = async (write) => {
@@ -284,7 +188,8 @@ const scenarios = {
 const runScenario = DBOS.registerWorkflow(
   async function runScenario() {
     try {
-      await scenarios[scenario](await openWorkflowStream(client, dbos, stream));
+      const isReleasedAdapter = /^\d/.test(label);
+      await scenarios[scenario](isReleasedAdapter || (await openWorkflowStream(client, dbos, stream)));
     } finally {
       process.send("returned");
     }
