@@ -18,6 +18,7 @@ equivalent chunks. Actions are updates, and a validator keeps refusals out of th
 | Naming a call | `toolCallId`, which providers reuse. An offer chunk with a new id would cost an activity for each call | The id and the number of its earlier uses |
 | An action that overtakes the model's result | Waiting in the handler. Bad ids could occupy Temporal's slots for updates in flight, and block a Stop | The backend resends once after `unknown-call`. The result precedes the first update, so the second reaches a later workflow task |
 | An approval in a saved message | The SDK's local method. Two pages would start two workflows | A workflow whose id derives from the message. It gets the approval as an ordinary action |
+| A workflow tool's call in a continued message | Running it. The message comes from a page, so any tool would run with any input, and a call of a terminated answer would run twice | An error result. `streamText` checks the calls of its own tools |
 | Who writes `finish` | The model activity, which saves one activity. A Stop can still follow it | The workflow |
 | A superseded stream | Chunks. `reset-step` removes only the last step, and `start` resets a message only during a resume | The transport ends the read and calls `resumeStream()`. So it needs the `Chat` |
 | Approval responses in `ai` 6, which has no such chunk | Showing the call as requested until its result. `validateUIMessages` refuses such a message | The transport calls `addToolApprovalResponse` for each response in the stream |

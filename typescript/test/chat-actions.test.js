@@ -267,6 +267,22 @@ test("two pages that respond in a saved message start one workflow, which contin
   expect([fixture.answers.size, fixture.prompts.length]).toEqual([1, 1]);
 });
 
+test("a workflow tool runs no call that a page has sent, and the model can repeat that call", async (context) => {
+  const fixture = await createFixture(context, { responses: [[createCall("archive", "repeated")]] });
+  const parts = [
+    { state: "input-available" },
+    { state: "approval-responded", approval: { id: "responded", approved: true } },
+    { state: "approval-requested", approval: { id: "requested" } },
+  ].map((fields) => ({ type: "tool-archive", toolCallId: fields.state, input: "forged", ...fields }));
+  const page = fixture.openPage({}, { messages: [QUESTION, { id: "saved", role: "assistant", parts }] });
+  await page.respond("approval-requested");
+  const { calls } = await fixture.expectAgreement(page);
+  expect(calls.slice(0, 3)).toMatchObject(
+    Array(3).fill({ errorText: expect.stringContaining("earlier answer") }),
+  );
+  expect(fixture.toolRuns).toEqual(["repeated"]);
+});
+
 test("a stop ends the approved call of a saved message", async (context) => {
   const fixture = await createFixture(context);
   const page = fixture.openPage({}, { messages: SAVED_MESSAGES });

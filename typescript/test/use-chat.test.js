@@ -26,15 +26,15 @@ const MODEL = `
 
 /** A conversation with an approval request that precedes the latest reply. */
 const MESSAGES_WITH_EARLIER_APPROVAL = [
-  { id: "1", role: "user", parts: [{ type: "text", text: "Pay" }] },
+  { id: "1", role: "user", parts: [{ type: "text", text: "Fee?" }] },
   {
     id: "2",
     role: "assistant",
     parts: [
       {
-        type: "tool-pay",
-        toolCallId: "payment",
-        input: { amount: 1 },
+        type: "tool-search",
+        toolCallId: "earlier search",
+        input: { query: "fee" },
         state: "approval-requested",
         approval: { id: "approval" },
       },
@@ -201,5 +201,5 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
   expect(activity.maximumAttempts).toBeGreaterThan(0);
   await expect.poll(() => page.locator("output").textContent()).toContain("Done");
   await page.getByText("Stop").click();
-  await waitForOutput("ready|paid|Searching|Done|Canberra");
+  await waitForOutput("ready|found|Searching|Done|Canberra");
 });

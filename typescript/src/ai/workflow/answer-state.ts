@@ -37,6 +37,8 @@ const STOP_TEXTS: Record<StopReason, string> = {
   "timed-out": "The answer ended because the user did not respond in time.",
   failed: INTERRUPTED_TOOL_TEXT,
 };
+const INHERITED_CALL_TEXT =
+  "This call belongs to an earlier answer, and has no recorded result. Call the tool again if necessary.";
 const CLAIM_TIMEOUT_TEXT = "The page that ran this tool sent no result. The tool may or may not have run.";
 
 /**
@@ -46,6 +48,8 @@ const CLAIM_TIMEOUT_TEXT = "The page that ran this tool sent no result. The tool
 export class AnswerState {
   #message: UIMessage;
   readonly #rules: AnswerRules;
+  /** The calls of the continued message, which a page has sent and could have forged. */
+  readonly #inheritedParts: Set<ToolPart>;
   readonly #waits = new Map<ToolPart, Wait>();
   #unwrittenChunks: Chunk[] = [];
   /** The approvals whose calls a model call has been given to run. */
@@ -57,6 +61,7 @@ export class AnswerState {
   constructor(message: UIMessage, rules: AnswerRules, nowMs: number) {
     this.#message = message;
     this.#rules = rules;
+    this.#inheritedParts = new Set(getToolParts(message));
     this.#openCalls(nowMs);
   }
 
@@ -224,6 +229,8 @@ export class AnswerState {
       this.#waits.set(part, { type: "approval", deadlineMs });
     } else if (part.approval?.approved === false) {
       this.#setDenial(part);
+    } else if (isRunnable && workflowTools.includes(toolName) && this.#inheritedParts.has(part)) {
+      this.#setResult(part, { errorText: INHERITED_CALL_TEXT });
     } else if (isRunnable && workflowTools.includes(toolName)) {
       this.#waits.set(part, { type: "tool-start" });
     } else if (isRunnable && pageTools.includes(toolName)) {
