@@ -307,3 +307,37 @@ test.each(["sendMessage", "resumeStream"])(
     expect([chat.status, chat.error, chat.lastMessage.id]).toEqual(["ready", undefined, "0"]);
   },
 );
+
+test("a live page and a reload follow a fork on the cluster, and drop its provisional text", async () => {
+  const [first, second] = ["first", "second"].map((generation) => `ai/fork\u001f${generation}`);
+  const postJson = async (path, body) => {
+    const request = {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify(body),
+    };
+    expect((await fetch(`${urls[0]}/v1/streams/${path}`, request)).status).toBe(200);
+  };
+  const keptChunks = await generateChunks(["Kept"]);
+  await commitRecords(client, first, [0, 1, 1], keptChunks);
+  await commitRecords(client, first, [0, 2, 1], await generateChunks(["Discarded"]));
+  await stageRecords(client, first, [0, 3, 1], await generateChunks(["Provisional"]));
+  const [live, reloaded] = [createChat(first), createChat(first)];
+  void live.sendMessage({ text: "Question" });
+  await expect.poll(() => describeParts(live)).toContain("Provisional");
+
+  await postJson("supersede", { stream: first, next: second });
+  const { incarnation } = await client.admin.describeStream(first);
+  await postJson("seed", {
+    ...{ stream: second, predecessor: first, producerPrefixes: [], reference: "", startedAtMs: Date.now() },
+    contentType: "application/json",
+    ranges: [{ stream: first, incarnation, fromOffset: 0, toOffset: keptChunks.length }],
+  });
+  await commitRecords(client, second, [1, 1, 1], await generateChunks(["Final"]), { close: true });
+  void reloaded.resumeStream();
+  for (const chat of [live, reloaded]) {
+    await expect
+      .poll(() => [chat.status, chat.error, ...describeParts(chat)])
+      .toEqual(["ready", undefined, "step-start", "Kept", "step-start", "Final"]);
+  }
+});
