@@ -1,5 +1,6 @@
 package io.epochstream.tools;
 
+import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
@@ -23,6 +24,8 @@ import picocli.CommandLine.Parameters;
 /** Runs a loopback cluster in the foreground. */
 @Command(name = "dev", description = ExternalCommand.Dev.DESCRIPTION)
 final class DevCommand implements Callable<Integer> {
+  private static final String READY_MESSAGE = "The cluster is ready. Press Ctrl-C to stop it.";
+
   @Option(names = "--nodes", description = "Number of nodes.")
   int nodeCount = 3;
 
@@ -47,6 +50,21 @@ final class DevCommand implements Callable<Integer> {
       description = "Directory for the nodes' data, their logs and cluster.json.")
   Path dataDirectory = Path.of("epochstream-data");
 
+  @Option(
+      names = "--temporal-address",
+      paramLabel = "HOST:PORT",
+      description = "Also run a resolver for the Temporal server at this address.")
+  @Nullable String temporalAddress;
+
+  @Option(names = "--namespace", paramLabel = "NAME", description = "The resolver's Temporal namespace. Default: default.")
+  @Nullable String namespace;
+
+  @Option(
+      names = "--stream-prefix",
+      paramLabel = "PREFIX",
+      description = "The resolver's stream prefix, which the workers put before a workflow id.")
+  @Nullable String streamPrefix;
+
   @Parameters(paramLabel = "SERVER_OPTIONS", description = "Options for every node, after '--'.")
   List<String> serverOptions = new ArrayList<>();
 
@@ -69,6 +87,9 @@ final class DevCommand implements Callable<Integer> {
         replicas,
         machines);
     checkBetween("--port", port, 0, 65_536L - nodeCount);
+    checkArgument(
+        temporalAddress != null || (namespace == null && streamPrefix == null),
+        "--namespace and --stream-prefix need --temporal-address");
     checkWritableDirectory("--data-dir", dataDirectory);
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
@@ -81,9 +102,35 @@ final class DevCommand implements Callable<Integer> {
             "node %d  %s  pid %d  log %s%n",
             node.getInfo().id(), node.getUrl(), node.getProcess().pid(), node.getLogFile());
       }
-      System.out.println("The cluster is ready. Press Ctrl-C to stop it.");
+      if (temporalAddress != null) {
+        runResolver(cluster);
+      } else {
+        System.out.println(READY_MESSAGE);
+      }
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  private void runResolver(LocalCluster cluster) throws IOException, InterruptedException {
+    String urls =
+        cluster.getNodes().stream()
+            .map(node -> node.getUrl().toString())
+            .collect(Collectors.joining(","));
+    List<String> options =
+        new ArrayList<>(List.of("--url=" + urls, "--temporal-address=" + temporalAddress));
+    if (namespace != null) {
+      options.add("--namespace=" + namespace);
+    }
+    if (streamPrefix != null) {
+      options.add("--stream-prefix=" + streamPrefix);
+    }
+    Path logFile = dataDirectory.resolve("resolver.log");
+    try (ResolverProcess resolver = new ResolverProcess(options, logFile)) {
+      System.out.printf(
+          "resolver  %s  pid %d  log %s%n", temporalAddress, resolver.getPid(), logFile);
+      System.out.println(READY_MESSAGE);
+      resolver.awaitExit();
+    }
   }
 }

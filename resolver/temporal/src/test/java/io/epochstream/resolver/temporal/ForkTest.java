@@ -1,0 +1,299 @@
+package io.epochstream.resolver.temporal;
+
+import static io.epochstream.resolver.temporal.TestSystem.FAST_SCANS;
+import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
+import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.util.Durations;
+import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
+import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
+import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class ForkTest extends ResolverTestBase {
+  @Test
+  void resetKeepsEarlierRunsAndTheTasksBeforeItsPoint() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    workflow.write("run 0");
+    workflow.continueAsNew();
+    workflow.write("kept");
+    Point point = workflow.write("discarded");
+    workflow.continueAsNew();
+    workflow.write("discarded run");
+    String first = workflow.getStreamName();
+
+    workflow.reset(point);
+    workflow.write("again");
+
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("run 0", "kept", "again");
+    assertThat(system.describeStream(first).endReason()).isEqualTo("superseded");
+    assertThat(system.describeStream(first).next()).isEqualTo(workflow.getStreamName());
+  }
+
+  @Test
+  void retryDiscardsOnlyTheFailedRun() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = startWorkflowWithRetries();
+    workflow.startChild().write("child of run 0");
+    workflow.continueAsNew();
+    workflow.write("failed");
+    workflow.startChild().write("child of the failed run");
+    workflow.fail();
+    workflow.fail();
+    workflow.fail();
+
+    workflow.write("retry");
+
+    assertThat(system.readTexts(workflow.getStreamName()))
+        .containsExactly("child of run 0", "retry");
+  }
+
+  @Test
+  void laterResetRecoversWhatADiscardedChildWrote() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow early = root.startChild();
+    early.write("early 1");
+    Point beforeLateChild = root.markPoint();
+    ScriptedWorkflow late = root.startChild();
+    ScriptedWorkflow grandchild = late.startChild();
+    late.write("late 1");
+    Point afterLateChild = root.markPoint();
+
+    root.reset(beforeLateChild);
+    root.write("first reset");
+    early.write("early 2");
+    late.write("late 2");
+    grandchild.write("grandchild 1");
+    assertThat(system.readTexts(root.getPlainName()))
+        .containsExactly("early 1", "first reset", "early 2");
+
+    root.reset(afterLateChild);
+    root.write("second reset");
+    grandchild.write("grandchild 2");
+    assertThat(system.readTexts(root.getPlainName()))
+        .containsExactly(
+            "early 1", "late 1", "early 2", "late 2", "grandchild 1", "second reset", "grandchild 2");
+  }
+
+  @Test
+  void discardedRunThatIsSeededLateNeverBecomesTheAlias() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point beforeB = workflow.write("a", "b");
+    Point beforeC = workflow.write("c");
+    String discardedRunId = workflow.reset(beforeC);
+    Point inDiscardedRun = workflow.markPoint();
+    workflow.reset(beforeB);
+    workflow.write("current");
+
+    StreamInfo discarded = system.describeStream(workflow.getStreamName(discardedRunId));
+    waitUntil("it is superseded", () -> system.describeStream(discarded.name()).hasEnded());
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("a", "current");
+
+    workflow.reset(inDiscardedRun);
+    workflow.write("last");
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("a", "b", "last");
+  }
+
+  @Test
+  void seedIncludesACompletionWhoseCommitWasLost() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    workflow.startActivity().write("lost commit").prepare().complete();
+    Point point = workflow.markPoint();
+    workflow.reset(point);
+
+    workflow.write("next");
+
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("lost commit", "next");
+  }
+
+  @Test
+  void retryOfADeadWorkersAttemptInASurvivingChildUnblocksTheFork() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild();
+    Activity dead = child.startActivity().write("dead").prepare();
+    root.reset(root.markPoint());
+    CompletableFuture<?> rootWrite = CompletableFuture.runAsync(() -> root.write("root"));
+    waitUntil("the fork has begun", () -> system.describeStream(dead.getId().stream()).closed());
+
+    dead.retry().write("retry").prepare().complete().commit();
+    rootWrite.join();
+
+    assertThat(system.readTexts(root.getStreamName())).containsExactlyInAnyOrder("root", "retry");
+  }
+
+  @Test
+  void readerFollowsResetRunsThatNeverWrite() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point beforeB = workflow.write("a", "b");
+    Point beforeC = workflow.write("c");
+    String first = workflow.getStreamName();
+    workflow.reset(beforeB);
+    workflow.reset(beforeC);
+    workflow.continueAsNew();
+    workflow.complete();
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(first)).containsExactly("a", "b", "completed");
+  }
+
+  @Test
+  void resetAfterTheEndLeavesTheEndedGenerationUnchanged() {
+    system.startResolver(FAST_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point point = workflow.write("a", "b");
+    workflow.complete();
+    String first = workflow.getStreamName();
+    assertThat(system.readToEnd(first)).containsExactly("a", "b", "completed");
+
+    workflow.reset(point);
+    workflow.terminate();
+
+    waitUntil(
+        "the alias has moved",
+        () -> !system.describeStream(workflow.getPlainName()).name().equals(first));
+    assertThat(system.readToEnd(workflow.getPlainName())).containsExactly("a", "terminated");
+    assertThat(system.readToEnd(first)).containsExactly("a", "b", "completed");
+  }
+
+  @Test
+  void cronRunsContinueOneStreamThroughAReset() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow =
+        system.createWorkflow().start(options -> options.setCronSchedule("@every 1s"));
+    workflow.write("run 0");
+    String first = workflow.getStreamName();
+    workflow.complete();
+    workflow.complete();
+    workflow.startChild().write("child");
+    Point point = workflow.write("kept", "discarded");
+    assertThat(system.readTexts(first)).containsExactly("run 0", "child", "kept", "discarded");
+
+    workflow.reset(point);
+    workflow.complete();
+    workflow.write("next run");
+
+    assertThat(system.readTexts(workflow.getPlainName()))
+        .containsExactly("run 0", "child", "kept", "next run");
+  }
+
+  @Test
+  void cronRunContinuesAfterItsPredecessorsHaveExpired() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow =
+        system.createWorkflow().start(options -> options.setCronSchedule("@every 1s"));
+    String writingRunId = workflow.write("run 0").runId();
+    workflow.complete();
+    String silentRunId = workflow.getRunId();
+    workflow.complete();
+    workflow.deleteHistory(writingRunId);
+    workflow.deleteHistory(silentRunId);
+
+    workflow.write("run 2");
+
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("run 0", "run 2");
+  }
+
+  @Test
+  void activitiesWithoutHeadersShareTheStreamAndItsForks() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    workflow.startActivityWithoutHeaders().write("run 0").prepare().complete();
+    workflow.continueAsNew();
+    workflow.startActivityWithoutHeaders().write("kept").prepare().complete().commit();
+    Point point = workflow.markPoint();
+    workflow.startActivityWithoutHeaders().write("discarded").prepare().complete().commit();
+
+    workflow.reset(point);
+    workflow.write("again");
+
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("run 0", "kept", "again");
+  }
+
+  @Test
+  void resetChildGetsAStreamOfItsOwn() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild();
+    child.reset(child.write("a", "b"));
+
+    child.write("again");
+
+    assertThat(system.readTexts(child.getPlainName())).containsExactly("again");
+    assertThat(system.readTexts(root.getPlainName())).containsExactly("a", "b");
+  }
+
+  @Test
+  void forkOfADeletedStreamIsEmpty() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point point = workflow.write("a", "b");
+    system.client.getAdmin().deleteStream(workflow.getStreamName(), StreamAdmin.ANY_INCARNATION).join();
+
+    workflow.reset(point);
+    workflow.write("again");
+
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("again");
+  }
+
+  @Test
+  void concurrentResolversAgreeOnEveryFork() {
+    for (int index = 0; index < 4; index++) {
+      // Different durations make different groups, each of which takes every request.
+      system.startResolver(WITHOUT_SCANS.withIdleThreshold(Duration.ofDays(index + 1)));
+    }
+    ScriptedWorkflow workflow = system.startWorkflow();
+    List<String> expected = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      expected.add("kept " + index);
+      workflow.reset(workflow.write("kept " + index, "discarded"));
+    }
+
+    assertThat(system.readTexts(workflow.getStreamName())).isEqualTo(expected);
+  }
+
+  private ScriptedWorkflow startWorkflowWithRetries() {
+    return system
+        .createWorkflow()
+        .start(
+            options ->
+                options
+                    .getRetryPolicyBuilder()
+                    .setInitialInterval(Durations.fromMillis(10))
+                    .setBackoffCoefficient(1));
+  }
+}

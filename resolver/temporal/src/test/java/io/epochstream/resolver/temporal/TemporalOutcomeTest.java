@@ -1,0 +1,154 @@
+package io.epochstream.resolver.temporal;
+
+import static io.epochstream.resolver.temporal.TestSystem.FAST_SCANS;
+import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
+import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.util.Durations;
+import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
+import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
+import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.grpc.CallOptions;
+import io.grpc.Channel;
+import io.grpc.ClientCall;
+import io.grpc.ClientInterceptor;
+import io.grpc.ForwardingClientCall;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
+import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class TemporalOutcomeTest extends ResolverTestBase {
+  @Test
+  void childsLostCommitPrecedesItsParentsReaction() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    root.startChild().startActivity().write("child").prepare().complete();
+
+    root.write("parent");
+
+    assertThat(system.readTexts(root.getPlainName())).containsExactly("child", "parent");
+  }
+
+  @Test
+  void runningAttemptOfAChildDelaysNoOtherProducer() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    Activity slow = root.startChild().startActivity().write("child").prepare();
+
+    root.write("parent");
+    slow.complete().commit();
+
+    assertThat(system.readTexts(root.getPlainName())).containsExactly("parent", "child");
+  }
+
+  @Test
+  void canceledActivityOfADeadWorkerBlocksNoSuccessor() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Activity dead = workflow.startActivity().write("dead").prepare();
+    workflow.requestCancellationOfLastActivity();
+
+    workflow.write("successor");
+
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("successor");
+    assertThatThrownBy(dead::complete).hasMessageContaining("NOT_FOUND");
+  }
+
+  @Test
+  void openAttemptIsWithdrawnOnceItsActivityHasARetry() {
+    system.startResolver(FAST_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Activity timedOut = workflow.startActivity().write("timed out");
+
+    timedOut.retry();
+
+    waitUntil("it is withdrawn", () -> countUndecidedAttempts(workflow) == 0);
+  }
+
+  @Test
+  void reportedAttemptIsWithdrawnWhileItsActivityIsPending() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Activity refused = workflow.startActivity().write("refused").prepare();
+    refused.retry();
+
+    system.client.getAdmin().requestResolution(refused.getId(), /* reported= */ true).join();
+
+    waitUntil("it is withdrawn", () -> countUndecidedAttempts(workflow) == 0);
+    assertThat(system.readTexts(workflow.getPlainName())).isEmpty();
+  }
+
+  @Test
+  void deletedHistoryOfAPreparedAttemptEndsTheStream() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    workflow.write("kept");
+    String stream = workflow.getStreamName();
+    workflow.startActivity().write("lost").prepare().complete();
+    workflow.complete();
+    system.client.getAdmin().closeStream(stream, StreamAdmin.ANY_INCARNATION, "completed").join();
+    workflow.deleteHistory(workflow.getRunId());
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(stream)).containsExactly("kept", "outcome-lost");
+  }
+
+  @Test
+  void streamEndsAfterItsWritingRunHasExpiredAndItsIdWasReused() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    String writingRunId = workflow.write("a").runId();
+    String stream = workflow.getStreamName();
+    workflow.continueAsNew();
+    workflow.deleteHistory(writingRunId);
+    workflow.complete();
+    system.startResolver(FAST_SCANS);
+    assertThat(system.readToEnd(stream)).containsExactly("a", "completed");
+
+    workflow.start(options -> {}).write("b");
+    String second = workflow.getStreamName();
+    workflow.continueAsNew();
+    workflow.terminate();
+    workflow.start(options -> {}).write("c");
+
+    assertThat(system.readToEnd(second)).containsExactly("b", "terminated");
+    assertThat(system.describeStream(workflow.getPlainName()).closed()).isFalse();
+  }
+
+  @Test
+  void readersOfAWorkflowThatNeverWritesGetItsEnd() {
+    system.startResolver(FAST_SCANS);
+    ScriptedWorkflow pinned = system.startWorkflow();
+    ScriptedWorkflow plain = system.startWorkflow();
+    String pinnedName = pinned.getStreamName();
+    pinned.continueAsNew();
+    pinned.complete();
+    plain.fail();
+
+    assertThat(system.readToEnd(pinnedName)).containsExactly("completed");
+    assertThat(system.readToEnd(plain.getPlainName())).containsExactly("failed");
+  }
+
+  private int countUndecidedAttempts(ScriptedWorkflow workflow) {
+    return system.describeStream(workflow.getPlainName()).undecidedAttemptCount();
+  }
+}

@@ -1,0 +1,127 @@
+package io.epochstream.resolver.temporal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamReader;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailPosition;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.ResolverOptions;
+import io.epochstream.resolver.temporal.history.TemporalNamespace;
+import io.epochstream.server.node.EmbeddedCluster;
+import io.grpc.ClientInterceptor;
+import io.temporal.serviceclient.WorkflowServiceStubs;
+import io.temporal.serviceclient.WorkflowServiceStubsOptions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+
+/** A one-node cluster, the clients of it and of a Temporal server, and any number of resolvers. */
+final class TestSystem implements AutoCloseable {
+  static final UnaryOperator<String> NAMER = "app/"::concat;
+
+  static final ResolverOptions FAST_SCANS =
+      new ResolverOptions(Duration.ofMillis(200), Duration.ofMillis(100), Duration.ofMinutes(1), 100);
+
+  /** Only the requests of waiting writers and the migration run. */
+  static final ResolverOptions WITHOUT_SCANS =
+      new ResolverOptions(Duration.ofDays(1), Duration.ofDays(1), Duration.ofDays(1), 0);
+
+  final EpochStreamClient client;
+  final WorkflowServiceStubs service;
+  final String namespaceId;
+
+  private final String temporalTarget;
+  private final EmbeddedCluster cluster;
+  private final List<WorkflowServiceStubs> resolverServices = new ArrayList<>();
+
+  TestSystem(Path directory, String temporalTarget) throws IOException {
+    this.temporalTarget = temporalTarget;
+    cluster = EmbeddedCluster.start(directory, 1);
+    client = EpochStreamClient.builder().url(cluster.getUrls().get(0)).build();
+    service = createService();
+    namespaceId =
+        new TemporalNamespace(service, "default").describeNamespace().getNamespaceInfo().getId();
+  }
+
+  private WorkflowServiceStubs createService(ClientInterceptor... interceptors) {
+    return WorkflowServiceStubs.newServiceStubs(
+        WorkflowServiceStubsOptions.newBuilder()
+            .setTarget(temporalTarget)
+            .setGrpcClientInterceptors(List.of(interceptors))
+            .build());
+  }
+
+  Resolver startResolver(ResolverOptions options, ClientInterceptor... interceptors) {
+    WorkflowServiceStubs resolverService = createService(interceptors);
+    resolverServices.add(resolverService);
+    return Resolver.start(
+        client, options, new TemporalResolverSource(client, resolverService, "default", NAMER));
+  }
+
+  ScriptedWorkflow createWorkflow() {
+    return new ScriptedWorkflow(this, UUID.randomUUID().toString());
+  }
+
+  ScriptedWorkflow startWorkflow() {
+    return createWorkflow().start(options -> {});
+  }
+
+  StreamInfo describeStream(String stream) {
+    return client.getAdmin().describeStream(stream).join();
+  }
+
+  List<String> readTexts(String stream) {
+    return client.readRecords(stream, TailPosition.START, 1000).records().toList().stream()
+        .map(TestSystem::decodeText)
+        .toList();
+  }
+
+  /** Follows forks, and returns the texts of the last generation and then its end reason. */
+  List<String> readToEnd(String stream) {
+    List<String> texts = new ArrayList<>();
+    try (StreamReader reader = client.openReader(stream)) {
+      while (true) {
+        TailEvent event = reader.next();
+        if (event instanceof TailEvent.Records page) {
+          page.records().toList().forEach(record -> texts.add(decodeText(record)));
+        } else if (event instanceof TailEvent.Superseded) {
+          texts.clear();
+        } else if (event instanceof TailEvent.End end) {
+          texts.add(end.reason());
+          return texts;
+        }
+      }
+    }
+  }
+
+  private static String decodeText(byte[] record) {
+    return new String(record, 1, record.length - 2, UTF_8);
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (!condition.getAsBoolean()) {
+      assertThat(stopwatch.elapsed()).as(description).isLessThan(Duration.ofMinutes(1));
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+    resolverServices.forEach(WorkflowServiceStubs::shutdownNow);
+    service.shutdownNow();
+    cluster.close();
+  }
+}
