@@ -47,7 +47,7 @@ public interface ResolverSource extends OutcomeSource {
 
   /**
    * Creates the absent {@code stream} with its owner's reference if that workflow has ended, and
-   * returns whether it did. A reader is waiting for the stream. May block.
+   * returns whether the resolver has to close it. A reader is waiting for the stream. May block.
    */
   default boolean createStreamIfEnded(String stream) {
     return false;

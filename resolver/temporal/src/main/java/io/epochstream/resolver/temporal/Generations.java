@@ -218,6 +218,11 @@ final class Generations {
 
   /** A child without a scope header shares its parent's stream, unless it may outlive that. */
   private Optional<Location> findSharedLocation(RunOrigin child, Run parent) {
+    if (findLocation(child.run().withRunId(child.firstRunId())).filter(Location::isOwner).isPresent()) {
+      return Optional.empty();
+    }
+    // The SDK's in-memory server has no task ids.
+    long runNumber = child.taskId() > 0 ? releasedStreams.getRunNumber(child) : computeRunNumber(child);
     return histories
         .findOrigin(parent)
         .filter(origin -> names.computeName(origin.computeScope().workflowId()).isPresent())
@@ -227,9 +232,7 @@ final class Generations {
                 Location.createForChild(
                     locateRun(origin).stream(),
                     ReleasedChildren.getProducer(child.firstRunId()),
-                    Math.max(
-                        releasedStreams.getRunNumber(child),
-                        child.taskId() > 0 ? 0 : computeRunNumber(child))));
+                    runNumber));
   }
 
   /** Numbers a run that no header has numbered. */

@@ -122,13 +122,19 @@ final class StreamEnds {
       return Optional.of(latest);
     }
     // A later execution has reused the workflow id, or the latest run was deleted.
-    Run run = Optional.ofNullable(latestRuns.getIfPresent(stream)).orElse(knownRun);
+    return Optional.ofNullable(latestRuns.getIfPresent(stream))
+        .flatMap(run -> followSuccessors(stream, run))
+        .or(() -> followSuccessors(stream, knownRun));
+  }
+
+  private Optional<WorkflowExecutionInfo> followSuccessors(String stream, Run firstRun) {
+    Run run = firstRun;
     while (!run.runId().isEmpty()) {
-      latestRuns.put(stream, run);
       var description = temporal.findDescription(run).orElse(null);
       if (description == null) {
         break;
       }
+      latestRuns.put(stream, run);
       String resetRunId = description.getWorkflowExtendedInfo().getResetRunId();
       Optional<Run> next =
           resetRunId.isEmpty()
@@ -193,7 +199,7 @@ final class StreamEnds {
                         .map(named -> generations.locateRun(origin)))
             .filter(Location::isOwner)
             .map(Location::stream);
-    stream.ifPresent(name -> latestRuns.asMap().putIfAbsent(name, origin.run()));
+    stream.ifPresent(name -> latestRuns.put(name, origin.run()));
     return stream;
   }
 
@@ -221,7 +227,8 @@ final class StreamEnds {
         last == null
             ? null
             : histories.findOrigin(Run.fromExecution(last.getExecution())).orElse(null);
-    if (last == null || origin == null || !origin.computeScope().isOwner()) {
+    // A child's stamps may belong to its parent's stream.
+    if (last == null || origin == null || !origin.computeScope().isOwner() || (origin.parent() != null && (origin.isFork() || !origin.hasScopeHeader()))) {
       return Optional.empty();
     }
     // The stream may have got its first commits since it was described.

@@ -148,18 +148,20 @@ public final class TemporalResolverSource implements MigratingSource {
     if (names.isNamedAfter(stream, writer.workflowId())) {
       return Optional.of(writer.workflowId());
     }
-    RunOrigin origin = histories.findOrigin(writer).orElse(null);
-    if (origin == null) {
-      return names.findWorkflowId(StreamNames.getPlainName(stream));
-    }
-    return Stream.concat(
-            Stream.of(origin.computeScope().workflowId()),
-            Stream.of(origin.root(), origin.parent())
-                .flatMap(Stream::ofNullable)
-                .map(Run::workflowId))
+    return histories.findOrigin(writer).stream()
+        .flatMap(
+            origin ->
+                Stream.of(Generations.getFirstRun(origin.computeScope()), origin.root(), origin.parent()))
+        .flatMap(Stream::ofNullable)
+        .map(Run::workflowId)
         .filter(workflowId -> names.isNamedAfter(stream, workflowId))
         .findFirst()
-        .or(() -> names.findWorkflowId(StreamNames.getPlainName(stream)));
+        .or(
+            () ->
+                // Without such a workflow, the name comes from workers with another prefix.
+                names
+                    .findWorkflowId(StreamNames.getPlainName(stream))
+                    .filter(id -> temporal.findDescription(new Run(id, "")).isPresent()));
   }
 
   @Override

@@ -20,7 +20,11 @@ abstract class ResolverTestBase {
 
   @BeforeAll
   void startTemporal(@TempDir Path directory) throws IOException {
-    temporal = TemporalDevServer.start(directory.resolve("temporal.log"));
+    temporal = TemporalDevServer.start(
+            directory.resolve("temporal.log"),
+            // The deletion of a history waits for these acknowledgements, by default for 30 s.
+            "history.transferProcessorUpdateAckInterval=\"1s\"",
+            "history.visibilityProcessorUpdateAckInterval=\"1s\"");
   }
 
   @BeforeEach

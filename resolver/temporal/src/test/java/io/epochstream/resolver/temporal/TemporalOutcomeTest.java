@@ -1,5 +1,7 @@
 package io.epochstream.resolver.temporal;
 
+import java.time.Duration;
+import java.util.function.UnaryOperator;
 import static io.epochstream.resolver.temporal.TestSystem.FAST_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
@@ -146,6 +148,38 @@ class TemporalOutcomeTest extends ResolverTestBase {
 
     assertThat(system.readToEnd(pinnedName)).containsExactly("completed");
     assertThat(system.readToEnd(plain.getPlainName())).containsExactly("failed");
+  }
+
+  @Test
+  void resolverWithoutAPrefixLeavesTheStreamsOfAnotherPrefixAlone() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point point = workflow.write("a", "b");
+    system.startResolver(FAST_SCANS.withSweep(Duration.ofMillis(50), 1000), UnaryOperator.identity());
+    workflow.reset(point);
+    CompletableFuture<?> write = CompletableFuture.runAsync(() -> workflow.write("again"));
+    // That resolver closes this stream in a sweep, and so has visited the other one too.
+    ScriptedWorkflow witness = system.startWorkflow();
+    witness.useWorker(new ReleasedWorker(2, witness.workflowId)).write("witness");
+    witness.terminate();
+    assertThat(system.readToEnd(witness.workflowId)).containsExactly("witness", "terminated");
+    assertThat(write).isNotDone();
+    assertThat(system.describeStream(workflow.getPlainName()).closed()).isFalse();
+
+    system.startResolver(WITHOUT_SCANS);
+    write.join();
+
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("a", "again");
+  }
+
+  @Test
+  void streamWhoseTombstoneIsGoneDoesNotEndAsAnEmptyAnswer() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    // The records go to a name that no resolver looks at, as if their stream had been purged.
+    workflow.useWorker(new ReleasedWorker(2, "purged")).write("a");
+    workflow.complete();
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(workflow.getStreamName())).containsExactly("deleted");
   }
 
   private int countUndecidedAttempts(ScriptedWorkflow workflow) {

@@ -63,10 +63,14 @@ final class TestSystem implements AutoCloseable {
   }
 
   Resolver startResolver(ResolverOptions options, ClientInterceptor... interceptors) {
+    return startResolver(options, NAMER, interceptors);
+  }
+
+  Resolver startResolver(ResolverOptions options, UnaryOperator<String> namer, ClientInterceptor... interceptors) {
     WorkflowServiceStubs resolverService = createService(interceptors);
     resolverServices.add(resolverService);
     return Resolver.start(
-        client, options, new TemporalResolverSource(client, resolverService, "default", NAMER));
+        client, options, new TemporalResolverSource(client, resolverService, "default", namer));
   }
 
   ScriptedWorkflow createWorkflow() {

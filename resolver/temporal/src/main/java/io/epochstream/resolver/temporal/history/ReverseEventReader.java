@@ -146,12 +146,13 @@ final class ReverseEventReader {
         copy.setHeader(trimHeader(scheduled.getHeader()));
         trimmed.setEventTime(event.getEventTime());
       }
-      case EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED ->
-          trimmed
-              .getStartChildWorkflowExecutionInitiatedEventAttributesBuilder()
-              .setHeader(
-                  trimHeader(
-                      event.getStartChildWorkflowExecutionInitiatedEventAttributes().getHeader()));
+      case EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_INITIATED -> {
+        var initiated = event.getStartChildWorkflowExecutionInitiatedEventAttributes();
+        trimmed
+            .getStartChildWorkflowExecutionInitiatedEventAttributesBuilder()
+            .setParentClosePolicyValue(initiated.getParentClosePolicyValue())
+            .setHeader(trimHeader(initiated.getHeader()));
+      }
       case EVENT_TYPE_START_CHILD_WORKFLOW_EXECUTION_FAILED ->
           trimmed.setStartChildWorkflowExecutionFailedEventAttributes(
               event.getStartChildWorkflowExecutionFailedEventAttributes());

@@ -19,6 +19,7 @@ public record RunOrigin(
     RunScope.RunStart start,
     String firstRunId,
     @Nullable Run parent,
+    long parentInitiatedEventId,
     @Nullable Run root,
     long taskId) {
   /** How a run came to be. */
@@ -63,6 +64,7 @@ public record RunOrigin(
         start,
         started.getFirstExecutionRunId().isEmpty() ? run.runId() : started.getFirstExecutionRunId(),
         start.hasParent() ? Run.fromExecution(started.getParentWorkflowExecution()) : null,
+        started.getParentInitiatedEventId(),
         start.hasParent() && started.hasRootWorkflowExecution()
             ? Run.fromExecution(started.getRootWorkflowExecution())
             : null,

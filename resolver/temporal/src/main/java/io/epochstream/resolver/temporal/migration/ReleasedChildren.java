@@ -27,13 +27,19 @@ public record ReleasedChildren(RunHistories histories) {
 
   /** Returns whether {@code child} is running, and would not end with {@code parent}. */
   public boolean mayOutliveParent(RunOrigin child, Run parent) {
-    return listPendingChildren(parent).stream()
-        .filter(pending -> pending.getWorkflowId().equals(child.run().workflowId()))
-        .map(PendingChildExecutionInfo::getParentClosePolicy)
-        .anyMatch(
-            policy ->
-                policy == ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON
-                    || policy == ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL);
+    ParentClosePolicy policy =
+        Streams.stream(histories.readEventsInReverse(parent))
+            .filter(event -> event.getEventId() <= child.parentInitiatedEventId())
+            .map(event -> event.getStartChildWorkflowExecutionInitiatedEventAttributes().getParentClosePolicy())
+            .findFirst()
+            .orElse(ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE);
+    return (policy == ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON
+            || policy == ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL)
+        && histories
+            .getNamespace()
+            .findDescription(child.run().withRunId(""))
+            .filter(latest -> !latest.getWorkflowExecutionInfo().hasCloseTime())
+            .isPresent();
   }
 
   /** Returns the producers of {@code child} and of its running descendants. */
