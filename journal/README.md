@@ -106,6 +106,8 @@ that a later one has replaced in whole or in part.
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |
 | [mass-terminations](mass-terminations.md) | Exclude running workflows from the list, and let ended ones use ten times the rate of polling |
+| [resolver-wake-up](resolver-wake-up.md) | Queue what writers wait for in the leader's memory, and order producers without a list of children |
+| [temporal-forks](temporal-forks.md) | Let the resolver fork, redirect or bind each generation once, without a cutover time |
 | [resolver-listings](resolver-listings.md) | Share one snapshot among the pages of tailed streams, and sweep in larger pages |
 
 ## Overload and security

@@ -1,6 +1,5 @@
 package io.epochstream.tools;
 
-import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -56,7 +56,10 @@ final class DevCommand implements Callable<Integer> {
       description = "Also run a resolver for the Temporal server at this address.")
   @Nullable String temporalAddress;
 
-  @Option(names = "--namespace", paramLabel = "NAME", description = "The resolver's Temporal namespace. Default: default.")
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      description = "The resolver's Temporal namespace. Default: default.")
   @Nullable String namespace;
 
   @Option(

@@ -41,7 +41,8 @@ final class ResolverProcess implements AutoCloseable {
     // A terminal sends Ctrl-C to both processes.
     if (!closed && exitCode < 128) {
       throw new IOException(
-          "the resolver exited with code %d: %s".formatted(exitCode, Files.readString(logFile).strip()));
+          "the resolver exited with code %d: %s"
+              .formatted(exitCode, Files.readString(logFile).strip()));
     }
   }
 

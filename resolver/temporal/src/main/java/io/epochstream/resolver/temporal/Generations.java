@@ -218,11 +218,14 @@ final class Generations {
 
   /** A child without a scope header shares its parent's stream, unless it may outlive that. */
   private Optional<Location> findSharedLocation(RunOrigin child, Run parent) {
-    if (findLocation(child.run().withRunId(child.firstRunId())).filter(Location::isOwner).isPresent()) {
+    if (findLocation(child.run().withRunId(child.firstRunId()))
+        .filter(Location::isOwner)
+        .isPresent()) {
       return Optional.empty();
     }
     // The SDK's in-memory server has no task ids.
-    long runNumber = child.taskId() > 0 ? releasedStreams.getRunNumber(child) : computeRunNumber(child);
+    long runNumber =
+        child.taskId() > 0 ? releasedStreams.getRunNumber(child) : computeRunNumber(child);
     return histories
         .findOrigin(parent)
         .filter(origin -> names.computeName(origin.computeScope().workflowId()).isPresent())

@@ -228,7 +228,10 @@ final class StreamEnds {
             ? null
             : histories.findOrigin(Run.fromExecution(last.getExecution())).orElse(null);
     // A child's stamps may belong to its parent's stream.
-    if (last == null || origin == null || !origin.computeScope().isOwner() || (origin.parent() != null && (origin.isFork() || !origin.hasScopeHeader()))) {
+    if (last == null
+        || origin == null
+        || !origin.computeScope().isOwner()
+        || (origin.parent() != null && (origin.isFork() || !origin.hasScopeHeader()))) {
       return Optional.empty();
     }
     // The stream may have got its first commits since it was described.

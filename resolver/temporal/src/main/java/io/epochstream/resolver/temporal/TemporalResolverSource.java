@@ -151,7 +151,8 @@ public final class TemporalResolverSource implements MigratingSource {
     return histories.findOrigin(writer).stream()
         .flatMap(
             origin ->
-                Stream.of(Generations.getFirstRun(origin.computeScope()), origin.root(), origin.parent()))
+                Stream.of(
+                    Generations.getFirstRun(origin.computeScope()), origin.root(), origin.parent()))
         .flatMap(Stream::ofNullable)
         .map(Run::workflowId)
         .filter(workflowId -> names.isNamedAfter(stream, workflowId))

@@ -4,37 +4,19 @@ import static io.epochstream.resolver.temporal.TestSystem.FAST_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.util.Durations;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.protocol.StreamNames;
-import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
-import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.temporal.api.enums.v1.ParentClosePolicy;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -103,7 +85,13 @@ class ForkTest extends ResolverTestBase {
     grandchild.write("grandchild 2");
     assertThat(system.readTexts(root.getPlainName()))
         .containsExactly(
-            "early 1", "late 1", "early 2", "late 2", "grandchild 1", "second reset", "grandchild 2");
+            "early 1",
+            "late 1",
+            "early 2",
+            "late 2",
+            "grandchild 1",
+            "second reset",
+            "grandchild 2");
   }
 
   @Test
@@ -241,7 +229,8 @@ class ForkTest extends ResolverTestBase {
     workflow.reset(point);
     workflow.write("again");
 
-    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("run 0", "kept", "again");
+    assertThat(system.readTexts(workflow.getStreamName()))
+        .containsExactly("run 0", "kept", "again");
   }
 
   @Test
@@ -262,7 +251,11 @@ class ForkTest extends ResolverTestBase {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow workflow = system.startWorkflow();
     Point point = workflow.write("a", "b");
-    system.client.getAdmin().deleteStream(workflow.getStreamName(), StreamAdmin.ANY_INCARNATION).join();
+    system
+        .client
+        .getAdmin()
+        .deleteStream(workflow.getStreamName(), StreamAdmin.ANY_INCARNATION)
+        .join();
 
     workflow.reset(point);
     workflow.write("again");

@@ -35,7 +35,8 @@ class HistoryReadTest extends ResolverTestBase {
         interceptReads(
             request -> {
               // No call gets two later pages, so a read that starts again never finishes.
-              if (!request.getNextPageToken().isEmpty() && laterPageCount.incrementAndGet() % 2 == 0) {
+              if (!request.getNextPageToken().isEmpty()
+                  && laterPageCount.incrementAndGet() % 2 == 0) {
                 throw Status.PERMISSION_DENIED.asRuntimeException();
               }
               return request.toBuilder().setMaximumPageSize(4).build();
@@ -44,7 +45,8 @@ class HistoryReadTest extends ResolverTestBase {
     workflow.write("again");
 
     assertThat(laterPageCount).hasValueGreaterThan(4);
-    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("a", "b", "c", "d", "again");
+    assertThat(system.readTexts(workflow.getPlainName()))
+        .containsExactly("a", "b", "c", "d", "again");
   }
 
   @Test
@@ -77,7 +79,8 @@ class HistoryReadTest extends ResolverTestBase {
       @Override
       public <T, R> ClientCall<T, R> interceptCall(
           MethodDescriptor<T, R> method, CallOptions options, Channel next) {
-        return new ForwardingClientCall.SimpleForwardingClientCall<>(next.newCall(method, options)) {
+        return new ForwardingClientCall.SimpleForwardingClientCall<>(
+            next.newCall(method, options)) {
           @Override
           @SuppressWarnings("unchecked") // The modifier keeps the message's type.
           public void sendMessage(T message) {

@@ -1,13 +1,11 @@
 package io.epochstream.resolver.temporal;
 
-import io.epochstream.server.node.LoopbackPorts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
+import io.epochstream.server.node.LoopbackPorts;
 import io.temporal.testserver.TestServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;

@@ -3,12 +3,12 @@ package io.epochstream.resolver.temporal;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Gives each test class a Temporal server, and each test a cluster without a resolver. */
@@ -20,7 +20,8 @@ abstract class ResolverTestBase {
 
   @BeforeAll
   void startTemporal(@TempDir Path directory) throws IOException {
-    temporal = TemporalDevServer.start(
+    temporal =
+        TemporalDevServer.start(
             directory.resolve("temporal.log"),
             // The deletion of a history waits for these acknowledgements, by default for 30 s.
             "history.transferProcessorUpdateAckInterval=\"1s\"",

@@ -13,10 +13,10 @@ import io.epochstream.resolver.temporal.format.CompletionStamp;
 import io.epochstream.resolver.temporal.format.RunScope;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.epochstream.resolver.temporal.format.WorkflowReference;
+import io.epochstream.resolver.temporal.history.TemporalNamespace;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.common.v1.Header;
 import io.temporal.api.common.v1.Payload;
-import io.epochstream.resolver.temporal.history.TemporalNamespace;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.ParentClosePolicy;
@@ -197,7 +197,8 @@ final class ScriptedWorkflow {
                 createHeader(task, scope -> scope.toActivityHeader(/* isDetached= */ false))
                     .putFields(
                         TaskPosition.HEADER_NAME,
-                        TaskPosition.createForActivity(number, ImmutableRangeSet.of()).toPayload()));
+                        TaskPosition.createForActivity(number, ImmutableRangeSet.of())
+                            .toPayload()));
           }
           return List.of(command.build());
         });
@@ -246,7 +247,8 @@ final class ScriptedWorkflow {
             readHistory("").stream()
                 .map(event -> event.getChildWorkflowExecutionStartedEventAttributes())
                 .anyMatch(
-                    started -> started.getWorkflowExecution().getWorkflowId().equals(child.workflowId)));
+                    started ->
+                        started.getWorkflowExecution().getWorkflowId().equals(child.workflowId)));
     return child;
   }
 
@@ -321,10 +323,7 @@ final class ScriptedWorkflow {
             .build());
     TestSystem.waitUntil(
         "the history is deleted",
-        () ->
-            TemporalNamespace.findRetained(
-                    () -> readHistory(runId))
-                .isEmpty());
+        () -> TemporalNamespace.findRetained(() -> readHistory(runId)).isEmpty());
   }
 
   String getRunId() {
@@ -387,9 +386,9 @@ final class ScriptedWorkflow {
   }
 
   private Header.Builder createHeader(
-      PollWorkflowTaskQueueResponse task,
-      Function<RunScope, Payload> encoder) {
-    RunScope scope = computeScope(task.getWorkflowExecution().getRunId(), task.getHistory().getEvents(0));
+      PollWorkflowTaskQueueResponse task, Function<RunScope, Payload> encoder) {
+    RunScope scope =
+        computeScope(task.getWorkflowExecution().getRunId(), task.getHistory().getEvents(0));
     return releasedWorker != null
         ? Header.newBuilder()
         : Header.newBuilder().putFields(RunScope.HEADER_NAME, encoder.apply(scope));
@@ -434,7 +433,8 @@ final class ScriptedWorkflow {
     var started = events.get(0).getWorkflowExecutionStartedEventAttributes();
     long runNumber =
         events.stream()
-            .filter(event -> event.getWorkflowTaskFailedEventAttributes().getNewRunId().equals(runId))
+            .filter(
+                event -> event.getWorkflowTaskFailedEventAttributes().getNewRunId().equals(runId))
             .findFirst()
             .orElse(events.get(0))
             .getTaskId();

@@ -1,40 +1,21 @@
 package io.epochstream.resolver.temporal;
 
-import java.time.Duration;
-import java.util.function.UnaryOperator;
 import static io.epochstream.resolver.temporal.TestSystem.FAST_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.util.Durations;
 import io.epochstream.client.StreamAdmin;
-import io.epochstream.protocol.StreamInfo;
-import io.epochstream.protocol.StreamNames;
-import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
-import io.temporal.api.enums.v1.ParentClosePolicy;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
-import java.util.List;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -154,7 +135,8 @@ class TemporalOutcomeTest extends ResolverTestBase {
   void resolverWithoutAPrefixLeavesTheStreamsOfAnotherPrefixAlone() {
     ScriptedWorkflow workflow = system.startWorkflow();
     Point point = workflow.write("a", "b");
-    system.startResolver(FAST_SCANS.withSweep(Duration.ofMillis(50), 1000), UnaryOperator.identity());
+    system.startResolver(
+        FAST_SCANS.withSweep(Duration.ofMillis(50), 1000), UnaryOperator.identity());
     workflow.reset(point);
     CompletableFuture<?> write = CompletableFuture.runAsync(() -> workflow.write("again"));
     // That resolver closes this stream in a sweep, and so has visited the other one too.

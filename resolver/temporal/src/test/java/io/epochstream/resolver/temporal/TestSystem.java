@@ -31,7 +31,8 @@ final class TestSystem implements AutoCloseable {
   static final UnaryOperator<String> NAMER = "app/"::concat;
 
   static final ResolverOptions FAST_SCANS =
-      new ResolverOptions(Duration.ofMillis(200), Duration.ofMillis(100), Duration.ofMinutes(1), 100);
+      new ResolverOptions(
+          Duration.ofMillis(200), Duration.ofMillis(100), Duration.ofMinutes(1), 100);
 
   /** Only the requests of waiting writers and the migration run. */
   static final ResolverOptions WITHOUT_SCANS =
@@ -66,7 +67,8 @@ final class TestSystem implements AutoCloseable {
     return startResolver(options, NAMER, interceptors);
   }
 
-  Resolver startResolver(ResolverOptions options, UnaryOperator<String> namer, ClientInterceptor... interceptors) {
+  Resolver startResolver(
+      ResolverOptions options, UnaryOperator<String> namer, ClientInterceptor... interceptors) {
     WorkflowServiceStubs resolverService = createService(interceptors);
     resolverServices.add(resolverService);
     return Resolver.start(

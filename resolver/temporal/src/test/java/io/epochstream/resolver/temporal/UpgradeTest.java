@@ -4,30 +4,16 @@ import static io.epochstream.resolver.temporal.TestSystem.FAST_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.util.Durations;
 import io.epochstream.client.StreamAdmin;
-import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.grpc.CallOptions;
-import io.grpc.Channel;
-import io.grpc.ClientCall;
-import io.grpc.ClientInterceptor;
-import io.grpc.ForwardingClientCall;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.temporal.api.enums.v1.ParentClosePolicy;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -65,7 +51,14 @@ class UpgradeTest extends ResolverTestBase {
     assertThat(child.getStreamName()).isEqualTo(root.getPlainName());
     assertThat(system.readToEnd(root.getPlainName()))
         .containsExactly(
-            "run 0", "lost commit", "retry", "grandchild", "child", "new grandchild", "run 2", "completed");
+            "run 0",
+            "lost commit",
+            "retry",
+            "grandchild",
+            "child",
+            "new grandchild",
+            "run 2",
+            "completed");
   }
 
   @Test
@@ -82,7 +75,8 @@ class UpgradeTest extends ResolverTestBase {
     workflow.complete();
     workflow.start(options -> {}).write("third");
 
-    assertThat(system.readToEnd(workflow.getStreamName(firstRunId))).containsExactly("first", "completed");
+    assertThat(system.readToEnd(workflow.getStreamName(firstRunId)))
+        .containsExactly("first", "completed");
     assertThat(system.readToEnd(secondName)).containsExactly("second 1", "second 2", "completed");
     assertThat(system.readTexts(workflow.getStreamName())).containsExactly("third");
   }
@@ -176,7 +170,8 @@ class UpgradeTest extends ResolverTestBase {
     workflow.complete();
     workflow.write("run 2");
 
-    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("run 0", "run 1", "run 2");
+    assertThat(system.readTexts(workflow.getPlainName()))
+        .containsExactly("run 0", "run 1", "run 2");
   }
 
   @Test

@@ -30,7 +30,11 @@ public record ReleasedChildren(RunHistories histories) {
     ParentClosePolicy policy =
         Streams.stream(histories.readEventsInReverse(parent))
             .filter(event -> event.getEventId() <= child.parentInitiatedEventId())
-            .map(event -> event.getStartChildWorkflowExecutionInitiatedEventAttributes().getParentClosePolicy())
+            .map(
+                event ->
+                    event
+                        .getStartChildWorkflowExecutionInitiatedEventAttributes()
+                        .getParentClosePolicy())
             .findFirst()
             .orElse(ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE);
     return (policy == ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON

@@ -1,0 +1,41 @@
+# Forks, cron runs and the upgrade in the resolver
+
+## Problem
+
+Both plugins searched histories, claims and tombstones for a run's stream, and a reset or a retry still showed committed steps twice. With generations a
+plugin computes the name, so the resolver has to supply what that name cannot say: which earlier output a run continues.
+
+## Decisions
+
+**A plugin knows only that a run may continue something.** It sets `seeded` for resets, retries, later cron runs and runs without a header. The resolver then
+creates an empty generation, a fork or a redirect, and the cluster keeps the first decision.
+
+**Cron runs are redirected.** A generation per run would end a bare `EventSource` after the first. One generation for all runs fails too: the run after a
+reset shows no trace of it, and its producer could not be told from a zombie's. A redirected run is numbered by its start time. Its predecessor may
+have expired before its first task, so the resolver then uses the end of the first run's chain.
+
+**There is no cutover time.** The first design stored one, with a command to set it. But only a root's first run is ambiguous, and it can have an old
+stream only if its plain name has a stream or a tombstone, which the shard knows. One background pass binds the open streams, with one request each.
+A reset or a retry is bound, not forked, if a released worker wrote for it or scheduled something without a scope header.
+
+**An execution's generations form one chain.** A fork supersedes the chain's last generation, not its base run's. The first `next` is final, so resolvers
+need no lock. Children that a reset discards write to a side generation, because a second reset can inherit them. A fork that is seeded after a later
+one is superseded at once, and still serves as the base of further resets.
+
+**A child appends its own run id to its producer.** The first version used an index from the parent. But if the reset point lies between a child's initiation
+and its start, Temporal may start it again with the same header.
+
+**Many abandoned activities get producers of their own.** The alternative was a command with which the resolver prunes the concurrent tasks. The order
+across producers already covers them, so only the prompt withdrawal of a timed-out attempt moves to the resolver.
+
+## What remains
+
+- A prepared attempt of a surviving child blocks the seed, and the seed blocks that attempt's retry. There alone, a later attempt counts as its failure. That is
+  wrong only if an operator resets the activity and the old worker then completes it.
+- A reset of a child that shares a stream does not fork the root's stream. That would need lists of excluded producers, and would fail the root's running attempts.
+- A released child that may outlive its root moves to its own stream at the upgrade, because a redirect cannot change when the root's stream closes.
+
+## Wrong guesses
+
+- A closed parent's description does not list its abandoned children, so their policy comes from its history.
+- Inverting the stream namer is unsafe with an empty prefix: `b/x` then looks like a deleted workflow. The resolver requires that Temporal knows the id.
