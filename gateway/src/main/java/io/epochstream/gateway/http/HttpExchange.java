@@ -165,6 +165,7 @@ public final class HttpExchange {
     if (!isHead
         && !finished
         && !gateway.getOutputBudget().tryAdmitEncoding(body.readableBytes(), 0)) {
+      getResponseHeaders().remove(HttpHeaderNames.CONTENT_ENCODING);
       sendRefusal(RESPONSE_DISCARDED);
       return;
     }

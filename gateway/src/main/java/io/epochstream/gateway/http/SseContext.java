@@ -7,6 +7,7 @@ import io.epochstream.runtime.ObjectPool;
 import io.epochstream.shard.overload.SaturationMonitor;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.Deflater;
 
 /** What the event streams of one loop share. */
 final class SseContext {
@@ -23,6 +24,8 @@ final class SseContext {
   final OutputBudget outputBudget;
   final StreamDataEncoder dataEncoder;
   final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
+  final Deflater deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true);
+  private final ByteBuffer gzipBuffer = ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
   private final ByteBuffer writeBuffer =
       ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
 
@@ -36,6 +39,11 @@ final class SseContext {
     this.flushScheduler = flushScheduler;
     this.provisionalDelay = new ProvisionalDelay(saturation, loop.nanoTime());
     this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);
+  }
+
+  /** Returns the loop's empty buffer for the encoding of one part of a {@link GzipBody}. */
+  ByteBuffer getGzipBuffer() {
+    return gzipBuffer.clear();
   }
 
   /** Returns the loop's empty buffer for one socket write. */

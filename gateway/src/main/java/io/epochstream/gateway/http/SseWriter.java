@@ -57,6 +57,10 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   private final long activeKeepAliveNanos;
 
   private List<TailCursor> cursors = List.of();
+
+  /** Null unless the client accepts gzip, and the response starts with stored records. */
+  private @Nullable GzipBody gzipBody;
+
   private Cancellable keepAliveTimer = () -> {};
   private State state = State.OPEN;
 
@@ -65,6 +69,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   private long keepAliveCheckNanos;
   private boolean endsWithProvisional;
   private boolean chunked;
+  private boolean hasBacklog = true;
   private boolean headersFlushed;
   private boolean writeInProgress;
   private boolean cursorsPaused = true;
@@ -99,6 +104,10 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
         .set("Content-Type", contentType)
         .set("Cache-Control", "no-cache, no-store, no-transform")
         .set("X-Accel-Buffering", "no");
+    if (!pausedCursors.stream().allMatch(TailCursor::isAtTail)
+        && GzipBody.isAccepted(exchange.getRequest())) {
+      gzipBody = GzipBody.begin(exchange, shared.deflater);
+    }
     chunked = exchange.beginStreamingResponse();
     cursors = pausedCursors;
     lastFlushNanos = loop.nanoTime();
@@ -180,7 +189,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
 
   @Override
   protected void flushOutput(long nowNanos) {
-    if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed)) {
+    if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
       lastFlushNanos = nowNanos;
       sendChunk(removeChunk());
     }
@@ -196,23 +205,47 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     }
   }
 
+  private boolean isTrailerDue() {
+    return gzipBody != null && state == State.FINISHING && !gzipBody.isFinished();
+  }
+
   private ByteBuffer removeChunk() {
-    ByteBuffer chunk = shared.getWriteBuffer();
     int size = (int) Math.min(output.getSizeBytes(), SseContext.MAX_WRITE_BYTES);
     if (size > OutputBudget.EXEMPT_BYTES && shared.outputBudget.isHalfUsed()) {
       // The channel copies what the socket does not accept.
       size = OutputBudget.EXEMPT_BYTES;
     }
-    if (chunked && size > 0) {
+    ByteBuffer encoded = gzipBody == null ? null : removeGzipPart(gzipBody, size);
+    size = encoded == null ? size : encoded.remaining();
+    ByteBuffer chunk = shared.getWriteBuffer();
+    boolean isFramed = chunked && size > 0;
+    if (isFramed) {
       for (int shift = (31 - Integer.numberOfLeadingZeros(size)) & ~3; shift >= 0; shift -= 4) {
         chunk.put((byte) Character.forDigit((size >> shift) & 15, 16));
       }
-      output.moveBytes(chunk.putShort(CRLF), size);
       chunk.putShort(CRLF);
-    } else {
-      output.moveBytes(chunk, size);
     }
-    return chunk.flip();
+    if (encoded == null) {
+      output.moveBytes(chunk, size);
+    } else {
+      chunk.put(encoded);
+    }
+    return (isFramed ? chunk.putShort(CRLF) : chunk).flip();
+  }
+
+  /** Compresses only a backlog, so that a live event costs no compression time. */
+  private ByteBuffer removeGzipPart(GzipBody body, int maxBytes) {
+    ByteBuffer input = shared.getWriteBuffer();
+    output.moveBytes(input, Math.min(maxBytes, GzipBody.MAX_PART_BYTES));
+    ByteBuffer encoded = shared.getGzipBuffer();
+    body.writePart(input.flip(), hasBacklog, encoded);
+    if (output.getSizeBytes() == 0) {
+      hasBacklog = hasBacklog && !cursors.stream().allMatch(TailCursor::isAtTail);
+      if (isTrailerDue()) {
+        body.writeTrailer(encoded);
+      }
+    }
+    return encoded.flip();
   }
 
   private void sendChunk(ByteBuffer chunk) {

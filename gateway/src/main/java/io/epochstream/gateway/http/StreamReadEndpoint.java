@@ -121,7 +121,7 @@ final class StreamReadEndpoint {
             suffix);
   }
 
-  private static void sendLongPollPage(HttpExchange exchange, RecordPage page) {
+  private void sendLongPollPage(HttpExchange exchange, RecordPage page) {
     if (!page.isLast()) {
       exchange
           .getResponseHeaders()
@@ -135,7 +135,7 @@ final class StreamReadEndpoint {
     }
   }
 
-  private static void sendPage(HttpExchange exchange, RecordPage page, boolean cacheable) {
+  private void sendPage(HttpExchange exchange, RecordPage page, boolean cacheable) {
     setPosition(exchange, page);
     // A text/html stream must not run scripts in this origin when a browser opens it.
     HttpHeaders headers =
@@ -145,6 +145,7 @@ final class StreamReadEndpoint {
         ContentKind.of(contentType) == ContentKind.JSON
             ? RecordFormats.joinAsJsonArray(page.records())
             : RecordFormats.concatenate(page.records());
+    headers.add("Vary", "Accept-Encoding");
     if (cacheable) {
       String entityTag = getEntityTag(page, body);
       headers.set("ETag", entityTag).set("Cache-Control", "private, no-cache");
@@ -153,6 +154,11 @@ final class StreamReadEndpoint {
         exchange.sendEmpty(304);
         return;
       }
+    }
+    if (body.length >= GzipBody.MIN_COMPRESSED_BYTES
+        && ContentKind.of(contentType) != ContentKind.BINARY
+        && GzipBody.isAccepted(exchange.getRequest())) {
+      body = GzipBody.begin(exchange, sseContext.deflater).encodeBody(body);
     }
     exchange.sendBytes(200, contentType, body);
   }

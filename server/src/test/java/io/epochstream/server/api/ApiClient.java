@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.protocol.Epoch;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -110,6 +111,13 @@ final class ApiClient {
     assertThat(response.statusCode()).isEqualTo(200);
     assertThat(response.headers().firstValue("X-Accel-Buffering")).contains("no");
     return new SseReader(response.body());
+  }
+
+  HttpResponse<InputStream> openBody(String target, String... headers) {
+    return HTTP.sendAsync(
+            createRequest("GET", target, new byte[0], headers),
+            HttpResponse.BodyHandlers.ofInputStream())
+        .join();
   }
 
   private HttpRequest createRequest(String method, String target, byte[] body, String... headers) {
