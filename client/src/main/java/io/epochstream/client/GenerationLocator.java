@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 
 /**
  * Finds the stream that an open of {@code generation} would write to, and creates nothing. If that
- * depends on the resolver, it wakes one and reports {@link ErrorCode#NOT_SEEDED}.
+ * depends on the resolver, it wakes one and reports {@link ErrorCode#NOT_SEEDED}. A generation that
+ * was deleted after its close is {@link ErrorCode#FENCED}.
  */
 @InternalApi
 public record GenerationLocator(
@@ -33,7 +34,10 @@ public record GenerationLocator(
       StreamInfo stream = described.stream();
       String next = stream.next();
       onLocated.accept(stream.redirection() != null && next != null ? next : generation);
-    } else if (seed == SeedPolicy.NONE || wasDeleted(response)) {
+    } else if (wasDeleted(response)) {
+      // The leader refuses this unless the generation's workflow may still write.
+      sendRequest(createSeedRequest(), notified -> onLocated.accept(generation));
+    } else if (seed == SeedPolicy.NONE) {
       onLocated.accept(generation);
     } else if (seed == SeedPolicy.REQUIRED) {
       requestSeed();
@@ -59,7 +63,7 @@ public record GenerationLocator(
 
   private void requestSeed() {
     sendRequest(
-        new Query.NotifyResolver(ResolverRequest.Reason.NOT_SEEDED, generation, reference, null),
+        createSeedRequest(),
         response ->
             onRefused.accept(
                 new Response.Refused(
@@ -69,6 +73,10 @@ public record GenerationLocator(
                             generation,
                             ResolverRequest.describeWait(
                                 ((Response.Notified) response).isResolverConnected())))));
+  }
+
+  private Request createSeedRequest() {
+    return new Query.NotifyResolver(ResolverRequest.Reason.NOT_SEEDED, generation, reference, null);
   }
 
   private void describeStream(String name, Consumer<Response> onSuccess) {

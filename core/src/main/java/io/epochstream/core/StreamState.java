@@ -184,7 +184,7 @@ public final class StreamState {
    * Returns whether this is the tombstone of a generation that was closed, and so refuses every
    * attempt.
    */
-  boolean isRetired() {
+  public boolean isRetired() {
     return isGeneration
         && !exists()
         && header.deletedIncarnation != 0

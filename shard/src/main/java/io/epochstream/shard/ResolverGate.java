@@ -92,10 +92,15 @@ final class ResolverGate {
         refusal.producer());
   }
 
-  /** An attempt that is already decided needs no resolver. */
+  /** An attempt that is already decided needs no resolver, and a deleted generation no seed. */
   Response notifyResolver(Query.NotifyResolver query, StreamState stream, long nowMs) {
     AttemptId id = query.attempt();
-    if (id == null) {
+    if (query.reason() == Reason.NOT_SEEDED && stream.getDeletedIncarnation() != 0) {
+      if (stream.isRetired()) {
+        return new Refused(
+            ErrorCode.FENCED, "stream \"%s\" has ended and was deleted".formatted(query.stream()));
+      }
+    } else if (id == null) {
       queue.announceStream(query.reason(), query.stream(), query.reference());
     } else {
       Attempt attempt = stream.findAttempt(id);

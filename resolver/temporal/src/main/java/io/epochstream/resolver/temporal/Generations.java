@@ -311,7 +311,10 @@ final class Generations {
       return Optional.empty();
     }
     Location base = locateGeneration(baseFirstRun, separateChildStreams);
-    if (!base.isOwner()) {
+    // A deleted generation can be superseded, but not a deleted stream with a plain name.
+    if (!base.isOwner()
+        || (StreamNames.isPlain(base.stream())
+            && cluster.findStoredStream(base.stream()).isEmpty())) {
       return Optional.empty();
     }
     String name = getName(origin.run());

@@ -154,6 +154,22 @@ class TemporalOutcomeTest extends ResolverTestBase {
   }
 
   @Test
+  void deletedGenerationHasANameOnlyIfItWasOpen() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    workflow.write("a");
+    String stream = workflow.getStreamName();
+    StreamAdmin admin = system.client.getAdmin();
+    admin.deleteStream(stream, StreamAdmin.ANY_INCARNATION).join();
+    assertThat(workflow.getStreamName()).isEqualTo(stream);
+
+    workflow.write("b");
+    admin.closeStream(stream, StreamAdmin.ANY_INCARNATION, "completed").join();
+    admin.deleteStream(stream, StreamAdmin.ANY_INCARNATION).join();
+
+    assertThatThrownBy(workflow::getStreamName).hasMessageContaining("FENCED");
+  }
+
+  @Test
   void streamWhoseTombstoneIsGoneDoesNotEndAsAnEmptyAnswer() {
     ScriptedWorkflow workflow = system.startWorkflow();
     // The records go to a name that no resolver looks at, as if their stream had been purged.

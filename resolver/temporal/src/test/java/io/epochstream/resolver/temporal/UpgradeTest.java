@@ -107,6 +107,24 @@ class UpgradeTest extends ResolverTestBase {
   }
 
   @Test
+  void resetOfAWorkflowWhoseReleasedStreamWasDeletedStartsEmpty() {
+    ScriptedWorkflow workflow = startReleasedWorkflow(2);
+    Point point = workflow.write("a", "b");
+    upgradeWorkers(workflow);
+    system.startResolver(WITHOUT_SCANS);
+    system
+        .client
+        .getAdmin()
+        .deleteStream(workflow.getStreamName(), StreamAdmin.ANY_INCARNATION)
+        .join();
+
+    workflow.reset(point);
+    workflow.write("again");
+
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("again");
+  }
+
+  @Test
   void resetRunThatOnlyItsChildHasWrittenForKeepsTheStream() {
     ScriptedWorkflow root = startReleasedWorkflow(2);
     root.reset(root.write("a", "b"));
