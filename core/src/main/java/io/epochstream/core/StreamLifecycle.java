@@ -297,7 +297,8 @@ final class StreamLifecycle {
       return;
     }
     long retentionMs = shard.getSettings().retentionAfterCloseMs();
-    if (retentionMs != Expiry.UNSET) {
+    // A redirect has no records, and serves its workflow for as long as that runs.
+    if (retentionMs != Expiry.UNSET && !stream.isRedirected()) {
       header.retentionDeadlineMs = LongMath.saturatedAdd(shard.getTimeMs(), retentionMs);
     }
     if (shard.isLegacyEntry()) {

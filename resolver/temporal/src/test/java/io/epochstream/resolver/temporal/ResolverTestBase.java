@@ -33,6 +33,11 @@ abstract class ResolverTestBase {
     system = new TestSystem(directory, temporal.getTarget());
   }
 
+  void replaceSystem(Path directory, String... serverOptions) throws IOException {
+    system.close();
+    system = new TestSystem(directory, temporal.getTarget(), serverOptions);
+  }
+
   @AfterEach
   void stopSystem() throws IOException {
     system.close();

@@ -46,9 +46,9 @@ final class TestSystem implements AutoCloseable {
   private final EmbeddedCluster cluster;
   private final List<WorkflowServiceStubs> resolverServices = new ArrayList<>();
 
-  TestSystem(Path directory, String temporalTarget) throws IOException {
+  TestSystem(Path directory, String temporalTarget, String... serverOptions) throws IOException {
     this.temporalTarget = temporalTarget;
-    cluster = EmbeddedCluster.start(directory, 1);
+    cluster = EmbeddedCluster.start(directory, 1, serverOptions);
     client = EpochStreamClient.builder().url(cluster.getUrls().get(0)).build();
     service = createService();
     namespaceId =

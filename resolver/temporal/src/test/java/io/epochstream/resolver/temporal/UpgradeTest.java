@@ -13,10 +13,13 @@ import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.enums.v1.ParentClosePolicy;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -173,6 +176,29 @@ class UpgradeTest extends ResolverTestBase {
 
     assertThat(system.readTexts(child.getPlainName())).containsExactly("child");
     assertThat(system.readTexts(orphan.getPlainName())).containsExactly("orphan");
+  }
+
+  @Test
+  void bindingOutlastsTheRetention(@TempDir Path directory) throws IOException {
+    replaceSystem(directory, "--retention-ms=500");
+    ScriptedWorkflow workflow = startReleasedWorkflow(2);
+    workflow.write("a");
+    upgradeWorkers(workflow);
+    system.startResolver(WITHOUT_SCANS);
+    Point point = workflow.write("b", "c");
+    ScriptedWorkflow witness = system.startWorkflow();
+    witness.write("witness");
+    String witnessStream = witness.getStreamName();
+    completeAndClose(witness, witnessStream);
+    waitUntil(
+        "the retention has passed",
+        () -> system.client.getAdmin().findStream(witnessStream).join().isEmpty());
+
+    assertThat(workflow.getStreamName()).isEqualTo(workflow.getPlainName());
+    workflow.reset(point);
+    workflow.write("again");
+
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("a", "b", "again");
   }
 
   @Test
