@@ -45,3 +45,5 @@ equivalent chunks. Actions are updates, and a validator keeps refusals out of th
 | The page is `ready`, after a Stop during text | 219 ms | 239 ms | 287 ms |
 
 The last row includes the wait for the next heartbeat, which is sent every 200 ms.
+
+The race test passed 400 further seeds with each version of `ai`.

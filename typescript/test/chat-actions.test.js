@@ -233,7 +233,7 @@ test("malformed requests and those of another chat are refused, and add nothing 
 const SAVED_MESSAGES = [
   QUESTION,
   {
-    id: "saved",
+    id: `${"long/".repeat(150)}stream\u001fgeneration`,
     role: "assistant",
     parts: [
       { type: "step-start" },

@@ -155,7 +155,8 @@ export class ChatSession<Message extends UIMessage> {
     const started = this.#startAnswer({
       ...{ chatId: this.#chatId, trigger: "submit-message", messageId: message.id, abortSignal: undefined },
       messages: [...this.#getChat().messages],
-      answerId: `${message.id}.${message.parts.length}`,
+      // A message id can be a stream's name, which is too long for an `answerId` or has a control character.
+      answerId: `${encodeURIComponent(message.id).slice(-400)}.${message.parts.length}`,
       continuedMessage: message,
     }).then((known) => {
       if (known.answer.answerId === undefined) {
