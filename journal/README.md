@@ -28,6 +28,7 @@ that a later one has replaced in whole or in part.
 | [recovery-rule](recovery-rule.md) | Make every restarting replica ask all members and copy the most up-to-date log. **Partly replaced** by [voter-suspension](voter-suspension.md), which does not wait for suspended voters |
 | [voter-suspension](voter-suspension.md) | Suspend a failed voter, so that the others can restart without it |
 | [lost-logs](lost-logs.md) | Record a lost log on disk, and wait for an operator if only lost logs can have held a commit |
+| [rebuild](rebuild.md) | Seal a group that may have lost a commit, and replace it under a new id. Replaces forced recovery, the offline salvage and restore ids |
 | [unlisted-voters](unlisted-voters.md) | Let a replica without a leader start the voters that the cluster map omits |
 | [failure-detection](failure-detection.md) | Send heartbeats per node, from a watchdog thread while the shard loop is late |
 | [failed-link](failed-link.md) | Transfer leadership to the third voter when the leader cannot reach a follower |

@@ -10,7 +10,7 @@ replication factor 1, a restored node and a node that it had removed both stayed
 **Fix.** A forced group's first leader adds a record with a random id to its descriptor. Maps that contradict such a record are not merged,
 peer sessions need equal records, and one history stops until an operator acts. Removals carry a time, so that the same comparison
 decides between two nodes that have removed each other. This replaces `RecoveryRefused`.
-[Recovery](../../docs/recovery.md#diverged-histories) has the rules.
+Recovery of that release has the rules.
 
 | Rejected design | Reason |
 | --- | --- |

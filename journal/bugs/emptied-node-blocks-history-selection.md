@@ -7,7 +7,7 @@ the last stopped one. The remaining nodes refused the command, or an emptied nod
 The manual omitted the forced recovery of shards whose majority was emptied.
 
 **Fix.** The stopped node asks whether that node still has a forced recovery of the other history. A node ignores a stop that names it.
-The [procedure](../../docs/operations.md#select-a-history) has the order and the last step.
+The procedure has the order and the last step.
 
 **Second fix.** Another emptied node still followed the stop, because its map equals that of a node that must stop. A resumed node now
 passes the ended stop to each node that joins through it, which stores it in `history.resumed`. If the other history has no forced recovery

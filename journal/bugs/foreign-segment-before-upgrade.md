@@ -15,3 +15,5 @@ the new one, and refusing unknown stamps there drops the store's own truncated s
 that the index does not hold, and in row values of which it has no checksum.
 
 **Test.** `SegmentDamageTest`. The limit is an expected failure there.
+
+**Later fix.** A file that has lost its end and has no known stamp now counts as lost, unless the operator passes `--accept-unstamped-segments`.

@@ -27,3 +27,5 @@ A fetch whenever `wal.lost` exists fixed both cases in a trial. It was not kept,
 
 **Test.** `FaultsAfterRestoreTest.lateRestoredNodeDoesNotCopyALostMoveIntoTheForcedHistory` and
 `SalvageTest.nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored`.
+
+**Later fix.** A restore has a new cluster id, and a [rebuild](../rebuild.md) has new group ids, so no node can join the wrong history.

@@ -1,6 +1,6 @@
 # Keeping the later data leaves a split's child without a copy
 
-**Open.** Two independent model-run tests followed the manual's [procedure](../../docs/backup-and-upgrade.md#restore-a-backup)
+Two independent model-run tests followed the manual's [procedure](../../docs/backup-and-upgrade.md#restore-a-backup)
 on real processes, and ended with unready nodes. The simulator shows two causes. No fix was tried.
 
 | Placement before the restore | Result | Seeds |
@@ -11,3 +11,6 @@ on real processes, and ended with unready nodes. The simulator shows two causes.
 **Fix left to try.** A forced parent splits off the child's range locally before it discards its state.
 
 **Test.** `FaultsAfterRestoreTest.forcedNodesServeAChildThatOnlyTheyHadBeforeTheRestore`, an expected failure.
+
+**Fix.** A [rebuild](../rebuild.md) selects a source for each hash, so the restored parent supplies the child's range.
+`RestoredVotersTest.rebuildServesAChildThatOnlyTheRestoredNodesHad` replaces that test.

@@ -9,3 +9,5 @@ node reach them. New splits then reuse their ids, and snapshots replace them. Th
 **Fix.** The maps of [diverged histories](diverged-histories.md) are not merged, and the returning nodes stop.
 
 **Test.** `LostMembershipTest.childOfALostSplitServesNoRequestAtAForcedNode`. On real processes under load, no append was lost.
+
+**Later fix.** A [rebuild](../rebuild.md) leaves a running child its range, and replaces any other. `ClusterRebuildTest` has the scenarios.

@@ -23,3 +23,5 @@ the block headers only of the first segment, of those in which the stamp changes
 The index of 0.2.0 has no former stamp and no checksum of a row, so it cannot tell that file from the store's own.
 
 **Test.** `SegmentDamageTest`. The limit is an expected failure there.
+
+**Later fix.** A file that has lost its end and has no known stamp now counts as lost, unless the operator passes `--accept-unstamped-segments`.

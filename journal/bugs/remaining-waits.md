@@ -17,6 +17,8 @@ Two more limits were examined, and no fix was attempted:
 
 - **Rebuilding from a minority at new addresses without a stop** needs a forced change of the voters, which is a new command. On a node
   that is merely cut off it would create a second leader. `LostMajorityTest` checks the
-  [procedure that exists](../../docs/operations.md#replace-a-lost-majority), and `LostMachineTest` has the expected failure.
+  procedure that exists, and `LostMachineTest` has the expected failure.
 - **A copy starts again after a restart.** The source's snapshot lives in its memory, and the receiver stores no position. Resuming needs
   durable snapshots. A shard that grows faster than it is copied needs a faster copy. `RebuildTest` has the expected failure.
+
+**Later fix.** A [rebuild](../rebuild.md) continues from one survivor, with new nodes at new addresses.

@@ -1,6 +1,6 @@
 # A removed voter does not report that its restored shard has stopped
 
-**Open.** `LostLogTest.replicaKeepsCommitsThatItsGroupHasLost` showed it after the [TTL grace period](ttl-grace-period.md) changed the simulation's interleaving.
+`LostLogTest.replicaKeepsCommitsThatItsGroupHasLost` showed it after the [TTL grace period](ttl-grace-period.md) changed the simulation's interleaving.
 Without that change, one of its cases fails with 7 of 100 seeds. It was not run on real processes.
 
 **Symptom.** Voters are restored to before a move, and the new voter returns without the move in its cluster map. The shard stops, as it should, and the other voters
@@ -18,3 +18,5 @@ It publishes the plan again only if the file lacks that too, because its control
 
 An independent model-run review ran the six earlier cases without a saved map with 51 seeds. They failed in 24 of 306 runs before the grace period and the
 restore ids, and in 87 after them. The replacement passed all 1,224 runs on both builds.
+
+**Fix.** A stopped replica answers a pre-vote with the latest voters that it knows. A [rebuild](../rebuild.md) then selects the later log by its generation, whichever node reports the loss.

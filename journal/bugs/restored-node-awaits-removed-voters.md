@@ -25,3 +25,5 @@ The child of a restored replica needs an id of its own, so a node that misses bo
 
 **Test.** `restoredNodeRejoinsAfterItsFormerVotersWereRemoved`, `restoredNodeKeepsItsLogsIfLaterNodesHadRemovedItsVoters` and
 `restoredNodeReplaysASplitAfterAForcedRecovery` in `FaultsAfterRestoreTest`.
+
+**Later fix.** Restore ids are gone, and this wait with them; see [rebuild](../rebuild.md). `RestoredVotersTest` has the scenario.

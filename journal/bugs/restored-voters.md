@@ -7,7 +7,7 @@ nodes answered without committed records, or exited. A restore beside one later 
 by term, so the current voters yielded to them, and the cluster map accepted their descriptors.
 
 **Fix.** A generation counts the changes of a group's voters, and orders logs and descriptors before the term does.
-[Recovery](../../docs/recovery.md#restored-voters) has the rules. Ignoring removed nodes was not enough: a move also replaces voters that
+Recovery of that release has the rules. Ignoring removed nodes was not enough: a move also replaces voters that
 stay in the cluster.
 
 Three earlier versions of the fix were wrong:

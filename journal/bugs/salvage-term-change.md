@@ -37,3 +37,6 @@ entry. The replicas then differed. That proof now also requires the source's own
 As a further test showed, a log that lost the whole earlier term is then not continued. Two histories can leave the same logs, so that stays an expected failure.
 
 A second salvage stopped at a term change that the first had crossed, which has [its own entry](salvage-output-copy.md).
+
+**Later fix.** The first entry of a term now stores the distance to the previous entry's term, in spare bits of its record. That decides both remaining cases.
+Logs of earlier releases keep the proofs above. `SalvagedLogTest` runs both formats.

@@ -17,3 +17,5 @@ The rule for [diverged histories](diverged-histories.md) has since replaced the 
 
 **Test.** `LostMembershipTest.laterNodesStopWithoutTheCommonMember` and
 `forcedNodesDoNotTakeOverAClusterThatReplacedAllTheirPeers`.
+
+**Later fix.** A [rebuild](../rebuild.md) gives the new history other group ids, and its sealed replicas stop the old one. `ClusterRebuildTest` has the scenarios.

@@ -17,3 +17,5 @@ padding block. Each such file could be the store's own truncated segment, byte f
 Rejecting or refusing it would lose the rows of that ordinary fault, or block their salvage.
 
 **Test.** `SegmentDamageTest.repairRejectsUnstampedFileWithEqualKeys`. The first limit is an expected failure there.
+
+**Later fix.** A file that has lost its end and has no known stamp now counts as lost, unless the operator passes `--accept-unstamped-segments`.

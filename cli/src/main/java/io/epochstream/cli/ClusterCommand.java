@@ -1,7 +1,5 @@
 package io.epochstream.cli;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import io.epochstream.controller.ClusterHealth.NodeHealth;
@@ -28,7 +26,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ClusterInitCommand.class,
       ClusterRestoreCommand.class,
-      ClusterSalvageCommand.class
+      ClusterRebuildCommand.class
     })
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 500;
@@ -144,87 +142,6 @@ final class ClusterCommand {
     if (!noWait) {
       waitForNodes(options, nodeIds, node -> false);
     }
-  }
-
-  @Command(
-      name = "recover",
-      description =
-          "List the replicas of the node at --url that wait for unreachable or damaged members, and optionally start them anyway.")
-  void recoverReplicas(
-      @Mixin ClientOptions options,
-      @Option(
-              names = "--accept-data-loss",
-              description =
-                  "Start them. If this node's disk is old, empty or damaged, writes that only those members hold are lost.")
-          boolean acceptDataLoss)
-      throws IOException, InterruptedException {
-    ClusterApi api = new ClusterApi(options);
-    checkArgument(
-        api.listUrls().size() == 1,
-        "--url must name the one node to recover, but is %s",
-        options.connection.url);
-    JsonNode result =
-        api.sendRequest("POST", "/v1/cluster/recover?acceptDataLoss=" + acceptDataLoss);
-    if (result.path("historyStopped").asBoolean()) {
-      options.printResult(
-          result,
-          "Node "
-              + result.path("nodeId")
-              + ": stopped, because other nodes continue another history of this cluster. "
-              + (acceptDataLoss
-                  ? "It now continues its own history. The other nodes stop when they reach it."
-                  : "To keep their history, start this node with an empty data directory. To keep this one, stop and empty those nodes, and repeat with --accept-data-loss."));
-      return;
-    }
-    String replicas =
-        result
-            .path("replicas")
-            .valueStream()
-            .map(ClusterCommand::describeBlockedReplica)
-            .collect(Collectors.joining(", "));
-    options.printResult(
-        result,
-        "Node "
-            + result.path("nodeId")
-            + ": "
-            + (replicas.isEmpty()
-                ? "no replica is blocked"
-                : replicas
-                    + (acceptDataLoss
-                        ? describeForcedRecovery(result.path("replicas"))
-                        : ". Start those nodes, after 'cluster salvage' if they are damaged, or repeat with --accept-data-loss.")));
-  }
-
-  private static String describeForcedRecovery(JsonNode replicas) {
-    List<Integer> shardIds = listShardIds(replicas, "lacksSource");
-    List<Integer> discardedIds = listShardIds(replicas, "mayHoldLastCopy");
-    String outcome =
-        shardIds.isEmpty()
-            ? ". They no longer wait for those nodes."
-            : ". Shards %s cannot start, because no node that answered has their state; run 'cluster salvage' or restore a backup. Any others now start."
-                .formatted(shardIds);
-    return discardedIds.isEmpty()
-        ? outcome
-        : outcome
-            + " Shards %s discard this node's writes if a running peer has another state."
-                .formatted(discardedIds);
-  }
-
-  private static List<Integer> listShardIds(JsonNode replicas, String flagName) {
-    return replicas
-        .valueStream()
-        .filter(replica -> replica.path(flagName).asBoolean())
-        .map(replica -> replica.path("shardId").asInt())
-        .toList();
-  }
-
-  private static String describeBlockedReplica(JsonNode replica) {
-    JsonNode lostNodeIds = replica.path("lostNodeIds");
-    return "shard "
-        + replica.path("shardId")
-        + (lostNodeIds.isEmpty()
-            ? " waits for nodes " + replica.path("awaitedNodeIds")
-            : " is damaged, empty or restored on nodes " + lostNodeIds);
   }
 
   private static void requestChange(ClientOptions options, String action, List<Integer> nodeIds)

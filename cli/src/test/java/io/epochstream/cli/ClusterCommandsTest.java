@@ -85,8 +85,19 @@ final class ClusterCommandsTest {
     stopNode(2);
     NodeServer restarted = startNode(directory, 1).join();
     String restartedUrlOption = "--url=http://" + nodes.get(1).address();
-    assertThat(runCommand(0, "recover", restartedUrlOption))
-        .contains("waits for nodes", "--accept-data-loss");
+    String lostOption =
+        "--lost-nodes="
+            + fetchStatus().nodes().stream()
+                .filter(node -> node.address().equals(nodes.get(2).address().toString()))
+                .findFirst()
+                .orElseThrow()
+                .id();
+    assertThat(runCommand(1, "rebuild", restartedUrlOption))
+        .contains("do not answer", "--lost-nodes");
+    assertThat(runCommand(1, "rebuild", restartedUrlOption, "--lost-nodes=9"))
+        .contains("no node 9");
+    assertThat(runCommand(0, "rebuild", restartedUrlOption, lostOption))
+        .contains("Controller: rebuilt", "Nothing is lost", "Nothing was changed");
     assertThat(restarted.isReady()).isFalse();
     assertThat(runCommand(0, "status", restartedUrlOption, "--json")).contains("\"mapStale\":true");
     URI statusUri = URI.create("http://" + nodes.get(1).address() + "/v1/cluster");
@@ -109,7 +120,8 @@ final class ClusterCommandsTest {
               "nodes",
               "shards");
     }
-    runCommand(0, "recover", restartedUrlOption, "--accept-data-loss");
+    assertThat(runCommand(0, "rebuild", restartedUrlOption, lostOption, "--accept-data-loss"))
+        .contains("Complete");
     await().atMost(Duration.ofMinutes(1)).until(restarted::isReady);
   }
 

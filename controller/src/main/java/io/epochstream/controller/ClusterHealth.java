@@ -101,7 +101,7 @@ public record ClusterHealth(
       }
     }
     boolean lacksSpace =
-        group.id() != ClusterMap.CONTROLLER_GROUP_ID
+        !group.isController()
             && membership.voters().stream().anyMatch(this::isFull)
             && !membership.hasQuorum(nodeId -> isUp(nodeId) && !isFull(nodeId));
     return lacksSpace ? GroupHealth.STORAGE_FULL : GroupHealth.AVAILABLE;

@@ -126,7 +126,7 @@ public record ClusterStatus(
     return new ClusterStatus(
         clusterId,
         health.controller() == null ? null : health.controller().counters(),
-        requireNonNull(map.findShard(ClusterMap.CONTROLLER_GROUP_ID)).membership().voters(),
+        requireNonNull(map.findShard(map.getControllerId())).membership().voters(),
         settled,
         health.isMapStale(),
         MassOutage.isInProgress(map),
@@ -147,7 +147,7 @@ public record ClusterStatus(
     map.getPlans().forEach(plan -> plannedReplicas.addAll(plan.voters()));
     for (ShardDescriptor shard : map.getShards()) {
       replicas.addAll(shard.membership().getMembers());
-      if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
+      if (!shard.isController()) {
         leaders.add(shard.membership().voters().get(0));
       }
     }
@@ -173,7 +173,7 @@ public record ClusterStatus(
   private static List<ShardStatus> listShards(ClusterHealth health) {
     ClusterMap map = health.map();
     return map.getShards().stream()
-        .filter(shard -> shard.id() != ClusterMap.CONTROLLER_GROUP_ID)
+        .filter(shard -> !shard.isController())
         .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
         .map(
             shard -> {

@@ -21,14 +21,13 @@ public record ControlContext(
   /** Passes exactly one reply to {@code callback}. */
   public void sendToController(
       ControlMessage.ControllerRequest request, Consumer<ControlMessage> callback) {
-    client.sendToLeader(map, ClusterMap.CONTROLLER_GROUP_ID, request, callback);
+    client.sendToLeader(map, map.getControllerId(), request, callback);
   }
 
-  /** Returns whether a local replica that {@link #isVoterOrDiverged} is recovering. */
+  /** Returns whether a local replica that {@link #isVoterOrDiverged} is recovering or sealed. */
   public boolean hasRecoveringVoter() {
     return replication.getGroupStatuses().stream()
-        .anyMatch(
-            status -> status.role() == GroupStatus.Role.RECOVERING && isVoterOrDiverged(status));
+        .anyMatch(status -> !status.takesPartInRaft() && isVoterOrDiverged(status));
   }
 
   /**
@@ -39,13 +38,14 @@ public record ControlContext(
     ShardDescriptor shard = map.findShard(status.shardId());
     return (shard != null && shard.membership().voters().contains(nodeId))
         || status.membership().voters().contains(nodeId)
+        || status.role() == GroupStatus.Role.SEALED
         || !status.lostNodeIds().isEmpty();
   }
 
   /** Returns the voters that any local replica in Raft knows to be suspended. */
   public List<Integer> listSuspendedNodeIds() {
     return replication.getGroupStatuses().stream()
-        .filter(status -> status.role() != GroupStatus.Role.RECOVERING)
+        .filter(GroupStatus::takesPartInRaft)
         .flatMap(status -> status.suspendedNodeIds().stream())
         .distinct()
         .toList();

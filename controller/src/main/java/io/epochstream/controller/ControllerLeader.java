@@ -7,7 +7,10 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Accepted;
 import io.epochstream.controller.network.ControlMessage.AddNode;
@@ -25,7 +28,6 @@ import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.PlacementLoader;
 import io.epochstream.controller.placement.Planner;
 import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -55,9 +57,11 @@ final class ControllerLeader {
 
   private final ControlContext context;
   private final ReplicaGroup group;
+
+  private final int groupId;
   private final long term;
 
-  /** At least {@link #term}. A lost history can have had more forced recoveries than this one. */
+  private final long generation;
   private final long planningTerm;
 
   private final Runnable restartCallback;
@@ -83,32 +87,41 @@ final class ControllerLeader {
   private long logEntryCount;
   private long recordCount;
 
-  /** Whether the map has received a record that a forced recovery lost, after the loading began. */
+  /**
+   * Whether the map has a record that the planner lacks: a rebuild, or one of another controller.
+   */
   private boolean isPlacementStale;
+
+  /** The rebuild that the next entry commits, before its ids are assigned. */
+  private @Nullable Rebuild pendingRebuild;
+
+  /** The records of the entry in flight. */
+  private Set<MetadataRecord> proposedRecords = Set.of();
 
   /**
    * @param restartCallback must close this leader and create another, which loads the map again
    */
   ControllerLeader(
-      ControlContext context, ReplicaGroup group, long term, Runnable restartCallback) {
+      ControlContext context,
+      int groupId,
+      ReplicaGroup group,
+      long term,
+      Runnable restartCallback) {
+    this.groupId = groupId;
     this.restartCallback = restartCallback;
     this.context = context;
     this.group = group;
     this.term = term;
     lastDiskCheckNanos = context.loop().nanoTime();
-    planningTerm =
-        Math.max(
-            term,
-            requireNonNull(context.map().findPlan(ClusterMap.CONTROLLER_GROUP_ID))
-                .version()
-                .term());
+    generation = getGeneration();
+    planningTerm = Version.computeControllerTerm(generation, term);
     loader = new PlacementLoader(context.map(), planningTerm);
     mapSubscription =
         context
             .map()
             .addListener(
                 record -> {
-                  isPlacementStale |= isLostRecord(record);
+                  isPlacementStale |= isUnplanned(record);
                   if (planner != null) {
                     planner.onRecordChanged(record);
                   }
@@ -116,10 +129,18 @@ final class ControllerLeader {
     timer = context.loop().schedule(0, this::loadPlacement);
   }
 
-  /** A node that returns after a forced recovery spreads the records of the lost entries. */
-  private boolean isLostRecord(MetadataRecord record) {
-    return ReplicationService.isForcedSince(0, planningTerm)
-        && (planner == null ? !(record instanceof ShardDescriptor) : planner.lacksRecord(record));
+  private long getGeneration() {
+    return context.replication().getCommittedVoters(groupId).generation();
+  }
+
+  /** Only a rebuilt controller has a predecessor whose records it may lack. */
+  private boolean isUnplanned(MetadataRecord record) {
+    if (record instanceof Rebuild || groupId == ClusterMap.FOUNDING_CONTROLLER_ID) {
+      return record instanceof Rebuild;
+    }
+    return record instanceof ShardDescriptor
+        ? planner != null && !planner.hasGroup(record.id())
+        : !proposedRecords.contains(record);
   }
 
   /** Drops the waiting replies, whose senders time out and repeat their requests. */
@@ -144,7 +165,10 @@ final class ControllerLeader {
                   logEntryCount,
                   recordCount),
               new TreeMap<>(diskStates),
-              proposing || isPlacementStale || planner.hasPendingChanges(),
+              proposing
+                  || isPlacementStale
+                  || generation != getGeneration()
+                  || planner.hasPendingChanges(),
               context.map().computeChecksum()));
       return;
     }
@@ -158,10 +182,20 @@ final class ControllerLeader {
       planner.setZone(change.nodeId(), change.zone());
     } else if (request instanceof RequestSplit split) {
       planner.requestSplit(split.shardId(), split.endHash(), split.cause());
+    } else if (request instanceof ControlMessage.CommitRebuild commit) {
+      if (proposing
+          || pendingRebuild != null
+          || commit.knownRebuildCount() != context.map().getRebuilds().size()) {
+        callback.accept(
+            new ControlMessage.Unavailable("the controller is committing another change"));
+        return;
+      }
+      pendingRebuild = commit.rebuild();
     } else if (request instanceof CheckNode check) {
       pingNode(check.nodeId());
     }
-    if (refusal == null && request instanceof SetNodeState) {
+    if (refusal == null
+        && (request instanceof SetNodeState || request instanceof ControlMessage.CommitRebuild)) {
       // The other requests are repeated until their effect shows in the map.
       unproposedReplies.add(() -> callback.accept(new Accepted()));
     } else {
@@ -236,8 +270,8 @@ final class ControllerLeader {
 
   private void runPlanner() {
     // The next loader needs the proposal in flight in the map. Until then, nothing is proposed.
-    if (isPlacementStale && !proposing) {
-      LOG.info("Loading the placement again, with records that a forced recovery had lost");
+    if ((isPlacementStale || generation != getGeneration()) && !proposing) {
+      LOG.info("Loading the placement again");
       restartCallback.run();
       return;
     }
@@ -249,28 +283,31 @@ final class ControllerLeader {
     if (proposing) {
       return;
     }
-    List<MetadataRecord> records =
-        requireNonNull(planner).collectChanges().stream().map(this::addRemovalTime).toList();
+    List<MetadataRecord> records = collectRecords();
     if (!records.isEmpty() || !unproposedReplies.isEmpty()) {
       proposing = true;
       proposedReplies.addAll(unproposedReplies);
       unproposedReplies.clear();
       logEntryCount++;
       recordCount += records.size();
+      proposedRecords = Set.copyOf(records);
       logRecords(records);
       group.propose(MetadataCodec.encodeRecords(records));
     }
   }
 
-  private MetadataRecord addRemovalTime(MetadataRecord record) {
-    if (!(record instanceof NodeRecord node) || node.state() != NodeRecord.State.REMOVED) {
-      return record;
+  private List<MetadataRecord> collectRecords() {
+    List<MetadataRecord> records = new ArrayList<>(requireNonNull(planner).collectChanges());
+    if (pendingRebuild != null) {
+      int highestId =
+          records.stream()
+              .filter(ShardPlan.class::isInstance)
+              .mapToInt(MetadataRecord::id)
+              .reduce(context.map().getHighestGroupId(), Math::max);
+      records.add(pendingRebuild.withFirstId(highestId + 1));
+      pendingRebuild = null;
     }
-    NodeRecord previous = context.map().findNode(node.id());
-    return node.withRemovalTimeMs(
-        previous != null && previous.state() == NodeRecord.State.REMOVED
-            ? previous.removalTimeMs()
-            : context.loop().currentTimeMillis());
+    return records;
   }
 
   private static void logRecords(List<MetadataRecord> records) {
@@ -283,6 +320,8 @@ final class ControllerLeader {
             node.info().address(),
             node.state(),
             node.down() ? "down" : "up");
+      } else if (record instanceof Rebuild rebuild) {
+        LOG.warn("Replacing shards {} with {}", rebuild.replacedIds(), rebuild.groups());
       } else {
         planCount++;
       }

@@ -29,12 +29,16 @@ import org.jspecify.annotations.Nullable;
  * ClusterMap}, from which the relay spreads it. Owned by the shard loop.
  */
 public final class ControllerReplica implements ReplicatedStateMachine {
-  /** Sorts before the rows of all shards. */
-  private static final byte[] ROW_KEY = "#controller".getBytes(UTF_8);
 
   private static final int RECORDS_PER_PAGE = 8192;
 
   private final ControlContext context;
+
+  private final int groupId;
+
+  /** Sorts before the rows of all shards. */
+  private final byte[] rowKey;
+
   private final KeyValueStore store;
   private final BlockingExecutor writeExecutor;
   private ClusterMap state = new ClusterMap();
@@ -51,31 +55,20 @@ public final class ControllerReplica implements ReplicatedStateMachine {
 
   /** Creates an empty replica. {@code writeExecutor} must be serial. */
   public ControllerReplica(
-      ControlContext context, KeyValueStore store, BlockingExecutor writeExecutor) {
+      ControlContext context, int groupId, KeyValueStore store, BlockingExecutor writeExecutor) {
+    this.groupId = groupId;
+    rowKey =
+        ("#controller"
+                + (groupId == ClusterMap.FOUNDING_CONTROLLER_ID ? "" : String.valueOf(groupId)))
+            .getBytes(UTF_8);
     this.context = context;
     this.store = store;
     this.writeExecutor = writeExecutor;
   }
 
-  /** Returns the applied index of the state in {@code store}, or 0 if there is none. Blocks. */
-  public static long readAppliedIndex(KeyValueStore store) {
-    byte[] value = store.get(Table.STATE, ROW_KEY);
-    return value == null ? 0 : MetadataCodec.decodeValue(value, Row.class).appliedIndex();
-  }
-
-  /** Replaces the state in {@code target} with that in {@code source}, if any. Blocks. */
-  public static void copyState(KeyValueStore source, KeyValueStore target) {
-    byte[] value = source.get(Table.STATE, ROW_KEY);
-    target.write(
-        List.of(
-            value == null
-                ? new Mutation.Delete(Table.STATE, ROW_KEY)
-                : new Mutation.Put(Table.STATE, ROW_KEY, value)));
-  }
-
   /** Reads the state from the store. Blocks. */
   public void loadState() {
-    byte[] value = store.get(Table.STATE, ROW_KEY);
+    byte[] value = store.get(Table.STATE, rowKey);
     if (value != null) {
       Row row = MetadataCodec.decodeValue(value, Row.class);
       mergeRecords(row.records());
@@ -87,14 +80,18 @@ public final class ControllerReplica implements ReplicatedStateMachine {
     group = replicaGroup;
   }
 
+  public int getGroupId() {
+    return groupId;
+  }
+
   /** Deletes the stored state of a replica that has left its group. */
   public void delete(Runnable callback) {
-    writeDurably(() -> new Mutation.Delete(Table.STATE, ROW_KEY), callback);
+    writeDurably(() -> new Mutation.Delete(Table.STATE, rowKey), callback);
   }
 
   public void handleRequest(
       ControlMessage.ControllerRequest request, Consumer<ControlMessage> callback) {
-    if (leader == null) {
+    if (leader == null || groupId != context.map().getControllerId()) {
       callback.accept(
           new ControlMessage.Unavailable(
               "node " + context.nodeId() + " does not lead the controller"));
@@ -121,9 +118,9 @@ public final class ControllerReplica implements ReplicatedStateMachine {
 
   @Override
   public void onLeadershipGained() {
-    long term =
-        requireNonNull(context.replication().getGroupStatus(ClusterMap.CONTROLLER_GROUP_ID)).term();
-    leader = new ControllerLeader(context, requireNonNull(group), term, this::restartLeader);
+    long term = requireNonNull(context.replication().getGroupStatus(groupId)).term();
+    leader =
+        new ControllerLeader(context, groupId, requireNonNull(group), term, this::restartLeader);
   }
 
   private void restartLeader() {
@@ -206,8 +203,8 @@ public final class ControllerReplica implements ReplicatedStateMachine {
         unused -> callback.run());
   }
 
-  private static Mutation toMutation(Row row) {
-    return new Mutation.Put(Table.STATE, ROW_KEY, MetadataCodec.encodeValue(row));
+  private Mutation toMutation(Row row) {
+    return new Mutation.Put(Table.STATE, rowKey, MetadataCodec.encodeValue(row));
   }
 
   /** A copy of the state at the time of its creation. */

@@ -172,7 +172,7 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
       return;
     }
     enlistment.storeClusterId(proposedId);
-    finish(new ControlMessage.Joined(proposedId, node, MetadataCodec.encodeRecords(records), null));
+    finish(new ControlMessage.Joined(proposedId, node, MetadataCodec.encodeRecords(records)));
   }
 
   private void runAttempt(boolean prefersFounder) {

@@ -21,6 +21,9 @@ final class Election {
   /** The order is then ignored, because the first voter may be unable to reach a quorum. */
   private static final int ORDERED_ROUND_COUNT = 2;
 
+  private static final int MAX_SKIPPED_TERM_COUNT = 1 << 12;
+
+  private int skippedTermCount;
   private final NodeContext node;
   private final ReplicaLog log;
   private final Runnable onElected;
@@ -93,12 +96,24 @@ final class Election {
 
   /** Requests votes while the fsync of its own runs. That one counts only once it is durable. */
   void startCampaign() {
-    long term = log.getCurrentTerm() + 1;
+    long term = log.getCurrentTerm() + 1 + skippedTermCount;
     campaignTerm = term;
     votes.clear();
     castVote(term, node.nodeId());
     requestVotes(term, false);
     log.whenDurable(() -> countVote(node.nodeId(), term));
+  }
+
+  /**
+   * Makes the next campaign skip a random number of terms. After an undeclared restore of all
+   * voters, Raft's consistency check can then tell the new entries from those of the lost history.
+   */
+  void skipTerms() {
+    skippedTermCount = node.loop().getRandom().nextInt(MAX_SKIPPED_TERM_COUNT);
+  }
+
+  void cancelSkip() {
+    skippedTermCount = 0;
   }
 
   void handlePreVoteRequest(int peerId, VoteRequest request, boolean hasLeader) {

@@ -13,9 +13,9 @@ import io.netty.buffer.Unpooled;
  * @param split the group's latest split entry, or the origin if there is none
  * @param divergedNodeId if not 0, the replica waits for an operator; see {@link
  *     Recovery#recordDivergence}
- * @param restoredGeneration the generation in which a majority of the voters was restored, or
- *     {@link #NOT_RESTORED}
- * @param backupRestoreId the {@link Configuration#getLastRestoreId} from before that restore
+ * @param restoredGeneration the generation in which a majority of the voters lacked a committed
+ *     change, or {@link #NOT_RESTORED}
+ * @param sealed whether the group has ended. This outlasts the deletion of the replica
  */
 record GroupMetadata(
     State state,
@@ -24,7 +24,7 @@ record GroupMetadata(
     LogPosition split,
     int divergedNodeId,
     long restoredGeneration,
-    long backupRestoreId) {
+    boolean sealed) {
   static final long NOT_RESTORED = -1;
 
   private static final int FORMAT_VERSION = 6;
@@ -42,7 +42,7 @@ record GroupMetadata(
   }
 
   GroupMetadata(State state, Configuration configuration, long commitIndex, LogPosition split) {
-    this(state, configuration, commitIndex, split, 0, NOT_RESTORED, 0);
+    this(state, configuration, commitIndex, split, 0, NOT_RESTORED, false);
   }
 
   byte[] encode() {
@@ -54,7 +54,7 @@ record GroupMetadata(
     Fields.writeVarLong(output, split.index());
     Fields.writeVarLong(output, divergedNodeId);
     Fields.writeVarLong(output, restoredGeneration + 1);
-    Fields.writeVarLong(output, backupRestoreId);
+    output.writeBoolean(sealed);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -77,7 +77,7 @@ record GroupMetadata(
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
         version >= VERSION_WITHOUT_PLAN ? Fields.readVarInt(input) : 0,
-        version >= VERSION_WITHOUT_PLAN ? Fields.readVarLong(input) - 1 : NOT_RESTORED,
-        version >= VERSION_WITHOUT_PLAN ? Fields.readVarLong(input) : 0);
+        version == FORMAT_VERSION ? Fields.readVarLong(input) - 1 : NOT_RESTORED,
+        version == FORMAT_VERSION && input.readBoolean());
   }
 }

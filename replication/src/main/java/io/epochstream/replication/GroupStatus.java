@@ -33,9 +33,16 @@ public record GroupStatus(
   public enum Role {
     /** Probes its peers or copies their state, and neither votes nor acknowledges entries. */
     RECOVERING,
+    /** Takes no further part in its group, which a rebuild replaces. */
+    SEALED,
     LEARNER,
     FOLLOWER,
     CANDIDATE,
     LEADER
+  }
+
+  /** Returns whether the replica is neither recovering nor sealed. */
+  public boolean takesPartInRaft() {
+    return role != Role.RECOVERING && role != Role.SEALED;
   }
 }

@@ -13,7 +13,6 @@ import io.netty.buffer.ByteBuf;
  *
  * @param bootId random for each start of the sender, and after each rollback
  * @param sequence rises with each handshake that this boot sends, from 1
- * @param historyChecksum identifies the forced recoveries that the sender knows
  */
 record Handshake(
     int wireVersion,
@@ -22,8 +21,7 @@ record Handshake(
     int recipientId,
     long bootId,
     long sequence,
-    FrameCounts frameCounts,
-    long historyChecksum) {
+    FrameCounts frameCounts) {
   /** Marks a heartbeat of the {@link LoopWatchdog}, which starts no session. */
   static final long WATCHDOG_SEQUENCE = 0;
 
@@ -36,17 +34,9 @@ record Handshake(
       int recipientId,
       long bootId,
       long sequence,
-      FrameCounts frameCounts,
-      long historyChecksum) {
+      FrameCounts frameCounts) {
     this(
-        MessageCodec.WIRE_VERSION,
-        clusterId,
-        senderId,
-        recipientId,
-        bootId,
-        sequence,
-        frameCounts,
-        historyChecksum);
+        MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence, frameCounts);
   }
 
   void send(Connection connection) {
@@ -57,7 +47,7 @@ record Handshake(
       Fields.writeVarLong(frame, field);
     }
     frameCounts.write(frame);
-    Fields.writeVarLong(frame, historyChecksum);
+
     connection.send(frame);
   }
 
@@ -70,8 +60,7 @@ record Handshake(
         Fields.readVarInt(frame),
         Fields.readVarLong(frame),
         Fields.readVarLong(frame),
-        wireVersion == MessageCodec.WIRE_VERSION ? FrameCounts.read(frame) : FrameCounts.ZERO,
-        wireVersion == MessageCodec.WIRE_VERSION ? Fields.readVarLong(frame) : 0);
+        wireVersion == MessageCodec.WIRE_VERSION ? FrameCounts.read(frame) : FrameCounts.ZERO);
   }
 
   /** Names the release of a sender whose wire version differs from this node's. */

@@ -263,8 +263,7 @@ final class Leadership {
     dropRemovedFollowers();
     updateSuspensions();
     updatePromotableLearners();
-    raiseGeneration();
-    appendRestoreId();
+
     noQuorumNanos =
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
@@ -328,12 +327,13 @@ final class Leadership {
         target.voters().stream().filter(nodeId -> !current.voters().contains(nodeId)).toList();
     int removedCount = current.voters().size() + added.size() - target.voters().size();
     Configuration next =
-        log.getConfiguration().createSuccessor(target, log.getConfiguration().suspendedIds(), term);
-    if (target.voters().size() < node.getMinVoterCount()
+        log.getConfiguration().createSuccessor(target, log.getConfiguration().suspendedIds());
+    if ((removedCount > 0
+            && target.voters().size() < Membership.getMinVoterCount(node.replicationFactor()))
         || added.size() + removedCount > 1
         || !current.learners().containsAll(added)) {
       return ChangeResult.INVALID;
-    } else if (!new Quorum(log.getConfiguration(), next, term).isMetBy(this::isResponsive)
+    } else if (!new Quorum(log.getConfiguration(), next).isMetBy(this::isResponsive)
         || !added.stream().allMatch(this::isPromotable)) {
       return ChangeResult.NOT_CAUGHT_UP;
     } else if (!target.voters().contains(node.nodeId())) {
@@ -376,40 +376,6 @@ final class Leadership {
     }
   }
 
-  /** After a forced recovery that lost a move, the cluster map must accept this group's voters. */
-  private void raiseGeneration() {
-    long lostGeneration = node.getLatestVoters(log.getGroupId()).generation();
-    if (lostGeneration > log.getConfiguration().generation()
-        && !node.isSuperseded(log)
-        && isConfigurationChangeable()) {
-      appendConfiguration(log.getConfiguration().withGeneration(lostGeneration + 1));
-    }
-  }
-
-  /**
-   * Raises the generation to the forced increments in the term, and returns whether that has
-   * committed. The voters of a lost move can adopt a forced term from a common member, so only the
-   * generation keeps their log superseded.
-   */
-  boolean supersedeLostMoves() {
-    long generation = log.getCurrentTerm() - log.getCurrentTerm() % Recovery.FORCED_TERM_INCREMENT;
-    if (log.getConfiguration().generation() < generation
-        && !node.isSuperseded(log)
-        && isConfigurationChangeable()) {
-      appendConfiguration(log.getConfiguration().withGeneration(generation));
-    }
-    return log.getCommittedVoters().generation() >= generation;
-  }
-
-  /** Lets a voter that misses a later move tell this log from one of before the restore. */
-  private void appendRestoreId() {
-    if (log.needsRestoreId() && isConfigurationChangeable()) {
-      Configuration current = log.getConfiguration();
-      appendConfiguration(
-          current.withRestoreId(current.createRestoreId(node.loop().getRandom().nextLong())));
-    }
-  }
-
   ChangeResult changePlanVersion(PlanVersion version) {
     if (!isConfigurationChangeable()) {
       return ChangeResult.BUSY;
@@ -427,7 +393,6 @@ final class Leadership {
         && !isHoldingProposals();
   }
 
-  /** Also renews the suspensions of an earlier term, which a forced recovery may have cancelled. */
   private void updateSuspensions() {
     Configuration current = log.getConfiguration();
     if (!node.hasFailedOrSuspendedVoter(current)
@@ -440,8 +405,7 @@ final class Leadership {
     Configuration next =
         current.createSuccessor(
             current.membership(),
-            suspensionPolicy.selectSuspendedIds(current, responsiveIds, reportsByVoter),
-            term);
+            suspensionPolicy.selectSuspendedIds(current, responsiveIds, reportsByVoter));
     if (!next.equals(current)) {
       LOG.info("Shard {} sets its suspended voters to {}", log.getGroupId(), next.suspendedIds());
       appendConfiguration(next);

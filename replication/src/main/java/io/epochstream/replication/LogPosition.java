@@ -9,7 +9,7 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
     return term != other.term ? Long.compare(term, other.term) : Long.compare(index, other.index);
   }
 
-  boolean isAtLeast(LogPosition other) {
+  public boolean isAtLeast(LogPosition other) {
     return compareTo(other) >= 0;
   }
 }

@@ -77,6 +77,21 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
     return count >= getQuorumSize();
   }
 
+  /**
+   * Returns whether the nodes that meet {@code condition} include a quorum of this membership, or
+   * of a successor that they could have committed among themselves.
+   */
+  boolean canCommitAlone(IntPredicate condition, int minVoterCount) {
+    return hasQuorum(condition)
+        || Stream.concat(learners.stream().map(this::withVoter), voters.stream().map(this::without))
+            .anyMatch(next -> next.voters().size() >= minVoterCount && next.hasQuorum(condition));
+  }
+
+  /** A move may remove one voter before it promotes the successor. */
+  static int getMinVoterCount(int replicationFactor) {
+    return Math.max(1, replicationFactor - 1);
+  }
+
   /** Returns the highest value that a majority of the voters has reached. */
   long computeQuorumValue(IntToLongFunction valueByVoter) {
     long[] values = new long[voters.size()];

@@ -82,6 +82,8 @@ final class MessageCodec {
   private static final int LEADERSHIP_REQUEST = 32;
   private static final int URGENT_LEADERSHIP_OFFER = 33;
   private static final int VOTER_REPORT = 34;
+
+  private static final int GROUP_SEALED = 50;
   private static final int ROLLBACK_NOTICE = 35;
   private static final int CLOSE_SNAPSHOT = 36;
 
@@ -128,7 +130,9 @@ final class MessageCodec {
     } else if (message instanceof VoterReport report) {
       writeNumbers(output, VOTER_REPORT);
       Membership.writeNodeIds(output, report.voters().nodeIds());
-      writeNumbers(output, report.voters().generation(), report.voters().term());
+      writeNumbers(output, report.voters().generation());
+    } else if (message instanceof PeerMessage.GroupSealed) {
+      writeNumbers(output, GROUP_SEALED);
     } else if (message instanceof RollbackNotice) {
       writeNumbers(output, ROLLBACK_NOTICE);
     } else if (message instanceof LeadershipOffer) {
@@ -231,9 +235,8 @@ final class MessageCodec {
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
 
       case VOTER_REPORT ->
-          new VoterReport(
-              new CommittedVoters(
-                  Membership.readNodeIds(input), readVarLong(input), readVarLong(input)));
+          new VoterReport(new CommittedVoters(Membership.readNodeIds(input), readVarLong(input)));
+      case GROUP_SEALED -> new PeerMessage.GroupSealed();
       case ROLLBACK_NOTICE -> new RollbackNotice();
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();

@@ -17,27 +17,14 @@ record NodeContext(
     PressureExchange pressure,
     IntFunction<CommittedVoters> publishedVoters,
     Map<Integer, CommittedVoters> reportedVotersByGroup,
-    Map<Integer, Long> ignoredGenerationsByGroup,
     LostLog lostLog,
     ReplicationSettings settings) {
-  /** A move may remove one voter before it promotes the successor. */
-  int getMinVoterCount() {
-    return Math.max(1, replicationFactor - 1);
-  }
 
   /** Returns the latest voters of {@code groupId} that the cluster map or a peer has reported. */
   CommittedVoters getLatestVoters(int groupId) {
     CommittedVoters published = publishedVoters.apply(groupId);
     CommittedVoters reported = reportedVotersByGroup.getOrDefault(groupId, CommittedVoters.NONE);
-    CommittedVoters latest =
-        reported.generation() > published.generation()
-            ? new CommittedVoters(
-                reported.nodeIds(), reported.generation(), reported.term(), published.recoveries())
-            : published;
-    Long ignoredGeneration = ignoredGenerationsByGroup.get(groupId);
-    return ignoredGeneration != null && ignoredGeneration == latest.generation()
-        ? new CommittedVoters(latest.nodeIds(), 0, latest.term())
-        : latest;
+    return reported.supersedes(published.generation()) ? reported : published;
   }
 
   void recordVoters(int groupId, CommittedVoters voters) {
@@ -48,8 +35,7 @@ record NodeContext(
 
   /** Returns whether {@code log} lacks a committed change of its group's voters. */
   boolean isSuperseded(ReplicaLog log) {
-    return getLatestVoters(log.getGroupId())
-        .supersedes(log.getConfiguration().generation(), log.getCurrentTerm());
+    return getLatestVoters(log.getGroupId()).supersedes(log.getConfiguration().generation());
   }
 
   boolean isCopied(int groupId) {

@@ -76,6 +76,9 @@ sealed interface PeerMessage {
   /** The sender's committed voters, which it reports to the other members in each session. */
   record VoterReport(CommittedVoters voters) implements PeerMessage {}
 
+  /** The sender's replica is sealed, so the group must not continue under its id. */
+  record GroupSealed() implements PeerMessage {}
+
   /** Starts a session whose recipient has resumed from an old memory image. */
   record RollbackNotice() implements PeerMessage {}
 
@@ -136,7 +139,7 @@ sealed interface PeerMessage {
     }
 
     Quorum getQuorum() {
-      return new Quorum(committed, latest, term);
+      return new Quorum(committed, latest);
     }
   }
 

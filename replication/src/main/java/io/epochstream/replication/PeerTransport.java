@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,7 +63,7 @@ final class PeerTransport {
   private final Map<Integer, RollbackDetector> rollbackDetectors = new HashMap<>();
 
   private final TickInterval tickInterval;
-  private LongSupplier historyChecksumSource = () -> 0;
+
   private long bootId;
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
@@ -106,17 +105,12 @@ final class PeerTransport {
                     peerId,
                     /* bootId= */ 0,
                     Handshake.WATCHDOG_SEQUENCE,
-                    FrameCounts.ZERO,
-                    /* historyChecksum= */ 0));
+                    FrameCounts.ZERO));
     updateWatchdogPeers();
   }
 
-  void setHistoryChecksumSource(LongSupplier source) {
-    historyChecksumSource = source;
-  }
-
   /** Closes all sessions, so that each peer must pass the handshake again. */
-  void closeSessions() {
+  private void closeSessions() {
     peers.values().forEach(peer -> peer.replaceLink(null));
   }
 
@@ -366,13 +360,7 @@ final class PeerTransport {
 
     void sendHandshake(Connection connection) {
       new Handshake(
-              clusterId,
-              localId,
-              id,
-              bootId,
-              ++handshakeCount,
-              rollbackDetector.getLocalCounts(),
-              historyChecksumSource.getAsLong())
+              clusterId, localId, id, bootId, ++handshakeCount, rollbackDetector.getLocalCounts())
           .send(connection);
     }
 
@@ -507,11 +495,7 @@ final class PeerTransport {
         }
         return;
       }
-      if (handshake.historyChecksum() != historyChecksumSource.getAsLong()) {
-        // The cluster maps either converge before a later dial, or their nodes report a conflict.
-        close();
-        return;
-      }
+
       Peer sender = usePeer(handshake.senderId());
       if (sender.dial == this) {
         sender.dial = null;

@@ -53,22 +53,8 @@ record ProbeReplies(
    * prove nothing, because restored voters may have continued it among themselves.
    */
   boolean isSuperseded(ProbeReply reply) {
-    long generation = reply.latest().generation();
-    if (latestVoters.generation() > generation
-        && latestVoters.supersedes(generation, getHighestTerm())) {
-      return true;
-    }
-    for (ProbeReply other : repliesByPeer.values()) {
-      if (supersedes(other, reply)) {
-        return true;
-      }
-    }
-    return supersedes(localReply, reply);
-  }
-
-  private static boolean supersedes(ProbeReply later, ProbeReply earlier) {
-    return later.committed().generation() > earlier.latest().generation()
-        && !Recovery.isForcedSince(later.last().term(), earlier.last().term());
+    return Math.max(getHighestCommittedGeneration(), localReply.committed().generation())
+        > reply.latest().generation();
   }
 
   /**
@@ -80,50 +66,12 @@ record ProbeReplies(
     List<Integer> voterIds = localReply.membership().voters();
     return isSuperseded(localReply)
         && voterIds.size() >= replicationFactor
-        && !isReplacedByForcedRecovery()
         && voterIds.stream()
             .map(this::getReply)
             .allMatch(
                 reply ->
                     reply.hasState()
                         && reply.latest().generation() <= localReply.latest().generation());
-  }
-
-  /**
-   * Returns whether a forced recovery explains that all the local log's voters lack a change. It
-   * does not if they are a majority of {@code latestVoters}, because one of them then had it, or if
-   * it continued a log of their generation.
-   */
-  private boolean isReplacedByForcedRecovery() {
-    long term = Math.max(getHighestTerm(), latestVoters.term());
-    long commonVoterCount =
-        latestVoters.nodeIds().stream().filter(localReply.membership().voters()::contains).count();
-    boolean provesRestore =
-        latestVoters.supersedes(localReply.latest().generation(), term)
-            && (commonVoterCount > latestVoters.nodeIds().size() / 2
-                || latestVoters.wasForcedFrom(
-                    localReply.latest().generation(), localReply.last().term()));
-    return Recovery.isForcedSince(localReply.last().term(), term) && !provesRestore;
-  }
-
-  /**
-   * Returns whether all voters were restored from before a forced recovery, which raised the
-   * generation of a group that has not moved.
-   */
-  boolean isOnlyForcedGenerationLost() {
-    long term = latestVoters.term();
-    return latestVoters.generation() == term - term % Recovery.FORCED_TERM_INCREMENT
-        && latestVoters.supersedes(localReply.latest().generation(), getHighestTerm())
-        && latestVoters.nodeIds().contains(localId)
-        && latestVoters.nodeIds().stream().allMatch(this::hasAnswered)
-        && latestVoters.nodeIds().stream()
-            .map(this::getReply)
-            .allMatch(
-                reply ->
-                    reply.hasState()
-                        && reply.latest().generation() < latestVoters.generation()
-                        && Set.copyOf(reply.membership().voters())
-                            .equals(Set.copyOf(latestVoters.nodeIds())));
   }
 
   long getHighestCommittedGeneration() {
@@ -190,12 +138,6 @@ record ProbeReplies(
         || best.membership().voters().stream().anyMatch(this::isGroupUnknownTo);
   }
 
-  /** Returns whether the local replica and a majority of its voters run on copied files. */
-  boolean isMajorityCopied() {
-    return localReply.loss().cause() == LogLoss.Cause.COPIED
-        && localReply.membership().hasQuorum(id -> getLoss(id).cause() == LogLoss.Cause.COPIED);
-  }
-
   /** Returns whether a voter that has answered runs on copied files, and none on original ones. */
   private boolean lacksOriginalVoter(Membership membership) {
     List<LogLoss.Cause> causes =
@@ -237,7 +179,7 @@ record ProbeReplies(
                 .noneMatch(nodeId -> getLoss(nodeId).cause() == LogLoss.Cause.DAMAGED);
     if (lostIds.contains(localId)
         && !isNewGroup
-        && canCommitAlone(best.membership(), lostIds, minVoterCount)) {
+        && best.membership().canCommitAlone(lostIds::contains, minVoterCount)) {
       return lostIds;
     }
     return Stream.concat(Stream.of(localId), repliesByPeer.keySet().stream())
@@ -246,16 +188,20 @@ record ProbeReplies(
   }
 
   /**
-   * Copies count only beside both an empty or damaged log and an original one. Otherwise they are
-   * an operator's restore or move, from which the group must continue.
+   * Files of an earlier release count only beside both an empty or damaged log and an original one.
+   * Otherwise they are an upgrade, from which the group must continue.
    */
   private List<Integer> listLostIds(Membership membership) {
     List<Integer> memberIds = membership.getMembers().stream().filter(this::hasAnswered).toList();
-    boolean countsCopies =
+    boolean countsUpgrades =
         memberIds.stream().anyMatch(this::isEmptyOrDamaged)
             && memberIds.stream().anyMatch(id -> getLoss(id).cause() == LogLoss.Cause.NONE);
     return memberIds.stream()
-        .filter(id -> isEmptyOrDamaged(id) || (countsCopies && isUnsuspendedCopy(id)))
+        .filter(
+            id ->
+                isEmptyOrDamaged(id)
+                    || (isUnsuspendedCopy(id)
+                        && (countsUpgrades || getLoss(id).cause() == LogLoss.Cause.COPIED)))
         .toList();
   }
 
@@ -276,20 +222,6 @@ record ProbeReplies(
 
   private LogLoss getLoss(int nodeId) {
     return hasAnswered(nodeId) ? getReply(nodeId).loss() : LogLoss.NONE;
-  }
-
-  /**
-   * Returns whether {@code nodeIds} include a quorum of {@code membership}, or of a successor that
-   * they could have committed among themselves.
-   */
-  private static boolean canCommitAlone(
-      Membership membership, List<Integer> nodeIds, int minVoterCount) {
-    return membership.hasQuorum(nodeIds::contains)
-        || Stream.concat(
-                membership.learners().stream().map(membership::withVoter),
-                membership.voters().stream().map(membership::without))
-            .anyMatch(
-                next -> next.voters().size() >= minVoterCount && next.hasQuorum(nodeIds::contains));
   }
 
   /** Returns whether the peer {@code nodeId} answered that it knows nothing of the group. */

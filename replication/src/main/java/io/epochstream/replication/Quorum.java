@@ -13,9 +13,8 @@ import java.util.function.IntToLongFunction;
  *
  * @param committed the latest configuration that is known to be committed
  * @param latest the last configuration in the log, which is {@code committed} or its successor
- * @param term the replica's current term
  */
-record Quorum(Configuration committed, Configuration latest, long term) {
+record Quorum(Configuration committed, Configuration latest) {
   /** Returns whether {@code nodeId} counts in quorums, and may campaign. */
   boolean isActiveVoter(int nodeId) {
     return latest.membership().voters().contains(nodeId) && !isSuspended(nodeId);
@@ -23,8 +22,8 @@ record Quorum(Configuration committed, Configuration latest, long term) {
 
   /** Returns whether a suspension of {@code nodeId} has committed, and this log does not end it. */
   boolean hasCommittedSuspension(int nodeId) {
-    return committed.isSuspended(nodeId, term)
-        && (latest.isSuspended(nodeId, term) || !latest.membership().contains(nodeId));
+    return committed.isSuspended(nodeId)
+        && (latest.isSuspended(nodeId) || !latest.membership().contains(nodeId));
   }
 
   /** Returns whether the voters that meet {@code condition} include a quorum. */
@@ -40,6 +39,6 @@ record Quorum(Configuration committed, Configuration latest, long term) {
   }
 
   private boolean isSuspended(int nodeId) {
-    return committed.isSuspended(nodeId, term) || latest.isSuspended(nodeId, term);
+    return committed.isSuspended(nodeId) || latest.isSuspended(nodeId);
   }
 }

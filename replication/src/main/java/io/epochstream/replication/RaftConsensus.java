@@ -102,6 +102,11 @@ final class RaftConsensus implements Leadership.Listener {
     }
   }
 
+  /** See {@link Election#skipTerms}. */
+  void skipTerms() {
+    election.skipTerms();
+  }
+
   void stop() {
     election.reset();
     endLeadership(0);
@@ -162,11 +167,6 @@ final class RaftConsensus implements Leadership.Listener {
     } else if (message instanceof Append) {
       send(peerId, new StaleTerm(log.getCurrentTerm()));
     }
-  }
-
-  /** Moves to a term in which the suspended voters count; see {@link Configuration#isSuspended}. */
-  void cancelSuspensions() {
-    adoptTerm(log.getCurrentTerm() + Recovery.FORCED_TERM_INCREMENT);
   }
 
   @Nullable Leadership getLeadership() {
@@ -297,6 +297,7 @@ final class RaftConsensus implements Leadership.Listener {
       hasCaughtUp = false;
       refusedBatchBytes = 0;
       election.reset();
+      election.cancelSkip();
     }
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
@@ -397,13 +398,15 @@ final class RaftConsensus implements Leadership.Listener {
 
   private void becomeLeader() {
     if (driver.getAppliedIndex() > log.getLastIndex()) {
-      // Only after a forced recovery: no log holds these entries, so followers need a snapshot.
+      // Most logs were restored beside newer stores. None holds these entries, so followers need a
+      // snapshot.
       log.reset(
           new LogPosition(log.getCurrentTerm(), driver.getAppliedIndex()),
           log.getConfiguration(),
           GroupMetadata.State.COMPLETE);
     }
     election.reset();
+    election.cancelSkip();
     reads.discardUnansweredReads();
     leaderId = node.nodeId();
     leadership = new Leadership(node, log, this);

@@ -1,6 +1,5 @@
 package io.epochstream.replication;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.PeerMessage.Probe;
@@ -36,9 +35,6 @@ final class Recovery {
   /** How long a replica waits for replies that it can do without. */
   private static final long OPTIONAL_REPLY_TIMEOUT_NANOS = 2_000_000_000L;
 
-  /** Puts a forced recovery above any term that the unreachable voters are likely to hold. */
-  static final long FORCED_TERM_INCREMENT = 1 << 16;
-
   /**
    * A leader has every entry of its term, even if it answered before a follower did. It retains the
    * log in proportion to the pages that it sends.
@@ -61,13 +57,10 @@ final class Recovery {
   private @Nullable StateTransfer transfer;
   private long transferTimeoutNanos = StateTransfer.INITIAL_TIMEOUT_NANOS;
   private boolean mayHaveLostState;
-  private boolean forced;
+
   private boolean cancelled;
   private boolean lossReported;
   private long nonce;
-
-  /** The node that continues another history of the cluster, or 0. */
-  private int conflictingNodeId;
 
   /**
    * Whether a majority of the local log's voters has answered without a committed change, and none
@@ -145,7 +138,7 @@ final class Recovery {
     } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
       if (elapsedNanos == WARNING_DELAY_NANOS && getLostNodeIds().isEmpty()) {
         LOG.warn(
-            "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}",
+            "Shard {} cannot recover yet: it needs a replica with data, and answers from nodes {}. If they are gone, run 'epochstream cluster rebuild --lost-nodes'",
             log.getGroupId(),
             getAwaitedNodeIds());
       }
@@ -175,31 +168,9 @@ final class Recovery {
     }
   }
 
-  /** Stops waiting for unreachable or damaged voters, at the risk of losing what only they hold. */
-  void force() {
-    LOG.warn(
-        "Shard {} is forced to recover without nodes {}",
-        log.getGroupId(),
-        Iterables.concat(getAwaitedNodeIds(), getLostNodeIds()));
-    if (awaitsRestoredVoters(getReplies())) {
-      recordDivergence(node.nodeId());
-    }
-    forced = true;
-    if (conflictingNodeId != 0) {
-      conflictingNodeId = 0;
-      discardReplies();
-    }
-    // Only the term of a forced recovery voids the voters that supersede this log.
-    mayHaveLostState |= node.isSuperseded(log);
-    if (log.getDivergedNodeId() != 0) {
-      mayHaveLostState = true;
-      discardReplies();
-    }
-  }
-
   /**
-   * Keeps the replica unchanged until {@link #force}, also across restarts, because it may hold the
-   * only copies.
+   * Keeps the replica unchanged until a rebuild, also across restarts, because it may hold the only
+   * copies.
    *
    * @param nodeId the peer that has lost commits of this replica, or this node if it was restored
    */
@@ -215,21 +186,16 @@ final class Recovery {
     }
   }
 
-  /** Unless {@code nodeId} is 0, stops until {@link #force}. Must precede the first probe. */
-  void recordConflict(int nodeId) {
-    conflictingNodeId = nodeId;
-  }
-
   private void logDivergence(int nodeId) {
     if (nodeId == node.nodeId()) {
       LOG.error(
-          "Shard {} stays stopped on this node, because nodes {} were restored to before a move to nodes {}. To return to the backup, stop all nodes, empty those that it lacks, and restore it again. To keep the later data, run 'epochstream cluster recover --accept-data-loss' on each restored node while the later nodes run, which discards this replica",
+          "Shard {} stays stopped on this node, because nodes {} were restored to before a move to nodes {}. It keeps its files. Run 'epochstream cluster rebuild' for the choices, or return to the backup with 'epochstream cluster restore'",
           log.getGroupId(),
           log.getMembership().voters(),
           node.getLatestVoters(log.getGroupId()).nodeIds());
     } else {
       LOG.error(
-          "Shard {} has lost acknowledged writes: node {} continued without entries that this replica committed through index {}. Copy this node's data directory to keep them, then run 'epochstream cluster recover --accept-data-loss'",
+          "Shard {} has lost acknowledged writes: node {} continued without entries that this replica committed through index {}. The replica stays stopped and keeps its files. Run 'epochstream cluster rebuild' for the choices",
           log.getGroupId(),
           nodeId,
           log.getCommitIndex());
@@ -239,71 +205,17 @@ final class Recovery {
   /** Returns whether the replica has diverged, or has yet to rule out that it was restored. */
   boolean mayHoldLastCopy() {
     return log.getDivergedNodeId() != 0
-        || conflictingNodeId != 0
         || awaitsRestoredVoters(getReplies())
         || (transfer == null && isRestoreSuspected(getReplies()) && !isRoundTimedOut());
   }
 
   /** Returns whether only a silent voter can show that the later log continues the restored one. */
   private boolean awaitsRestoredVoters(ProbeReplies received) {
-    return isMajoritySuperseded || (mayPrecedeRestore() && isRestoreSuspected(received));
-  }
-
-  /** Returns whether the local log is restored, and a later generation may be from before that. */
-  private boolean mayPrecedeRestore() {
-    return log.isRestored() ? !isRestoreContinued() : isRestoreIdLost();
-  }
-
-  /** Returns whether a peer's log of a later generation lacks a restore id that has committed. */
-  private boolean isRestoreIdLost() {
-    Configuration committed = log.getCommittedConfiguration();
-    return replies.values().stream()
-        .filter(
-            reply ->
-                reply.hasState()
-                    && reply.latest().generation() > log.getConfiguration().generation())
-        .anyMatch(reply -> reply.latest().lacksRestoreIdOf(committed));
-  }
-
-  /**
-   * Returns whether a peer has committed a later generation without a restore id that this replica
-   * has committed, and without a forced recovery. Both logs then have commits that the other lacks.
-   */
-  private boolean hasDivergedFromLaterGeneration() {
-    Configuration committed = log.getCommittedConfiguration();
-    return driver.hasState()
-        && replies.values().stream()
-            .anyMatch(
-                reply ->
-                    reply.hasState()
-                        && reply.committed().generation() > log.getConfiguration().generation()
-                        && reply.committed().lacksRestoreIdOf(committed)
-                        && !isForcedSince(log.getLastPosition().term(), reply.term()));
-  }
-
-  /** Returns whether the peers' logs of later generations have the id of the local restore. */
-  private boolean isRestoreContinued() {
-    Configuration local = log.getConfiguration();
-    List<Configuration> later =
-        replies.values().stream()
-            .filter(ProbeReply::hasState)
-            .map(ProbeReply::latest)
-            .filter(configuration -> configuration.generation() > local.generation())
-            .toList();
-    return !log.lacksRestoreId()
-        && !later.isEmpty()
-        && later.stream()
-            .allMatch(
-                configuration -> configuration.restoreIds().contains(local.getLastRestoreId()));
+    return isMajoritySuperseded || (log.isRestored() && isRestoreSuspected(received));
   }
 
   private boolean isRestoreSuspected(ProbeReplies received) {
-    return !forced && driver.hasState() && received.isRestoreSuspected(node.replicationFactor());
-  }
-
-  /** Returns whether a forced recovery lies between {@code earlierTerm} and {@code laterTerm}. */
-  static boolean isForcedSince(long earlierTerm, long laterTerm) {
-    return laterTerm - earlierTerm >= FORCED_TERM_INCREMENT / 2;
+    return driver.hasState() && received.isRestoreSuspected(node.replicationFactor());
   }
 
   void setSeedNodeIds(List<Integer> nodeIds) {
@@ -325,6 +237,16 @@ final class Recovery {
     return log.getMembership().hasQuorum(getReplies()::isGroupUnknownTo);
   }
 
+  /**
+   * Returns whether an existing group has started without a leader, as after a restore of all
+   * voters.
+   */
+  boolean isColdStart() {
+    return mayHaveLostState
+        && log.getLastIndex() > 0
+        && replies.values().stream().noneMatch(ProbeReply::leading);
+  }
+
   /** Returns whether this replica is a voter that is copying a snapshot. */
   boolean isRebuildingVoter() {
     return transfer != null
@@ -335,11 +257,6 @@ final class Recovery {
   List<Integer> getAwaitedNodeIds() {
     ProbeReplies received = getReplies();
     Set<Integer> nodeIds = new TreeSet<>(received.listAwaitedIds(seedNodeIds));
-    CommittedVoters latest = received.latestVoters();
-    if (forced && latest.generation() > received.findBestReply().latest().generation()) {
-      // The term of a peer that was forced first voids these voters, which may still run.
-      latest.nodeIds().stream().filter(id -> !received.hasAnswered(id)).forEach(nodeIds::add);
-    }
     if (awaitsRestoredVoters(received)) {
       log.getMembership().voters().stream()
           .filter(id -> !received.hasAnswered(id))
@@ -352,30 +269,26 @@ final class Recovery {
   List<Integer> getLostNodeIds() {
     if (log.getDivergedNodeId() != 0) {
       return List.of(log.getDivergedNodeId());
-    } else if (conflictingNodeId != 0) {
-      return List.of(conflictingNodeId);
     }
     List<Integer> nodeIds =
         transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
     // Without the delay, this would list a child whose peers are about to apply the split.
-    return nodeIds.isEmpty() && lacksSource() && (forced || elapsedNanos >= WARNING_DELAY_NANOS)
+    return nodeIds.isEmpty()
+            && !driver.hasState()
+            && findSnapshotSourceId() == 0
+            && elapsedNanos >= WARNING_DELAY_NANOS
         ? nodeIdsWithoutState
         : nodeIds;
   }
 
-  /** Returns whether neither this replica nor any peer that has answered has a state. */
-  boolean lacksSource() {
-    return !driver.hasState() && findSnapshotSourceId() == 0;
-  }
-
   private List<Integer> listBlockingLossIds() {
     ProbeReplies received = getReplies();
-    if (forced && !lacksSource()) {
-      return List.of();
-    } else if (received.isSuperseded(received.findBestReply())) {
+    if (received.isSuperseded(received.findBestReply())) {
       return received.latestVoters().nodeIds();
     }
-    return mayHaveLostState ? received.listBlockingLossIds(node.getMinVoterCount()) : List.of();
+    return mayHaveLostState
+        ? received.listBlockingLossIds(Membership.getMinVoterCount(node.replicationFactor()))
+        : List.of();
   }
 
   private ProbeReplies getReplies() {
@@ -395,28 +308,12 @@ final class Recovery {
     if (awaited.isEmpty()) {
       return true;
     }
-    boolean timedOut = isRoundTimedOut();
-    if (!mayHaveLostState) {
-      return timedOut || awaited.stream().noneMatch(node.transport()::isAlive);
-    } else if (forced) {
-      return timedOut;
-    }
-    return getReplies().isConfirmedLearner();
+    return mayHaveLostState
+        ? getReplies().isConfirmedLearner()
+        : isRoundTimedOut() || awaited.stream().noneMatch(node.transport()::isAlive);
   }
 
   private void evaluateReplies() {
-    if (conflictingNodeId != 0) {
-      return;
-    }
-    if (driver.hasState() && getReplies().isMajorityCopied()) {
-      log.recordRestore();
-    }
-    if (!forced && log.getDivergedNodeId() == 0 && getReplies().isOnlyForcedGenerationLost()) {
-      if (restartOutdatedRound()) {
-        return;
-      }
-      ignoreForcedGeneration();
-    }
     if (isHeldForOperator() || !hasEnoughReplies()) {
       return;
     }
@@ -427,17 +324,12 @@ final class Recovery {
       return;
     }
     if (hasSupersededSuffix()) {
-      if (!forced && (!getAwaitedNodeIds().isEmpty() || restartOutdatedRound())) {
-        return;
+      if (getAwaitedNodeIds().isEmpty() && !restartOutdatedRound()) {
+        recordDivergence(node.nodeId());
       }
-      recordDivergence(node.nodeId());
+      return;
     }
-    if (log.getDivergedNodeId() != 0) {
-      if (!forced) {
-        return;
-      }
-      endDivergence();
-    } else if ((mayPrecedeRestore() || isRestoreSuspected(getReplies()))
+    if (log.isRestored()
         && driver.hasState()
         && getReplies().isSuperseded(getReplies().localReply())
         && hasCurrentSource()) {
@@ -464,15 +356,7 @@ final class Recovery {
       return;
     }
     if (mayHaveLostState) {
-      long term = received.getHighestTerm();
-      long latestTerm = received.latestVoters().term();
-      if (forced
-          && received.isSuperseded(received.getReply(bestId))
-          && isForcedSince(term, latestTerm)) {
-        // The voters that this term must void are themselves from a forced recovery.
-        term = latestTerm;
-      }
-      log.saveTerm(forced ? term + FORCED_TERM_INCREMENT : term, node.nodeId());
+      log.saveTerm(received.getHighestTerm(), node.nodeId());
     }
     transfer =
         new StateTransfer(
@@ -484,18 +368,6 @@ final class Recovery {
             transferTimeoutNanos,
             result -> finishTransfer(sourceId, result));
     transfer.start();
-  }
-
-  /**
-   * Lets restored voters continue, as they would without the lost forced recovery. Adopting its
-   * term keeps the terms of the lost history from counting as a later forced recovery.
-   */
-  private void ignoreForcedGeneration() {
-    CommittedVoters latest = node.getLatestVoters(log.getGroupId());
-    node.ignoredGenerationsByGroup().put(log.getGroupId(), latest.generation());
-    if (latest.term() > log.getCurrentTerm()) {
-      log.saveTerm(latest.term(), node.nodeId());
-    }
   }
 
   /** Returns whether the replica has diverged, or awaits the voters that could prove a restore. */
@@ -515,29 +387,25 @@ final class Recovery {
           log.recordRestore();
         }
         return true;
-      } else if (mayPrecedeRestore() || !isRoundTimedOut()) {
+      } else if (log.isRestored() || !isRoundTimedOut()) {
         return true;
       }
-    } else if (!forced && hasDivergedFromLaterGeneration()) {
-      // A voter that received no restore id may have copied the later log, or deleted its own.
-      recordDivergence(node.nodeId());
     }
     isMajoritySuperseded =
         isMajoritySuperseded
             && received.isSuperseded(received.localReply())
-            && !hasUnforcedCurrentVoter(received);
-    return isMajoritySuperseded || (log.getDivergedNodeId() != 0 && !forced);
+            && !hasCurrentVoter(received);
+    return isMajoritySuperseded || log.getDivergedNodeId() != 0;
   }
 
-  /** Returns whether a voter of the local log has the later log, without a forced recovery. */
-  private boolean hasUnforcedCurrentVoter(ProbeReplies received) {
+  /** Returns whether a voter of the local log has the later log. */
+  private boolean hasCurrentVoter(ProbeReplies received) {
     return log.getMembership().voters().stream()
         .map(received::getReply)
         .anyMatch(
             reply ->
                 reply.hasState()
-                    && reply.latest().generation() > log.getConfiguration().generation()
-                    && !isForcedSince(log.getCurrentTerm(), reply.term()));
+                    && reply.latest().generation() > log.getConfiguration().generation());
   }
 
   /**
@@ -566,15 +434,6 @@ final class Recovery {
         && log.getLastPosition().isAtLeast(best.last());
   }
 
-  /** Discards a diverged replica only if a peer has a state that can replace it. */
-  private void endDivergence() {
-    if (hasCurrentSource()) {
-      discardReplica();
-    } else {
-      log.saveDivergedNodeId(0);
-    }
-  }
-
   private boolean hasCurrentSource() {
     ProbeReplies received = getReplies();
     return replies.values().stream()
@@ -585,7 +444,7 @@ final class Recovery {
     if (!lossReported && getAwaitedNodeIds().isEmpty()) {
       lossReported = true;
       LOG.error(
-          "Shard {} stays unavailable, because nodes {} have damaged, empty or restored replicas and the others may lack acknowledged writes. Stop the damaged nodes and run 'epochstream cluster salvage', or run 'epochstream cluster recover --accept-data-loss'",
+          "Shard {} stays unavailable, because nodes {} have damaged, empty or copied replicas and the others may lack acknowledged writes. If all nodes run on copies of their files, stop them and run 'epochstream cluster restore' on each, with --move if the copies are current. Otherwise run 'epochstream cluster rebuild'",
           log.getGroupId(),
           getLostNodeIds());
     }
@@ -597,8 +456,7 @@ final class Recovery {
    * best log of all members holds every committed entry, so later probes tell them.
    */
   private void recordProvenCommit(LogPosition best) {
-    if (!forced
-        && !driver.hasState()
+    if (!driver.hasState()
         && best.index() >= requiredIndex
         && getAwaitedNodeIds().isEmpty()
         && seedNodeIds.stream().noneMatch(getReplies()::isReplyMissing)) {
@@ -631,11 +489,7 @@ final class Recovery {
           TimeUnit.NANOSECONDS.toMillis(node.loop().nanoTime() - startNanos),
           snapshotBytes,
           TimeUnit.NANOSECONDS.toMillis(snapshotEndNanos - startNanos));
-      if (mayHaveLostState
-          && log.getLastIndex() > 0
-          && replies.values().stream().noneMatch(ProbeReply::leading)) {
-        log.recordColdStart();
-      }
+
       if (node.isCopied(log.getGroupId())) {
         // Until the group has a leader, slower peers must not take this replica for an original.
         callback.run();
@@ -667,9 +521,7 @@ final class Recovery {
    */
   private void handleDivergence(int sourceId) {
     long peerTerm = replies.values().stream().mapToLong(ProbeReply::term).max().orElseThrow();
-    if (forced || isForcedSince(log.getTerm(log.getCommitIndex()), peerTerm)) {
-      discardReplica();
-    } else if (getReplies().getReply(sourceId).last().term() == peerTerm) {
+    if (getReplies().getReply(sourceId).last().term() == peerTerm) {
       recordDivergence(sourceId);
     }
   }

@@ -44,8 +44,8 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   private Membership publishedMembership = Membership.NONE;
   private Pressure followerPressure = Pressure.NONE;
   private boolean membershipInDoubt;
-  private int conflictingNodeId;
-  private boolean wasForced;
+
+  private boolean started;
   private boolean rolledBack;
   private boolean retired;
   private boolean stopped;
@@ -75,8 +75,11 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         () -> stopped,
         () -> {
           if (!stopped) {
+            started = true;
             driver.start();
-            startRecovery(seedNodeIds, true);
+            if (!log.isSealed()) {
+              startRecovery(seedNodeIds, true);
+            }
             driver.applyCommitted();
           }
         });
@@ -84,9 +87,10 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   /** Joins a group that no earlier boot of this node can have taken part in. */
   void startWithoutRecovery() {
-    if (rolledBack) {
+    if (rolledBack || log.isSealed()) {
       start(log.getMembership().voters());
     } else if (!stopped) {
+      started = true;
       driver.start();
       node.lostLog().recordRecovery(log.getGroupId(), () -> {});
       joinConsensus();
@@ -96,6 +100,25 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   /** Leaves the group. The state stays valid for a last checkpoint. */
   void stop() {
     stopped = true;
+    leaveGroup();
+  }
+
+  /** Durably ends this replica's votes, acknowledgements and transfers, and tells its peers. */
+  void seal() {
+    if (!log.isSealed()) {
+      LOG.warn(
+          "Shard {} is sealed at index {}. It stays unavailable until 'epochstream cluster rebuild' has replaced it",
+          log.getGroupId(),
+          log.getLastIndex());
+      log.seal();
+      leaveGroup();
+      for (int peerId : log.getMembership().without(node.nodeId()).getMembers()) {
+        node.transport().send(peerId, log.getGroupId(), new PeerMessage.GroupSealed());
+      }
+    }
+  }
+
+  private void leaveGroup() {
     if (recovery != null) {
       recovery.cancel();
       recovery = null;
@@ -106,6 +129,10 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   ReplicaLog getLog() {
     return log;
+  }
+
+  boolean isStarted() {
+    return started;
   }
 
   StateMachineDriver getDriver() {
@@ -123,7 +150,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   /** Returns whether the replica is starting, or has committed entries to apply. */
   boolean isReplaying() {
-    return (recovery == null && consensus == null) || driver.isReplaying();
+    return !started || driver.isReplaying();
   }
 
   boolean isRebuildingVoter() {
@@ -209,29 +236,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
-  @Override
-  public void supersedeLostMoves() {
-    Leadership leadership = getLeadership();
-    if (leadership != null && (wasForced || isForcedBelowPublishedVoters())) {
-      wasForced = !leadership.supersedeLostMoves();
-    }
-  }
-
-  /** Returns whether the map shows that this log was forced, beside a move that it lacks. */
-  private boolean isForcedBelowPublishedVoters() {
-    CommittedVoters latest = node.getLatestVoters(log.getGroupId());
-    long generation = log.getConfiguration().generation();
-    return latest.generation() > generation
-        && latest.recoveries().stream()
-            .anyMatch(
-                recovery ->
-                    !recovery.isRepeated()
-                        && recovery.logGeneration() == generation
-                        && Recovery.isForcedSince(latest.term(), recovery.term()));
-  }
-
   void handleMessage(int peerId, PeerMessage message) {
-    if (message instanceof TransferRequest request) {
+    if (message instanceof PeerMessage.GroupSealed) {
+      seal();
+    } else if (log.isSealed()) {
+      node.transport().send(peerId, log.getGroupId(), new PeerMessage.GroupSealed());
+    } else if (message instanceof TransferRequest request) {
       if (recovery != null || consensus != null) {
         if (request instanceof PeerMessage.Probe probe) {
           adoptCommitIndex(probe);
@@ -250,6 +260,13 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
       if (recovery != null) {
         recovery.handleReply(peerId, reply);
       }
+    } else if (recovery != null && message instanceof RaftMessage && node.isSuperseded(log)) {
+      // The sender may be a former voter, which no member of the later generation contacts.
+      node.transport()
+          .send(
+              peerId,
+              log.getGroupId(),
+              new PeerMessage.VoterReport(node.getLatestVoters(log.getGroupId())));
     } else if (consensus != null && message instanceof RaftMessage raftMessage) {
       if (revealsLaterMembership(peerId)) {
         leaveConsensus();
@@ -259,7 +276,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         handleNewLeader(consensus, peerId, append);
       } else if (message instanceof PeerMessage.VoteRequest request
           && (!request.preVote() || consensus.getLeaderId() == 0)
-          && log.getCommittedVoters().supersedes(request.generation(), request.last().term())) {
+          && log.getCommittedVoters().supersedes(request.generation())) {
         // The candidate lacks a committed entry, however high the terms in its log are.
         node.transport()
             .send(peerId, log.getGroupId(), new PeerMessage.VoterReport(log.getCommittedVoters()));
@@ -274,8 +291,8 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
    * the generation tells which of two such leaders has the later log.
    */
   private void handleNewLeader(RaftConsensus current, int peerId, PeerMessage.Append append) {
-    if (log.getCommittedVoters().supersedes(append.generation(), append.term())
-        || node.getLatestVoters(log.getGroupId()).supersedes(append.generation(), append.term())) {
+    if (log.getCommittedVoters().supersedes(append.generation())
+        || node.getLatestVoters(log.getGroupId()).supersedes(append.generation())) {
       return;
     }
     if (log.isRestored() && node.isSuperseded(log)) {
@@ -318,10 +335,6 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   boolean isCurrentVoter() {
     return consensus != null && consensus.isCurrentVoter();
-  }
-
-  boolean lacksSource() {
-    return recovery != null && recovery.lacksSource();
   }
 
   boolean mayHoldLastCopy() {
@@ -391,25 +404,11 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
-  /** Stops the replica until {@link #forceRecovery}, even if it has yet to start. */
-  void recordConflict(int peerId) {
-    conflictingNodeId = peerId;
-    restartRecovery();
-  }
-
-  boolean forceRecovery() {
-    conflictingNodeId = 0;
-    if (recovery != null) {
-      recovery.force();
-      wasForced = true;
-      return true;
+  /** Ends a leadership below {@code term}, in which another leader has published a descriptor. */
+  void observeTerm(long term) {
+    if (consensus != null && term > log.getCurrentTerm()) {
+      consensus.handleMessage(node.nodeId(), new PeerMessage.StaleTerm(term));
     }
-    List<Integer> awaitedIds = listAwaitedIds();
-    if (consensus != null && !awaitedIds.isEmpty()) {
-      LOG.warn("Shard {} is forced to continue without nodes {}", log.getGroupId(), awaitedIds);
-      consensus.cancelSuspensions();
-    }
-    return !awaitedIds.isEmpty();
   }
 
   /**
@@ -464,7 +463,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         listAwaitedIds(),
         recovery == null ? List.of() : recovery.getLostNodeIds(),
         log.getMembership().voters().stream()
-            .filter(id -> log.getQuorum().committed().isSuspended(id, log.getCurrentTerm()))
+            .filter(id -> log.getQuorum().committed().isSuspended(id))
             .toList());
   }
 
@@ -520,6 +519,9 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   private Role getRole() {
+    if (log.isSealed()) {
+      return Role.SEALED;
+    }
     return consensus == null ? Role.RECOVERING : consensus.getRole();
   }
 
@@ -532,16 +534,20 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
 
   private void startRecovery(List<Integer> seedNodeIds, boolean mayHaveLostState) {
     recovery = new Recovery(node, log, driver, seedNodeIds, mayHaveLostState, this::joinConsensus);
-    recovery.recordConflict(conflictingNodeId);
+
     recovery.sendProbes();
   }
 
   private void joinConsensus() {
     membershipInDoubt = recovery != null && recovery.isMembershipInDoubt();
-    // The leader repeats the change of the generation that the restore has lost.
-    wasForced |= node.ignoredGenerationsByGroup().containsKey(log.getGroupId());
+
+    // A split's child starts without a recovery, and a lost history may have a child with its id.
+    boolean isColdStart = recovery == null || recovery.isColdStart();
     recovery = null;
     consensus = new RaftConsensus(node, log, driver, this);
+    if (isColdStart) {
+      consensus.skipTerms();
+    }
     recoveredIndex = Math.min(recoveredIndex, log.getLastIndex());
     if (retired) {
       consensus.retire();

@@ -62,13 +62,6 @@ public interface ReplicaGroup {
    */
   default void sendReportToLeader(byte[] report) {}
 
-  /**
-   * If this replica leads and an operator has forced its recovery, raises the group's generation
-   * above that of any move which the recovery may have lost. A call has no effect while the
-   * configuration cannot change, so the caller repeats it.
-   */
-  default void supersedeLostMoves() {}
-
-  /** {@link GroupSalvage#findProvenCommit} relies on this limit, so it must not decrease. */
+  /** {@link SalvagedLog#findProvenCommit} relies on this limit, so it must not decrease. */
   int MAX_UNAPPLIED_PROPOSALS = 64;
 }

@@ -46,10 +46,8 @@ final class ReplicaLog {
   private LogPosition splitPosition;
   private int divergedNodeId;
   private long restoredGeneration;
-  private long backupRestoreId;
 
-  /** The last restore id when this replica started without a leader, or null if it had one. */
-  private @Nullable Long startRestoreId;
+  private boolean sealed;
 
   private long writePosition;
 
@@ -65,7 +63,7 @@ final class ReplicaLog {
     splitPosition = metadata.split();
     divergedNodeId = metadata.divergedNodeId();
     restoredGeneration = metadata.restoredGeneration();
-    backupRestoreId = metadata.backupRestoreId();
+    sealed = metadata.sealed();
     releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
     savedCommitIndex = commitIndex;
@@ -206,7 +204,7 @@ final class ReplicaLog {
   Quorum getQuorum() {
     Map.Entry<Long, Configuration> latest = configurations.lastEntry();
     Configuration committed = getConfigurationAt(Math.max(commitIndex, latest.getKey() - 1));
-    return new Quorum(committed, latest.getValue(), getCurrentTerm());
+    return new Quorum(committed, latest.getValue());
   }
 
   void append(LogEntry entry) {
@@ -232,10 +230,6 @@ final class ReplicaLog {
           return false;
         }
         truncateSuffix(entry.index());
-      } else if (entry.index() <= appliedIndex
-          && Recovery.isForcedSince(getTerm(entry.index() - 1), entry.term())) {
-        // The applied entry was lost from this log, and a forced recovery may have replaced it.
-        return false;
       }
       append(entry);
     }
@@ -328,49 +322,27 @@ final class ReplicaLog {
     return restoredGeneration == getConfiguration().generation();
   }
 
-  /** Returns whether the log is restored, and no leader has logged an id for that restore yet. */
-  boolean lacksRestoreId() {
-    return isRestored() && getConfiguration().getLastRestoreId() == backupRestoreId;
-  }
-
-  /** Records a start without a leader, which may be a restore of volume snapshots. */
-  void recordColdStart() {
-    startRestoreId = getConfiguration().getLastRestoreId();
-    if (isRestored()) {
-      recordRestore();
-    }
-  }
-
-  /** Returns whether no leader has logged an id since the latest possible restore. */
-  boolean needsRestoreId() {
-    return lacksRestoreId()
-        || (startRestoreId != null && startRestoreId == getConfiguration().getLastRestoreId());
-  }
-
   /** Makes {@link #isRestored} true until the voters change, also across restarts. */
   void recordRestore() {
-    if (!lacksRestoreId()) {
-      backupRestoreId = getConfiguration().getLastRestoreId();
+    if (!isRestored()) {
       restoredGeneration = getConfiguration().generation();
       saveCommitIndex();
     }
   }
 
-  /**
-   * Passes a known or possible restore of {@code parent} to this new child. If the split precedes
-   * the parent's id for that restore, the child's leader then logs its own.
-   */
-  void inheritRestore(ReplicaLog parent) {
-    startRestoreId = parent.startRestoreId;
-    if (parent.isRestored()) {
-      recordRestore();
-    }
+  boolean isSealed() {
+    return sealed;
+  }
+
+  /** Stores {@link GroupMetadata#sealed}, which nothing clears. */
+  void seal() {
+    sealed = true;
+    saveCommitIndex();
   }
 
   CommittedVoters getCommittedVoters() {
     Configuration committed = getCommittedConfiguration();
-    return new CommittedVoters(
-        committed.membership().voters(), committed.generation(), getTerm(commitIndex));
+    return new CommittedVoters(committed.membership().voters(), committed.generation());
   }
 
   long getSavedCommitIndex() {
@@ -430,7 +402,7 @@ final class ReplicaLog {
                 splitPosition,
                 divergedNodeId,
                 restoredGeneration,
-                backupRestoreId)
+                sealed)
             .encode());
   }
 

@@ -37,6 +37,9 @@ public final class ReplicationService {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
   private static final int TICKS_PER_MAINTENANCE = 10;
 
+  /** What a forced recovery of release 0.3.0 added to a term. */
+  private static final long LEGACY_TERM_INCREMENT = 1 << 16;
+
   /** The shortest silence after which a leader with the default settings suspends a voter. */
   private static final long MAX_TICK_GAP_NANOS = 1_000_000_000;
 
@@ -65,11 +68,6 @@ public final class ReplicationService {
 
   private Cancellable tickTimer;
   private long tickCount;
-  private Runnable forcedLeaderListener = () -> {};
-  private Runnable historyStopListener = () -> {};
-
-  /** The node whose history has stopped this one, or 0. */
-  private int conflictingNodeId;
 
   private boolean shuttingDown;
   private volatile boolean isolated;
@@ -119,7 +117,6 @@ public final class ReplicationService {
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
             new PressureExchange(localNodeId, loop, transport),
             groupId -> publishedVoterSource.apply(groupId),
-            new HashMap<>(),
             new HashMap<>(),
             lostLog,
             settings);
@@ -207,6 +204,11 @@ public final class ReplicationService {
     return node.transport().accept(connection);
   }
 
+  /** Closes all peer connections, and accepts no more. */
+  public void disconnectPeers() {
+    node.transport().close();
+  }
+
   /**
    * Starts this node's replica of a group. The replica first recovers from its peers. No method of
    * {@code stateMachine} is called inline.
@@ -232,8 +234,8 @@ public final class ReplicationService {
    * Starts the group that a split entry creates, with the parent's configuration at that entry.
    * Every replica of the parent calls this when it applies the entry, also in a replay.
    *
-   * @param inheritsTerm whether the child's first term counts the parent's forced recoveries. A
-   *     child whose split such a recovery has lost then shares no term with a later one of that id
+   * @param inheritsTerm true for a split of release 0.3.0, whose child's first term counts the
+   *     parent's forced recoveries
    * @param stateMachine the child's state, whose applied index is {@code splitIndex}
    */
   public ReplicaGroup startChildGroup(
@@ -253,17 +255,18 @@ public final class ReplicationService {
     boolean stored = node.wal().getGroupIds().contains(childShardId);
     if (!stored) {
       long parentTerm = inheritsTerm ? parent.getLog().getTerm(splitIndex) : 0;
-      long term = parentTerm - parentTerm % Recovery.FORCED_TERM_INCREMENT + 1;
+      long term = parentTerm - parentTerm % LEGACY_TERM_INCREMENT + 1;
       child
           .getLog()
           .reset(
               new LogPosition(term, splitIndex),
-              new Configuration(membership, inherited.suspendedIds(), term)
-                  .withGeneration(inherited.generation())
-                  .withRestoreIds(inherited.restoreIds()),
+              new Configuration(membership, inherited.suspendedIds())
+                  .withGeneration(inherited.generation()),
               State.COMPLETE);
       child.getLog().saveTerm(term, node.nodeId());
-      child.getLog().inheritRestore(parent.getLog());
+      if (parent.getLog().isRestored()) {
+        child.getLog().recordRestore();
+      }
     }
     if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
       node.loop().execute(() -> child.start(membership.voters()));
@@ -306,6 +309,11 @@ public final class ReplicationService {
     return node.wal().getGroupIds().stream()
         .filter(groupId -> new ReplicaLog(node.wal(), groupId).getState() != State.DELETED)
         .toList();
+  }
+
+  /** Returns the operations with which a rebuild ends a group and starts its successor. */
+  public GroupReplacer getReplacer() {
+    return new GroupReplacer(node, replicas);
   }
 
   /**
@@ -406,15 +414,6 @@ public final class ReplicationService {
     return getStartedLog(shardId).getQuorum().isMetBy(node::isReachable);
   }
 
-  /**
-   * Returns whether the replica of {@code shardId} has found no state to continue from, so that
-   * even {@link #forceRecovery} cannot start it.
-   */
-  public boolean lacksSource(int shardId) {
-    Replica replica = replicas.get(shardId);
-    return replica != null && replica.lacksSource();
-  }
-
   /** Returns whether the replica of {@code shardId} may hold commits that its group lacks. */
   public boolean mayHoldLastCopy(int shardId) {
     Replica replica = replicas.get(shardId);
@@ -445,7 +444,7 @@ public final class ReplicationService {
 
   /**
    * On a confirmed leader, returns whether the log contradicts {@code committed} or is below {@code
-   * minGeneration}, although no operator has accepted a loss since.
+   * minGeneration}.
    */
   public boolean hasLostCommit(int shardId, LogPosition committed, long minGeneration) {
     ReplicaLog log = getStartedLog(shardId);
@@ -453,87 +452,10 @@ public final class ReplicationService {
         committed.index() >= log.getBaseIndex()
             ? !log.contains(committed)
             : committed.term() > log.getTerm(log.getBaseIndex());
-    return (contradicts || log.getConfiguration().generation() < minGeneration)
-        && !Recovery.isForcedSince(committed.term(), log.getCurrentTerm());
+    return contradicts || log.getConfiguration().generation() < minGeneration;
   }
 
-  /**
-   * Returns whether a forced recovery lies between the last entry of the started {@code shardId}
-   * and {@code term}.
-   */
-  public boolean isForcedSinceLastEntry(int shardId, long term) {
-    return Recovery.isForcedSince(getStartedLog(shardId).getLastPosition().term(), term);
-  }
-
-  /** Returns whether a forced recovery lies between {@code earlierTerm} and {@code laterTerm}. */
-  public static boolean isForcedSince(long earlierTerm, long laterTerm) {
-    return Recovery.isForcedSince(earlierTerm, laterTerm);
-  }
-
-  /** Returns the number of forced increments in {@code term}. One recovery can add several. */
-  public static long countForcedIncrements(long term) {
-    return term / Recovery.FORCED_TERM_INCREMENT;
-  }
-
-  /** Sets the source of a value that two nodes must share to start a session. */
-  public void setHistoryChecksumSource(LongSupplier source) {
-    node.transport().setHistoryChecksumSource(source);
-  }
-
-  /** Closes all peer sessions, so that each peer must pass the handshake again. */
-  public void closeSessions() {
-    node.transport().closeSessions();
-  }
-
-  /** Sets a task that runs whenever a local replica starts to lead in a forced term. */
-  public void setForcedLeaderListener(Runnable listener) {
-    forcedLeaderListener = listener;
-  }
-
-  /**
-   * Returns the last entry before the current term of the started {@code shardId}, or the base of
-   * the log if that entry was released.
-   */
-  public LogPosition findPreviousTermEnd(int shardId) {
-    ReplicaLog log = getStartedLog(shardId);
-    LogPosition position =
-        log.findPossibleMatch(new LogPosition(log.getCurrentTerm() - 1, log.getLastIndex()));
-    return position == null ? log.getPosition(log.getBaseIndex()) : position;
-  }
-
-  /**
-   * Stops all replicas until {@link #forceRecovery}, because node {@code peerId} continues another
-   * history of the cluster.
-   */
-  public void stopHistory(int peerId) {
-    LOG.error(
-        "All replicas stop and keep their data, because node {} continues another history of this cluster after a restore or a forced recovery. To keep that history, start this node with an empty data directory. To keep this node's history, stop and empty the nodes of the other one, then run 'epochstream cluster recover --accept-data-loss' on each stopped node",
-        peerId);
-    conflictingNodeId = peerId;
-    forEachReplica(replica -> replica.recordConflict(peerId));
-    node.transport().closeSessions();
-    historyStopListener.run();
-  }
-
-  /** Sets a task that runs after each change of {@link #isHistoryStopped}. */
-  public void setHistoryStopListener(Runnable listener) {
-    historyStopListener = listener;
-  }
-
-  /** Ends {@link #stopHistory} for the node. Each replica still needs {@link #forceRecovery}. */
-  public void resumeHistory() {
-    if (isHistoryStopped()) {
-      conflictingNodeId = 0;
-      historyStopListener.run();
-    }
-  }
-
-  /** Returns whether {@link #stopHistory} is in effect. */
-  public boolean isHistoryStopped() {
-    return conflictingNodeId != 0;
-  }
-
-  /** Stops a replica, whose commits {@code leaderId} has lost, until {@link #forceRecovery}. */
+  /** Stops a replica, whose commits {@code leaderId} has lost, until a rebuild. */
   public void recordDivergence(int shardId, int leaderId) {
     Replica replica = replicas.get(shardId);
     if (replica != null) {
@@ -541,13 +463,12 @@ public final class ReplicationService {
     }
   }
 
-  /**
-   * Returns whether the replica of {@code shardId} has stopped because a peer lacks its commits.
-   */
-  public boolean hasDivergedFromPeer(int shardId) {
+  /** Makes the replica of {@code shardId} adopt {@code term}, if that is later than its own. */
+  public void observeTerm(int shardId, long term) {
     Replica replica = replicas.get(shardId);
-    int nodeId = replica == null ? 0 : replica.getLog().getDivergedNodeId();
-    return nodeId != 0 && nodeId != node.nodeId();
+    if (replica != null) {
+      replica.observeTerm(term);
+    }
   }
 
   /** Returns the status of every local replica, by ascending shard id. */
@@ -595,19 +516,6 @@ public final class ReplicationService {
   /** Keeps a session with {@code peerId} for the next 30 s, even if it shares no group. */
   public void retainPeer(int peerId) {
     node.transport().retainPeer(peerId);
-  }
-
-  /**
-   * Lets a replica proceed without its {@link GroupStatus#awaitedNodeIds} or despite its {@link
-   * GroupStatus#lostNodeIds}, and cancels the group's suspensions. If its disk is old or empty,
-   * entries that only those nodes hold are lost.
-   *
-   * @return false if this node has no recovering or waiting replica of {@code shardId}
-   */
-  public boolean forceRecovery(int shardId) {
-    resumeHistory();
-    Replica replica = replicas.get(shardId);
-    return replica != null && replica.forceRecovery();
   }
 
   /**
@@ -660,20 +568,11 @@ public final class ReplicationService {
             new ReplicaLog(node.wal(), shardId),
             stateMachine,
             historyWriter,
-            this::publishLeader,
+            leaderListener,
             membership -> membershipListener.accept(shardId, membership));
     replicas.put(shardId, replica);
-    if (isHistoryStopped()) {
-      replica.recordConflict(conflictingNodeId);
-    }
-    return replica;
-  }
 
-  private void publishLeader(ShardLeader leader) {
-    leaderListener.accept(leader);
-    if (leader.nodeId() == node.nodeId() && isForcedSince(0, leader.term())) {
-      forcedLeaderListener.run();
-    }
+    return replica;
   }
 
   private void runTick() {
@@ -731,10 +630,15 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
-      } else if (replica != null && message instanceof PeerMessage.BalanceMessage hint) {
+      } else if (replica != null
+          && !replica.getLog().isSealed()
+          && message instanceof PeerMessage.BalanceMessage hint) {
         leadershipTransfers.handleMessage(peerId, replica, hint);
       } else if (replica != null) {
         replica.handleMessage(peerId, message);
+      } else if (!(message instanceof PeerMessage.GroupSealed)
+          && new ReplicaLog(node.wal(), groupId).isSealed()) {
+        node.transport().send(peerId, groupId, new PeerMessage.GroupSealed());
       } else if (message instanceof PeerMessage.TransferRequest request) {
         TransferSource.answerWithoutReplica(
             node, groupId, peerId, request, () -> replicas.containsKey(groupId));

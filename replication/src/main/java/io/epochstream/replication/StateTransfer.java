@@ -294,8 +294,7 @@ final class StateTransfer {
     }
     if (!received.hashRange().lowerEndpoint().equals(driver.getHashRange().lowerEndpoint())
         || !driver.getHashRange().encloses(received.hashRange())) {
-      // The local range is from a split that a forced recovery has lost. The node replaces this
-      // replica once the cluster map has the group's range.
+      // Only replicas of two histories, after an undeclared restore, can disagree on a range.
       finish(Result.FAILED);
       return;
     }

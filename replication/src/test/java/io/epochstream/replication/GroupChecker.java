@@ -25,16 +25,12 @@ final class GroupChecker {
   int abandonedProposalCount;
   private final Map<Long, Long> digestsByIndex = new HashMap<>();
   private final TreeMap<Long, Integer> leadersByTerm = new TreeMap<>();
-  private final Map<Long, Long> lostDigestsByIndex = new HashMap<>();
-  private int lostHistoryNodeId;
+
   private long highestAppliedIndex;
   private long highestServingTerm;
 
   void recordApply(int nodeId, DigestStateMachine.State state) {
-    if (nodeId == lostHistoryNodeId
-        && Long.valueOf(state.digest()).equals(lostDigestsByIndex.remove(state.index()))) {
-      return;
-    }
+
     long expected = digestsByIndex.computeIfAbsent(state.index(), unused -> state.digest());
     checkState(
         expected == state.digest(),
@@ -56,20 +52,6 @@ final class GroupChecker {
     highestServingTerm = Math.max(highestServingTerm, term);
   }
 
-  /**
-   * Lets {@code nodeId} apply each entry so far once more, even if it is then forgotten. A replica
-   * replays its own commits at a start, before it learns of a forced recovery.
-   */
-  void allowReplay(int nodeId) {
-    lostHistoryNodeId = nodeId;
-    lostDigestsByIndex.putAll(digestsByIndex);
-  }
-
-  /** Accepts the loss of the entries above {@code index}, as a forced recovery does. */
-  void forgetEntriesAfter(long index) {
-    digestsByIndex.keySet().removeIf(key -> key > index);
-  }
-
   long getHighestAppliedIndex() {
     return highestAppliedIndex;
   }
@@ -84,5 +66,10 @@ final class GroupChecker {
 
   int getCommitCount() {
     return commitLatenciesNanos.size();
+  }
+
+  /** Accepts the loss of the entries above {@code index}. */
+  void forgetEntriesAfter(long index) {
+    digestsByIndex.keySet().removeIf(key -> key > index);
   }
 }

@@ -51,6 +51,6 @@ class LoopWatchdogTest {
 
   private Handshake createHeartbeat(int peerId) {
     lastHeartbeatMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
-    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE, FrameCounts.ZERO, 0);
+    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE, FrameCounts.ZERO);
   }
 }

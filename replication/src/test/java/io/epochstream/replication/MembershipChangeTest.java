@@ -131,7 +131,7 @@ class MembershipChangeTest {
 
     erased.eraseDisk();
     erased.boot();
-    erased.service.setPublishedVoterSource(groupId -> new CommittedVoters(List.of(1, 3, 4), 0, 0));
+    erased.service.setPublishedVoterSource(groupId -> new CommittedVoters(List.of(1, 3, 4), 0));
     first.restoreDisk(oldDisk);
     cluster.restartNode(1);
     cluster.network.heal();

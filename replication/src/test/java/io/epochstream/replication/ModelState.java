@@ -57,7 +57,7 @@ record ModelState(
   record Reply(long term, ModelLog log, int commitIndex, boolean leading, boolean erased) {
     Quorum getQuorum() {
       int committedIndex = Math.max(commitIndex, log.configurationIndex - 1);
-      return new Quorum(log.prefixes.get(committedIndex).configuration, log.configuration, term);
+      return new Quorum(log.prefixes.get(committedIndex).configuration, log.configuration);
     }
 
     ProbeReply toMessage(Quorum quorum) {

@@ -33,13 +33,13 @@ class PeerInputTest {
   private static final LogPosition POSITION = new LogPosition(7, 300);
   private static final Membership MEMBERS = new Membership(List.of(3, 1, 2), List.of(900));
   private static final Configuration CONFIGURATION =
-      new Configuration(MEMBERS, List.of(2), 6).withGeneration(4);
+      new Configuration(MEMBERS, List.of(2)).withGeneration(4);
   private static final List<LogEntry> ENTRIES =
       List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
   private static final List<PeerMessage> MESSAGES =
       List.of(
           new Append(8, 9, POSITION, 299, ENTRIES, true, 4, 70_000),
-          new PeerMessage.VoterReport(new CommittedVoters(List.of(1, 900), 4, 8)),
+          new PeerMessage.VoterReport(new CommittedVoters(List.of(1, 900), 4)),
           new PeerMessage.RollbackNotice(),
           new AppendReply(8, 9, 301, true),
           new AppendRejection(8, 9, POSITION),

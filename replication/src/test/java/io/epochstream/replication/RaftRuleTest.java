@@ -149,8 +149,7 @@ class RaftRuleTest {
   @ValueSource(booleans = {false, true})
   void onlyAnswersAfterAChangeOfTheVotersProveARestore(boolean peersAreRestored) {
     Configuration initial = new Configuration(new Membership(List.of(1, 2, 3), List.of()));
-    Configuration changed =
-        initial.createSuccessor(initial.membership().without(1), List.of(), /* term= */ 1);
+    Configuration changed = initial.createSuccessor(initial.membership().without(1), List.of());
     second.reportedConfiguration = initial;
     third.reportedConfiguration = initial;
     third.answersProbes = false;
@@ -159,7 +158,7 @@ class RaftRuleTest {
     cluster.runMillis(250);
 
     second.answersProbes = false;
-    node.service.setPublishedVoterSource(groupId -> new CommittedVoters(List.of(2, 3), 1, 1));
+    node.service.setPublishedVoterSource(groupId -> new CommittedVoters(List.of(2, 3), 1));
     third.send(third.createProbeReply(earlyProbe));
     for (ScriptedPeer peer : List.of(second, third)) {
       peer.reportedConfiguration = peersAreRestored ? initial : changed;

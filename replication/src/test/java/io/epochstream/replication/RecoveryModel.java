@@ -13,6 +13,7 @@ import io.epochstream.replication.ModelState.ReplicaState;
 import io.epochstream.replication.ModelState.Reply;
 import io.epochstream.replication.PeerMessage.ProbeReply;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * nodes that have since forgotten them. An old disk holds any prefix of the replica's log. Only a
  * minority has old disks at a time, but any number of disks may be erased.
  *
- * <p>The model omits snapshots, splits, reads, the cluster map and forced recovery, and copies a
- * log in one action. {@link RandomFaultTest} and the scripted tests cover those.
+ * <p>The model omits snapshots, splits, reads and the cluster map, and copies a log in one action.
+ * {@link RandomFaultTest} and the scripted tests cover those.
  */
 final class RecoveryModel implements ModelChecker.Model<ModelState> {
   /** A deviation from the production rules. */
@@ -50,7 +51,9 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     SUSPENDED_VOTER_CAMPAIGNS,
     SUSPENDED_VOTE_COUNTS,
     ERASED_DISKS_ARE_IGNORED,
-    ONLY_AN_ERASED_MAJORITY_WAITS
+    ONLY_AN_ERASED_MAJORITY_WAITS,
+    REBUILD_TRUSTS_EVERY_DISK,
+    REBUILD_IGNORES_LATER_MEMBERSHIPS
   }
 
   private final ModelScenario scenario;
@@ -83,12 +86,36 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
           && replica.term() >= committed.last.term()
           && !replica.log().startsWith(committed)) {
         return "a leader lacks a committed entry";
+      } else if (!replica.log().startsWith(committed) && isLosslessSource(state, replica)) {
+        return "a rebuild that reports no loss lacks a committed entry";
       }
     }
     return state.replicas().stream().anyMatch(replica -> replica.log().startsWith(committed))
             || countDisks(state, DiskState.ERASED) > getMinoritySize()
         ? null
         : "no replica holds a committed entry";
+  }
+
+  /**
+   * Seals as many nodes as {@code source} is up to date with. A sealed node takes no further
+   * action, so every state that the others can still reach is also checked.
+   */
+  private boolean isLosslessSource(ModelState state, ReplicaState source) {
+    Map<Integer, LogPosition> intactLogEnds = new HashMap<>();
+    for (int nodeId = 1; nodeId <= scenario.nodeCount(); nodeId++) {
+      ReplicaState replica = state.getReplica(nodeId);
+      boolean isIntact =
+          replica.getDisk() == DiskState.INTACT && !(replica.role() instanceof Absent);
+      if ((isIntact || defect == Defect.REBUILD_TRUSTS_EVERY_DISK)
+          && source.log().last.isAtLeast(replica.log().last)) {
+        intactLogEnds.put(nodeId, replica.log().last);
+      }
+    }
+    LogSummary log = LogSummary.create(source.log().last, source.createReply().getQuorum());
+    return defect == Defect.REBUILD_IGNORES_LATER_MEMBERSHIPS
+        ? !log.latest().voters().isEmpty()
+            && !log.latest().hasQuorum(nodeId -> !intactLogEnds.containsKey(nodeId))
+        : log.hasAllCommits(intactLogEnds, scenario.nodeCount());
   }
 
   @Override
@@ -121,8 +148,8 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     Configuration latest = quorum.latest();
     return switch (defect) {
       case SUSPENSION_STARTS_AT_COMMIT ->
-          new Quorum(quorum.committed(), new Configuration(latest.membership()), quorum.term());
-      case SUSPENSION_ENDS_BEFORE_COMMIT -> new Quorum(latest, latest, quorum.term());
+          new Quorum(quorum.committed(), new Configuration(latest.membership()));
+      case SUSPENSION_ENDS_BEFORE_COMMIT -> new Quorum(latest, latest);
       default -> quorum;
     };
   }
@@ -131,9 +158,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     Quorum quorum = reply.getQuorum();
     Configuration latest = quorum.latest();
     return reply.toMessage(
-        defect == Defect.UNCOMMITTED_SUSPENSION_IS_TRUSTED
-            ? new Quorum(latest, latest, quorum.term())
-            : quorum);
+        defect == Defect.UNCOMMITTED_SUSPENSION_IS_TRUSTED ? new Quorum(latest, latest) : quorum);
   }
 
   private boolean hasEnoughReplies(ProbeReplies replies) {
@@ -293,31 +318,30 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         if (!toggledIds.remove(nodeId)) {
           toggledIds.add(nodeId);
         }
-        configurations.add(current.createSuccessor(members, toggledIds, 1));
+        configurations.add(current.createSuccessor(members, toggledIds));
       }
       for (int nodeId : scenario.movableIds()) {
         boolean promotable = current.promotableIds().contains(nodeId);
         if (!members.contains(nodeId)) {
-          Configuration added =
-              current.createSuccessor(members.withLearner(nodeId), suspendedIds, 1);
+          Configuration added = current.createSuccessor(members.withLearner(nodeId), suspendedIds);
           configurations.add(
               scenario.variesPromotability()
                   ? added
                   : added.withPromotableIds(added.membership().learners()));
         } else if (promotable || defect == Defect.ANY_LEARNER_IS_PROMOTED) {
-          configurations.add(current.createSuccessor(members.withVoter(nodeId), suspendedIds, 1));
+          configurations.add(current.createSuccessor(members.withVoter(nodeId), suspendedIds));
         }
         if (scenario.variesPromotability()) {
           configurations.add(current.withPromotableIds(promotable ? List.of() : List.of(nodeId)));
         }
-        configurations.add(current.createSuccessor(members.without(nodeId), suspendedIds, 1));
+        configurations.add(current.createSuccessor(members.without(nodeId), suspendedIds));
       }
       configurations.removeIf(next -> !isValidChange(next));
       return configurations;
     }
 
     private boolean isValidChange(Configuration next) {
-      Quorum quorum = new Quorum(local.log().configuration, next, local.term());
+      Quorum quorum = new Quorum(local.log().configuration, next);
       return !next.equals(quorum.committed())
           && next.membership().voters().size() >= scenario.nodeCount() - 1
           && quorum.isActiveVoter(localId)

@@ -37,8 +37,9 @@ class RecoveryModelTest {
           4, 123, (4), -,  -,   4,  14,  1,   -, 2021, LEARNERS_ARE_NOT_AWAITED, ANY_LEARNER_IS_PROMOTED
           4, 123,   4, 3,  -,   34, 24,  1,   -, 1021
           5, 12345, -, -,  5,   -,  5,   2,   -, 1011
-          3, 123,   -, -,  3,   -,  23,  -, 123,  1112, ERASED_DISKS_ARE_IGNORED
-          4, 123,   4, -,  -,   24, -,   -, 14,   0022, ONLY_AN_ERASED_MAJORITY_WAITS
+          3, 123,   -, -,  3,   -,  23,  -, 123,  1112, ERASED_DISKS_ARE_IGNORED, REBUILD_TRUSTS_EVERY_DISK
+          4, 123,   4, -,  -,   24, -,   -, 14,   0022, ONLY_AN_ERASED_MAJORITY_WAITS, \
+            REBUILD_IGNORES_LATER_MEMBERSHIPS
           3, 12,    3, -,  -,   3,  2,   -, 123,  1112, ONLY_AN_ERASED_MAJORITY_WAITS
           """)
   void productionRulesAreSafeAndWrongRulesAreNot(ArgumentsAccessor row) {
@@ -88,7 +89,7 @@ class RecoveryModelTest {
         row.getString(2).startsWith("(") ? List.of() : membership.learners();
     return new ModelScenario(
         row.getInteger(0),
-        new Configuration(membership, parseDigits(row, 3), 1).withPromotableIds(promotableIds),
+        new Configuration(membership, parseDigits(row, 3)).withPromotableIds(promotableIds),
         parseDigits(row, 4),
         parseDigits(row, 5),
         parseDigits(row, 6),

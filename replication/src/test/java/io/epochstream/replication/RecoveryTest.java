@@ -226,23 +226,23 @@ class RecoveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forcedRecoveryResumesAndReplacesTheDivergedReplica(boolean empty) {
+  void sealedReplicaStopsThePeerThatReturnsWithLaterEntries(boolean empty) {
     TestCluster cluster = loseSecondCopy(empty);
-    cluster.getChecker(0).allowReplay(1);
-    cluster.getChecker(0).forgetEntriesAfter(cluster.getNode(3).getStatus(0).appliedIndex());
-
-    assertThat(cluster.getNode(3).service.forceRecovery(0)).isFalse();
-    assertThat(cluster.getNode(2).service.forceRecovery(0)).isTrue();
-    cluster.waitUntil("a leader", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0));
-
+    cluster.getNode(3).service.getReplacer().sealGroup(0);
+    cluster.runMillis(100);
+    long sealedIndex = cluster.getNode(3).getStatus(0).lastIndex();
+    cluster.restartNode(3);
     cluster.restartNode(1);
-    cluster.awaitPreferredLeaders();
-    cluster.awaitProgress();
+    cluster.runMillis(5_000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.getStatus(0).role() == Role.SEALED);
+    assertThat(cluster.getNode(3).getStatus(0).lastIndex()).isEqualTo(sealedIndex);
+    assertThat(cluster.getNode(1).getStatus(0).lastIndex()).isGreaterThan(sealedIndex);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
-  void damagedMajorityWaitsUntilOneReplicaIsForced(int voterCount) {
+  void damagedMajorityWaitsForAnOperator(int voterCount) {
     TestCluster cluster = new TestCluster(5, voterCount, 1).start();
     cluster.proposing = false;
     cluster.runMillis(500);
@@ -254,10 +254,6 @@ class RecoveryTest {
     assertThat(cluster.findLeader(0)).isEmpty();
     assertThat(cluster.getNode(1).getStatus(0).lostNodeIds())
         .isEqualTo(majority.stream().map(node -> node.id).toList());
-
-    assertThat(cluster.getNode(1).service.forceRecovery(0)).isTrue();
-    cluster.proposing = true;
-    cluster.awaitProgress();
   }
 
   /** With a replication factor of 3, the two nodes could have removed a third voter. */
@@ -291,7 +287,7 @@ class RecoveryTest {
 
     GroupStatus status = leader.getStatus(0);
     try (ScannedLog log = new ScannedLog(leader.copyDisk().disk(), StorageOwner.of("cluster", 1))) {
-      assertThat(GroupSalvage.findProvenCommit(log.getGroup(0)))
+      assertThat(SalvagedLog.findProvenCommit(log.getGroup(0)))
           .isEqualTo(new LogPosition(status.term(), status.commitIndex()));
     }
   }

@@ -22,13 +22,7 @@ class StoredFormatTest {
     assertThat(MembershipEntry.decode(HexFormat.of().parseHex("05030301020104010206")))
         .isEqualTo(
             new Configuration(
-                CONFIGURATION.membership(),
-                List.of(2),
-                6,
-                List.of(4),
-                0,
-                List.of(),
-                PlanVersion.INITIAL));
+                CONFIGURATION.membership(), List.of(2), List.of(4), 0, PlanVersion.INITIAL));
   }
 
   @Test
@@ -42,13 +36,7 @@ class StoredFormatTest {
     byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
     Configuration expected =
         new Configuration(
-            CONFIGURATION.membership(),
-            List.of(2),
-            6,
-            List.of(4),
-            0,
-            List.of(),
-            PlanVersion.INITIAL);
+            CONFIGURATION.membership(), List.of(2), List.of(4), 0, PlanVersion.INITIAL);
 
     assertThat(GroupMetadata.decode(encoded))
         .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));
@@ -59,5 +47,34 @@ class StoredFormatTest {
     assertThat(
             GroupMetadata.decode(HexFormat.of().parseHex("0308434f4d504c455445030301020104090207")))
         .isEqualTo(new GroupMetadata(State.COMPLETE, CONFIGURATION, 9, new LogPosition(2, 7)));
+  }
+
+  /** Release 0.3.0 wrote a suspension's term, two restore ids, and the state of a restore. */
+  @Test
+  void readsGroupMetadataOfVersion5() {
+    byte[] encoded =
+        HexFormat.of()
+            .parseHex(
+                "0508434f4d504c455445"
+                    + "030301020104"
+                    + "010206"
+                    + "0104"
+                    + "03"
+                    + "022a2b"
+                    + "090207"
+                    + "02042a");
+    Configuration expected =
+        new Configuration(CONFIGURATION.membership(), List.of(2)).withGeneration(3);
+
+    assertThat(GroupMetadata.decode(encoded))
+        .isEqualTo(
+            new GroupMetadata(
+                State.COMPLETE,
+                expected,
+                9,
+                new LogPosition(2, 7),
+                2,
+                GroupMetadata.NOT_RESTORED,
+                /* sealed= */ false));
   }
 }

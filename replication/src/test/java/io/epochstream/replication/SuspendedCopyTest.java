@@ -16,9 +16,7 @@ class SuspendedCopyTest {
   private static final long TERM = 2;
   private static final Membership VOTERS = new Membership(List.of(1, 2, 3), List.of());
   private static final Configuration ACTIVE = new Configuration(VOTERS);
-  private static final Configuration SUSPENDED =
-      new Configuration(
-          VOTERS, List.of(3), TERM, List.of(), ACTIVE.generation(), List.of(), PlanVersion.INITIAL);
+  private static final Configuration SUSPENDED = new Configuration(VOTERS, List.of(3));
 
   @ParameterizedTest
   @EnumSource(names = {"COPIED", "UPGRADED"})

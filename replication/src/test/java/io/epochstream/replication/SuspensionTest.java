@@ -235,26 +235,6 @@ class SuspensionTest {
     cluster.awaitProgress();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void forcedRecoveryCancelsASuspension(int forcedId) {
-    failLeaderDuringSuspension();
-    if (forcedId == 3) {
-      cluster.restartNode(3);
-      cluster.runMillis(100);
-    }
-
-    assertThat(cluster.getNode(forcedId).service.forceRecovery(0)).isTrue();
-    cluster.awaitProgress();
-    cluster.waitUntil("the suspension of node 1", () -> getSuspendedIds(2).equals(List.of(1)));
-    cluster.awaitProgress();
-    cluster.restartNode(2);
-    cluster.awaitProgress();
-
-    cluster.restartNode(1);
-    cluster.awaitPreferredLeaders();
-  }
-
   @Test
   void childOfASplitInheritsTheSuspension() {
     suspendThirdNode();

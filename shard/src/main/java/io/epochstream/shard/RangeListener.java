@@ -15,7 +15,7 @@ public interface RangeListener {
 
   /**
    * Returns whether the node has a replica of {@code shardId}, which can be the child of a split
-   * that a forced recovery has lost. A split with that child id waits until this is false.
+   * that an undeclared restore has lost. A split with that child id waits until this is false.
    */
   default boolean isShardIdInUse(int shardId) {
     return false;

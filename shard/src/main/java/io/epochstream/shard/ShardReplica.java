@@ -20,7 +20,6 @@ import io.epochstream.shard.store.ShardRow;
 import io.epochstream.shard.store.SnapshotPageReader;
 import io.epochstream.shard.store.SnapshotPageWriter;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +69,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     return open(context, ShardRow.recover(context.store, route));
   }
 
-  private static ShardReplica open(ShardContext context, ShardRow row) {
+  /** Opens the shard whose stored row is {@code row}. */
+  public static ShardReplica open(ShardContext context, ShardRow row) {
     return new ShardReplica(context, row, /* storeReady= */ true);
   }
 
@@ -128,10 +128,13 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     return inheritsTerm;
   }
 
-  /** Returns the id of the shard that the log entry {@code entry} splits off, if it is a split. */
-  public static OptionalInt findChildShardId(byte[] entry) {
+  /**
+   * Returns the child that the log entry {@code entry} splits off {@code parent}, or null if it is
+   * no split.
+   */
+  public static @Nullable ShardRoute findChildRoute(byte[] entry, ShardRoute parent) {
     SplitEntry split = SplitEntry.decode(entry);
-    return split == null ? OptionalInt.empty() : OptionalInt.of(split.childShardId());
+    return split == null ? null : split.getChildRoute(parent);
   }
 
   public boolean isLeader() {
@@ -171,7 +174,7 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
         splitHash,
         getRoute());
     return leader != null
-        && leader.proposeSplit(new SplitEntry(childShardId, splitHash, /* inheritsTerm= */ true));
+        && leader.proposeSplit(new SplitEntry(childShardId, splitHash, /* inheritsTerm= */ false));
   }
 
   @Override
@@ -514,7 +517,8 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
     }
   }
 
-  private void stopFollowerReads() {
+  /** Ends the reads of a follower, whose callers then route them again. */
+  public void stopFollowerReads() {
     FollowerReads stopped = followerReads;
     followerReads = null;
     if (stopped != null) {

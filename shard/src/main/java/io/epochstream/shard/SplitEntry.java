@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A log entry that gives the hashes from {@code splitHash} on to a new shard.
  *
- * @param inheritsTerm false for an entry of release 0.2.0 or earlier, whose child starts in term 1
+ * @param inheritsTerm true only for an entry of release 0.3.0. Any other child starts in term 1
  */
 record SplitEntry(int childShardId, long splitHash, boolean inheritsTerm) {
   /** The first byte. It shares its number space with the version of a {@link ShardEntry}. */

@@ -71,7 +71,6 @@ class OptionErrorsTest {
           server --port $PORT | --data-dir ~/text | specify a directory
           server --port $PORT | --data-dir ~/text/child | specify a directory
           cluster init | --data-dir ~/text | specify a directory
-          cluster salvage | --data-dir ~/text | specify a directory
           cluster restore --address a:1=b:1 | --data-dir ~/absent | correct the path
           token create --audience a --stream s | --token-secret-file ~/absent | correct the path
           cluster status --url https://127.0.0.1:$PORT | --tls-ca ~/absent | correct the path

@@ -99,8 +99,8 @@ final class RouteCache {
   }
 
   /**
-   * Makes the next route for {@code hash} count even if its version is lower. A restore or a forced
-   * recovery can undo a split or a move, and a lagging node's route is soon corrected again.
+   * Makes the next route for {@code hash} count even if its version is lower. A restore or a
+   * rebuild can undo a split or a move, and a lagging node's route is soon corrected again.
    */
   void distrustRoute(long hash) {
     unservedHashes.put(RoutingTable.getRegion(hash), hash);

@@ -1,22 +1,25 @@
 package io.epochstream.controller.metadata;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.TreeMultimap;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.TreeRangeMap;
 import com.google.common.hash.Hashing;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.RoutingTable;
-import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -29,59 +32,67 @@ import org.jspecify.annotations.Nullable;
  * it. Owned by the shard loop.
  */
 public final class ClusterMap {
-  /** The controller's Raft group has a plan and a descriptor like a shard, with an empty range. */
-  public static final int CONTROLLER_GROUP_ID = 0;
+  /**
+   * The id of the controller's group until its first rebuild. That group has a plan and a
+   * descriptor like a shard, with an empty range.
+   */
+  public static final int FOUNDING_CONTROLLER_ID = 0;
 
   public static final int DIGEST_BUCKET_COUNT = 1024;
-
-  private static final long NO_START_HASH = -1;
 
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
   private final RecordTable<ShardPlan> plans = new RecordTable<>();
+
+  private final RecordTable<Rebuild> rebuilds = new RecordTable<>();
+  private final Map<Integer, Rebuild.Group> rebuiltGroups = new HashMap<>();
+
+  /** The id of the latest rebuilt shard at each hash. */
+  private final RangeMap<Long, Integer> rangeEpochs = TreeRangeMap.create();
+
   private final LongSet establishedStartHashes = new LongOpenHashSet();
   private final long[] digest = new long[DIGEST_BUCKET_COUNT];
   private final Set<Consumer<MetadataRecord>> listeners = new LinkedHashSet<>();
   private byte @Nullable [] encodedRecords;
-  private long historyChecksum;
+
+  private int controllerId = FOUNDING_CONTROLLER_ID;
+  private int highestGroupId;
 
   /**
-   * The ids that a plan or a descriptor has had at each start hash. Null until one of them follows
-   * a forced recovery, because no two ids share a start hash before that.
-   */
-  private @Nullable SetMultimap<Long, Integer> idsByStartHash;
-
-  /**
-   * Stores {@code record} unless the map has that version or a later one, and returns whether it
-   * did. A split that a forced recovery has lost can be repeated with another id. The later shard's
-   * plan and descriptor then replace those of the lost one.
+   * Stores {@code record} unless the map has that version or a later one, or a rebuild has replaced
+   * its group. Returns whether it did.
    */
   public boolean mergeRecord(MetadataRecord record) {
-    if (record instanceof NodeRecord node) {
-      return mergeInto(nodes, node);
+    List<MetadataRecord> stored = new ArrayList<>();
+    if (storeRecord(record)) {
+      stored.add(record);
+      if (record instanceof Rebuild rebuild) {
+        replaceGroups(rebuild).stream().filter(this::storeRecord).forEach(stored::add);
+      }
     }
-    return record instanceof ShardPlan plan
-        ? mergeInto(plans, plan)
-        : mergeInto(shards, (ShardDescriptor) record);
+    stored.forEach(change -> listeners.forEach(listener -> listener.accept(change)));
+    return !stored.isEmpty();
   }
 
-  private <T extends MetadataRecord> boolean mergeInto(RecordTable<T> records, T record) {
+  private boolean storeRecord(MetadataRecord record) {
+    if (record instanceof NodeRecord node) {
+      return storeInto(nodes, node);
+    } else if (isReplaced(record)) {
+      return false;
+    }
+    highestGroupId = Math.max(highestGroupId, record.id());
+    if (record instanceof Rebuild rebuild) {
+      return storeInto(rebuilds, rebuild);
+    }
+    return record instanceof ShardPlan plan
+        ? storeInto(plans, plan)
+        : storeInto(shards, (ShardDescriptor) record);
+  }
+
+  private <T extends MetadataRecord> boolean storeInto(RecordTable<T> records, T record) {
     T previous = records.findRecord(record.id());
     if (previous != null && !record.isAfter(previous)) {
       return false;
-    }
-    indexStartHash(record);
-    List<T> duplicates = listRecordsAt(records, getStartHash(record), record.id());
-    for (T other : duplicates) {
-      if (ReplicationService.isForcedSince(record.version().term(), other.version().term())) {
-        return false;
-      }
-    }
-    for (T other : duplicates) {
-      if (ReplicationService.isForcedSince(other.version().term(), record.version().term())) {
-        records.removeRecord(other.id());
-        addToDigest(other, -1);
-      }
     }
     if (previous != null) {
       addToDigest(previous, -1);
@@ -92,52 +103,82 @@ public final class ClusterMap {
     }
     encodedRecords = null;
     addToDigest(record, 1);
-    listeners.forEach(listener -> listener.accept(record));
     return true;
   }
 
-  private void indexStartHash(MetadataRecord record) {
-    if (getStartHash(record) == NO_START_HASH) {
-      return;
+  /** Drops the records that {@code rebuild} replaces, and returns the first ones of its groups. */
+  private List<MetadataRecord> replaceGroups(Rebuild rebuild) {
+    List<MetadataRecord> records = new ArrayList<>();
+    for (Rebuild.Group group : rebuild.groups()) {
+      rebuiltGroups.put(group.id(), group);
+      if (group.toDescriptor().isController()) {
+        controllerId = Math.max(controllerId, group.id());
+      } else {
+        rangeEpochs.merge(
+            Range.closedOpen(group.startHash(), group.endHash()), group.id(), Math::max);
+      }
+      records.add(group.toPlan());
+      records.add(group.toDescriptor());
     }
-    if (idsByStartHash == null && ReplicationService.isForcedSince(0, record.version().term())) {
-      idsByStartHash = TreeMultimap.create();
-      listRecords().forEach(this::indexStartHash);
-    }
-    if (idsByStartHash != null) {
-      idsByStartHash.put(getStartHash(record), record.id());
+    dropReplacedRecords(plans);
+    dropReplacedRecords(shards);
+    return records;
+  }
+
+  private <T extends MetadataRecord> void dropReplacedRecords(RecordTable<T> records) {
+    for (T record : records.stream().filter(this::isReplaced).toList()) {
+      records.removeRecord(record);
+      addToDigest(record, -1);
     }
   }
 
-  private <T extends MetadataRecord> List<T> listRecordsAt(
-      RecordTable<T> records, long startHash, int excludedId) {
-    return idsByStartHash == null
-        ? List.of()
-        : idsByStartHash.get(startHash).stream()
-            .filter(id -> id != excludedId)
-            .map(records::findRecord)
-            .filter(Objects::nonNull)
-            .filter(record -> getStartHash(record) == startHash)
-            .toList();
-  }
-
-  private static long getStartHash(MetadataRecord record) {
-    if (record instanceof NodeRecord || record.id() == CONTROLLER_GROUP_ID) {
-      return NO_START_HASH;
-    }
+  private boolean isReplaced(MetadataRecord record) {
     return record instanceof ShardPlan plan
-        ? plan.startHash()
-        : ((ShardDescriptor) record).startHash();
+        ? isReplaced(plan.id(), plan.startHash(), plan.endHash())
+        : record instanceof ShardDescriptor shard
+            && isReplaced(shard.id(), shard.startHash(), shard.endHash());
   }
 
-  /** Returns the shards of other histories that have the start hash of {@code route}. */
-  public List<ShardDescriptor> listDuplicateShards(ShardRoute route) {
-    return listRecordsAt(shards, route.startHash(), route.id());
+  /**
+   * Returns whether a rebuild has replaced the group with this id and range. Only the start counts,
+   * because an old range of a running parent also overlaps its rebuilt child.
+   */
+  public boolean isReplaced(int groupId, long startHash, long endHash) {
+    return groupId
+        < (endHash == 0 ? controllerId : requireNonNullElse(rangeEpochs.get(startHash), 0));
+  }
+
+  public int getControllerId() {
+    return controllerId;
+  }
+
+  /** Returns whether {@code groupId} is the controller's id, or one that it has had. */
+  public boolean isControllerId(int groupId) {
+    Rebuild.Group group = rebuiltGroups.get(groupId);
+    return group == null ? groupId == FOUNDING_CONTROLLER_ID : group.endHash() == 0;
+  }
+
+  /** Returns the highest id that any plan or descriptor has had. */
+  public int getHighestGroupId() {
+    return highestGroupId;
+  }
+
+  /** Returns the rebuilds, oldest first. */
+  public Collection<Rebuild> getRebuilds() {
+    return rebuilds;
+  }
+
+  /** Returns null unless a rebuild created {@code groupId}. */
+  public Rebuild.@Nullable Group findRebuiltGroup(int groupId) {
+    return rebuiltGroups.get(groupId);
   }
 
   private void addToDigest(MetadataRecord record, int sign) {
     long rank = record.version().toRank();
-    long type = record instanceof NodeRecord ? 1 : record instanceof ShardPlan ? 2 : 3;
+    long type =
+        record instanceof NodeRecord
+            ? 1
+            : record instanceof ShardPlan ? 2 : record instanceof Rebuild ? 4 : 3;
     long hash =
         Hashing.murmur3_128()
             .newHasher()
@@ -146,9 +187,7 @@ public final class ClusterMap {
             .putLong(record instanceof ShardDescriptor shard ? shard.generation() : 0)
             .hash()
             .asLong();
-    long recoveryIdSum = record instanceof ShardDescriptor group ? group.sumRecoveryIds() : 0;
-    digest[getBucket(record)] += sign * (hash + recoveryIdSum);
-    historyChecksum += sign * recoveryIdSum;
+    digest[getBucket(record)] += sign * hash;
   }
 
   private static int getBucket(MetadataRecord record) {
@@ -167,7 +206,8 @@ public final class ClusterMap {
 
   /**
    * Returns the node at {@code address} that is not removed, or null. An address has several ids if
-   * it joined again after a forced recovery had lost its join, and the highest one is returned.
+   * it joined again after a rebuild of the controller had lost its join, and the highest one is
+   * returned.
    */
   public @Nullable NodeRecord findNodeAt(HostAndPort address) {
     return streamMembers()
@@ -208,16 +248,14 @@ public final class ClusterMap {
   }
 
   public @Nullable ShardPlan findPlan(int shardId) {
-    return plans.findRecord(shardId);
+    ShardPlan plan = plans.findRecord(shardId);
+    return plan == null || plan.cancelsSplit() ? null : plan;
   }
 
-  /**
-   * Returns whether {@code plan} predates a forced recovery of the controller, which issues each
-   * plan that it keeps again. The recovery may have lost {@code plan}, and reused its id.
-   */
-  public boolean isPlanObsolete(ShardPlan plan) {
-    return ReplicationService.isForcedSince(
-        plan.version().term(), requireNonNull(findPlan(CONTROLLER_GROUP_ID)).version().term());
+  /** Returns the version of the plan for {@code shardId}, also of a canceled one. */
+  public Version getPlanVersion(int shardId) {
+    ShardPlan plan = plans.findRecord(shardId);
+    return plan == null ? Version.INITIAL : plan.version();
   }
 
   /** Returns all nodes, including removed ones, by ascending id. */
@@ -235,19 +273,20 @@ public final class ClusterMap {
   }
 
   public Collection<ShardPlan> getPlans() {
-    return plans;
+    return Collections2.filter(plans, plan -> !plan.cancelsSplit());
   }
 
   public int getReplicationFactor() {
-    return requireNonNull(plans.findRecord(CONTROLLER_GROUP_ID)).voters().size();
+    return requireNonNull(plans.findRecord(controllerId)).voters().size();
   }
 
   public int getRecordCount() {
-    return nodes.size() + shards.size() + plans.size();
+    return nodes.size() + shards.size() + plans.size() + rebuilds.size();
   }
 
   public List<MetadataRecord> listRecords() {
     List<MetadataRecord> records = new ArrayList<>(nodes);
+    records.addAll(rebuilds);
     records.addAll(shards);
     records.addAll(plans);
     return records;
@@ -274,20 +313,6 @@ public final class ClusterMap {
     return Arrays.stream(digest).sum();
   }
 
-  /** Returns a hash of the forced recoveries of all groups, which is 0 if there are none. */
-  public long getHistoryChecksum() {
-    return historyChecksum;
-  }
-
-  /** Returns whether {@code record} is from another history, whose map must not be merged. */
-  public boolean hasDivergedFrom(MetadataRecord record) {
-    if (!(record instanceof ShardDescriptor shard)) {
-      return false;
-    }
-    ShardDescriptor known = findShard(shard.id());
-    return known != null && known.hasDivergedFrom(shard);
-  }
-
   /** Returns the records of the buckets in which {@code otherDigest} differs. */
   public List<MetadataRecord> listDifferences(long[] otherDigest) {
     if (Arrays.equals(digest, otherDigest)) {
@@ -303,7 +328,7 @@ public final class ClusterMap {
     return getShards().stream()
         .filter(
             shard ->
-                shard.id() != CONTROLLER_GROUP_ID
+                !shard.isController()
                     && RoutingTable.getRegion(shard.startHash()) <= region
                     && region <= RoutingTable.getRegion(shard.endHash() - 1))
         .toList();

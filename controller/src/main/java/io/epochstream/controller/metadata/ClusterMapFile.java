@@ -93,6 +93,12 @@ public final class ClusterMapFile {
         Executors.callable(() -> contents.writeTo(disk), true), unused -> callback.run());
   }
 
+  /** Runs {@code callback} once the file holds every record that is in the map now. */
+  public void saveAll(Runnable callback) {
+    dirty = true;
+    saveChanges(callback);
+  }
+
   /** Runs {@code callback} once the file holds the address of every node that is in the map now. */
   public void saveNewNodes(Runnable callback) {
     if (savedNodeCount < map.getNodes().size()) {

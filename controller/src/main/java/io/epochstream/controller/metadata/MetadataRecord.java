@@ -8,9 +8,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = NodeRecord.class, name = "node"),
   @JsonSubTypes.Type(value = ShardPlan.class, name = "plan"),
-  @JsonSubTypes.Type(value = ShardDescriptor.class, name = "shard")
+  @JsonSubTypes.Type(value = ShardDescriptor.class, name = "shard"),
+  @JsonSubTypes.Type(value = Rebuild.class, name = "rebuild")
 })
-public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescriptor {
+public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild {
   /** Returns the node id or the shard id. With the record's type, it forms the key. */
   int id();
 

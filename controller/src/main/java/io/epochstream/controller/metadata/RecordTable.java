@@ -3,51 +3,56 @@ package io.epochstream.controller.metadata;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Iterators;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.AbstractCollection;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The records of one type, in an array indexed by id. Only a forced recovery leaves a gap in the
- * ids.
- */
+/** The records of one type, by ascending id. */
 final class RecordTable<T extends MetadataRecord> extends AbstractCollection<T> {
-  private static final int MAX_ID = 1 << 24;
+  private final Int2ObjectMap<T> recordsById = new Int2ObjectOpenHashMap<>();
 
-  private final List<@Nullable T> slots = new ArrayList<>();
-  private int recordCount;
+  /** In id order. A new id is usually the highest, so an insertion moves nothing. */
+  private final List<T> sortedRecords = new ArrayList<>();
 
   @Nullable T findRecord(int id) {
-    return id >= 0 && id < slots.size() ? slots.get(id) : null;
+    return recordsById.get(id);
   }
 
   void putRecord(T record) {
-    checkArgument(
-        record.id() >= 0 && record.id() <= MAX_ID,
-        "the id of %s is not between 0 and %s",
-        record,
-        MAX_ID);
-    while (slots.size() <= record.id()) {
-      slots.add(null);
+    checkArgument(record.id() >= 0, "the id of %s is negative", record);
+    int result = searchRecord(record);
+    if (result >= 0) {
+      sortedRecords.set(result, record);
+    } else {
+      sortedRecords.add(-result - 1, record);
     }
-    recordCount += slots.set(record.id(), record) == null ? 1 : 0;
+    recordsById.put(record.id(), record);
   }
 
-  void removeRecord(int id) {
-    recordCount -= slots.set(id, null) == null ? 0 : 1;
+  void removeRecord(T record) {
+    sortedRecords.remove(searchRecord(record));
+    recordsById.remove(record.id());
   }
 
-  /** Returns a read-only iterator, by ascending id. */
+  private int searchRecord(T record) {
+    return Collections.binarySearch(
+        sortedRecords, record, Comparator.comparingInt(MetadataRecord::id));
+  }
+
+  /** Returns a read-only iterator. */
   @Override
   public Iterator<T> iterator() {
-    return Iterators.filter(slots.iterator(), Objects::nonNull);
+    return Iterators.unmodifiableIterator(sortedRecords.iterator());
   }
 
   @Override
   public int size() {
-    return recordCount;
+    return sortedRecords.size();
   }
 }

@@ -2,13 +2,13 @@ package io.epochstream.controller.metadata;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.CommittedVoters;
-import io.epochstream.replication.ForcedRecovery;
 import io.epochstream.replication.Membership;
-import java.util.List;
 
 /**
  * The committed range and members of a shard. Written by the shard's own leader.
@@ -17,7 +17,6 @@ import java.util.List;
  * @param rangeIndex the log index of the split that set the range, or 0
  * @param generation that of the {@link CommittedVoters}. It orders descriptors before {@code
  *     version}, because voters that were restored from before a move can reach any term
- * @param recoveries the group's forced recoveries, oldest first
  * @param planVersion the version of the {@link ShardPlan} that the group has committed. It executes
  *     no earlier one
  */
@@ -29,14 +28,14 @@ public record ShardDescriptor(
     long rangeIndex,
     Membership membership,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long generation,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<ForcedRecovery> recoveries,
-    @JsonSetter(nulls = Nulls.SET) Version planVersion)
+    @JsonSetter(nulls = Nulls.SET) @JsonDeserialize(using = PlanVersionDeserializer.class)
+        Version planVersion)
     implements MetadataRecord {
   public ShardDescriptor {
     planVersion = requireNonNullElse(planVersion, Version.INITIAL);
   }
 
-  /** Describes a shard without a forced recovery. */
+  /** Describes a shard that has committed no plan. */
   public ShardDescriptor(
       Version version,
       int id,
@@ -45,16 +44,7 @@ public record ShardDescriptor(
       long rangeIndex,
       Membership membership,
       long generation) {
-    this(
-        version,
-        id,
-        startHash,
-        endHash,
-        rangeIndex,
-        membership,
-        generation,
-        List.of(),
-        Version.INITIAL);
+    this(version, id, startHash, endHash, rangeIndex, membership, generation, Version.INITIAL);
   }
 
   /** Describes a shard whose voters have never changed. */
@@ -71,78 +61,31 @@ public record ShardDescriptor(
   @Override
   public boolean isAfter(MetadataRecord previous) {
     ShardDescriptor other = (ShardDescriptor) previous;
-    if (generation != other.generation) {
-      return generation > other.generation;
-    } else if (recoveries.size() != other.recoveries.size()) {
-      return recoveries.size() > other.recoveries.size();
-    }
-    return version.equals(other.version)
-        ? sumRecoveryIds() > other.sumRecoveryIds()
+    return generation != other.generation
+        ? generation > other.generation
         : version.isAfter(other.version);
-  }
-
-  public ShardDescriptor withRecoveries(List<ForcedRecovery> values) {
-    return new ShardDescriptor(
-        version,
-        id,
-        startHash,
-        endHash,
-        rangeIndex,
-        membership,
-        generation,
-        List.copyOf(values),
-        planVersion);
   }
 
   public ShardDescriptor withPlanVersion(Version value) {
     return new ShardDescriptor(
-        version, id, startHash, endHash, rangeIndex, membership, generation, recoveries, value);
-  }
-
-  /**
-   * Returns whether one descriptor has a move, a split or a forced recovery that a forced recovery
-   * of the other one has lost.
-   */
-  boolean hasDivergedFrom(ShardDescriptor other) {
-    boolean hasSameRecoveries =
-        listRecoveriesMissingFrom(other).isEmpty()
-            && other.listRecoveriesMissingFrom(this).isEmpty();
-    return !hasSameRecoveries && !isAncestorOf(other) && !other.isAncestorOf(this);
-  }
-
-  /** Returns whether the first recovery that only {@code later} has knew all of this descriptor. */
-  private boolean isAncestorOf(ShardDescriptor later) {
-    List<ForcedRecovery> missing = later.listRecoveriesMissingFrom(this);
-    if (missing.isEmpty()) {
-      return false;
-    }
-    ForcedRecovery first = missing.get(0);
-    // The leader may have recorded the recovery while a logged split was still queued.
-    boolean isLoggedSplit =
-        rangeIndex == later.rangeIndex && rangeIndex <= first.previous().index();
-    return generation <= first.generation()
-        && (rangeIndex <= first.rangeIndex() || isLoggedSplit)
-        && listRecoveriesMissingFrom(later).stream()
-            .allMatch(recovery -> recovery.term() <= first.previous().term());
-  }
-
-  private List<ForcedRecovery> listRecoveriesMissingFrom(ShardDescriptor other) {
-    return recoveries.stream()
-        .filter(recovery -> other.recoveries.stream().noneMatch(recovery::isEquivalentTo))
-        .toList();
-  }
-
-  long sumRecoveryIds() {
-    return recoveries.stream().mapToLong(ForcedRecovery::id).sum();
+        version, id, startHash, endHash, rangeIndex, membership, generation, value);
   }
 
   public CommittedVoters toCommittedVoters() {
-    return new CommittedVoters(membership.voters(), generation, version.term(), recoveries);
+    return new CommittedVoters(membership.voters(), generation);
   }
 
-  /** Returns whether this describes a split's child that has not had a leader yet. */
+  @JsonIgnore
+  public boolean isController() {
+    return endHash == 0;
+  }
+
+  /**
+   * Returns whether this describes a split's child or a rebuilt shard that has not had a leader
+   * yet.
+   */
   public boolean hasProvisionalVersion() {
-    return version.equals(Version.INITIAL) && rangeIndex > 0;
+    return version.term() == 0 && rangeIndex > 0;
   }
 
   public ShardRoute toRoute() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * does not exist yet tells the owner of {@code startHash} to split there.
  *
  * @param weight the expected load, in hash values of average traffic
- * @param voters node ids, with the preferred leader first
+ * @param voters node ids, with the preferred leader first. None cancels a split, and hides the plan
  */
 public record ShardPlan(
     Version version, int id, long startHash, long endHash, long weight, List<Integer> voters)
@@ -18,5 +18,9 @@ public record ShardPlan(
         && shard.endHash() == endHash
         && shard.membership().voters().equals(voters)
         && shard.membership().learners().isEmpty();
+  }
+
+  boolean cancelsSplit() {
+    return voters.isEmpty();
   }
 }

@@ -12,6 +12,8 @@ public record Version(long term, long sequence) {
   public static final Version INITIAL = new Version(0, 0);
   private static final int SEQUENCE_BITS = 24;
 
+  private static final int GENERATION_SHIFT = 36;
+
   /** Exceeds any Raft term. */
   private static final long OFFLINE_TERM_STEP = 1L << 30;
 
@@ -25,12 +27,23 @@ public record Version(long term, long sequence) {
 
   /** Returns the successor that the leader of {@code leaderTerm} writes. */
   public Version createSuccessor(long leaderTerm) {
-    return new Version(term + Math.max(0, leaderTerm - toLeaderTerm()), sequence + 1);
+    return new Version(Math.max(term, leaderTerm), sequence + 1);
   }
 
-  /** Returns the term of the last leader that wrote the record, without the offline rewrites. */
-  public long toLeaderTerm() {
-    return term % OFFLINE_TERM_STEP;
+  /**
+   * Returns the term with which a controller writes. Its generation outranks its Raft term, because
+   * replaced voters that run on old disks can reach any term.
+   */
+  public static long computeControllerTerm(long generation, long raftTerm) {
+    return (generation << GENERATION_SHIFT) + raftTerm;
+  }
+
+  /**
+   * Returns whether a controller of an earlier generation than that of {@code controllerTerm} wrote
+   * this.
+   */
+  public boolean predatesGeneration(long controllerTerm) {
+    return term >> GENERATION_SHIFT < controllerTerm >> GENERATION_SHIFT;
   }
 
   /**

@@ -2,18 +2,16 @@ package io.epochstream.controller.network;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.MalformedDataException;
@@ -26,7 +24,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One frame of {@link Service#CONTROL}. A connection carries either one request and its reply, or a
@@ -46,13 +43,17 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ControlMessage.ConfirmMachine.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
-  @JsonSubTypes.Type(ControlMessage.HistoryConflict.class),
-  @JsonSubTypes.Type(ControlMessage.HistoryStopped.class),
-  @JsonSubTypes.Type(ControlMessage.HistoryResumed.class),
-  @JsonSubTypes.Type(ControlMessage.ConfirmHistory.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
+  @JsonSubTypes.Type(ControlMessage.SurveyNode.class),
+  @JsonSubTypes.Type(ControlMessage.Surveyed.class),
+  @JsonSubTypes.Type(ControlMessage.StoreRebuild.class),
+  @JsonSubTypes.Type(ControlMessage.CommitRebuild.class),
+  @JsonSubTypes.Type(ControlMessage.ListLogs.class),
+  @JsonSubTypes.Type(ControlMessage.LogList.class),
+  @JsonSubTypes.Type(ControlMessage.ReadLogFile.class),
+  @JsonSubTypes.Type(ControlMessage.LogFileChunk.class),
   @JsonSubTypes.Type(ControlMessage.AddNode.class),
   @JsonSubTypes.Type(ControlMessage.CheckNode.class),
   @JsonSubTypes.Type(ControlMessage.SetNodeState.class),
@@ -70,19 +71,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ControlMessage {
   /**
    * Opens a relay link, in each direction, with the sender's {@link ClusterMap#computeChecksum}.
-   *
-   * @param removalVersion the removal after which node {@code nodeId} joined with an empty disk, or
-   *     {@link Version#INITIAL}
-   * @param historyChecksum the sender's {@link ClusterMap#getHistoryChecksum}
-   * @param stop the stop that the sender will forward after its map, or null
    */
-  record Synchronize(
-      long checksum,
-      int nodeId,
-      Version removalVersion,
-      long historyChecksum,
-      @JsonSetter(nulls = Nulls.SET) @Nullable HistoryStopped stop)
-      implements ControlMessage {}
+  record Synchronize(long checksum) implements ControlMessage {}
 
   /** Sent on a relay link whose checksums differ. Answered by {@link Digest}. */
   record GetDigest() implements ControlMessage {}
@@ -151,38 +141,8 @@ public sealed interface ControlMessage {
   /** Only the node {@code nodeId} answers with {@link Pong}. */
   record Ping(int nodeId) implements ControlMessage {}
 
-  /**
-   * Accepted only by the node {@code nodeId}, and not if its map shows that {@code leaderId} was
-   * removed. A removed leader runs on a backup, and its forced term would replace the node's
-   * replica.
-   */
-  record ConfirmLearner(int nodeId, int leaderId) implements ControlMessage {}
-
-  /** Ends a relay link between diverged histories. Each end sends it once. */
-  record HistoryConflict(HistorySummary history) implements ControlMessage {}
-
-  /**
-   * Tells a relay peer that the history with {@code stoppedChecksum} has stopped, because {@code
-   * node} continues the one with {@code continuedChecksum}.
-   *
-   * @param forcedGroups the {@link HistorySummary#forcedGroups} of {@code node}
-   */
-  record HistoryStopped(
-      long stoppedChecksum,
-      long continuedChecksum,
-      NodeInfo node,
-      List<ShardDescriptor> forcedGroups)
-      implements ControlMessage {}
-
-  /** Tells a relay peer that the sender of a {@link HistoryStopped} runs again. */
-  record HistoryResumed() implements ControlMessage {}
-
-  /**
-   * Accepted only by the node {@code nodeId}, and only if its map has one of the forced recoveries
-   * {@code recoveryIds}. If that list is empty, its map must contradict {@code stoppedHistory}.
-   */
-  record ConfirmHistory(int nodeId, List<Long> recoveryIds, HistorySummary stoppedHistory)
-      implements ControlMessage {}
+  /** Accepted only by the node {@code nodeId}. */
+  record ConfirmLearner(int nodeId) implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.
@@ -190,10 +150,8 @@ public sealed interface ControlMessage {
    * @param committed the last commit of the replica that would be deleted
    * @param minGeneration the generation that the group has reached if it removed the node after
    *     that commit
-   * @param historyChecksum must equal the leader's {@link ClusterMap#getHistoryChecksum}
    */
-  record ConfirmRemoval(
-      int groupId, int nodeId, LogPosition committed, long minGeneration, long historyChecksum)
+  record ConfirmRemoval(int groupId, int nodeId, LogPosition committed, long minGeneration)
       implements ControlMessage {}
 
   /** Answers a {@link ConfirmRemoval} whose commit the group has lost. */
@@ -206,11 +164,45 @@ public sealed interface ControlMessage {
    */
   record StartReplica(ShardDescriptor group) implements ControlMessage {}
 
+  /**
+   * Asks the node {@code nodeId} for its part in a rebuild. Answered by {@link Surveyed}.
+   *
+   * @param mapChecksum the sender's {@link ClusterMap#computeChecksum}
+   */
+  record SurveyNode(int nodeId, long mapChecksum, NodeSurvey.Task task) implements ControlMessage {}
+
+  /** The answer to {@link SurveyNode}, with the node's records unless the maps were equal. */
+  record Surveyed(NodeSurvey survey, byte[] encodedRecords) implements ControlMessage {}
+
+  /** Accepted once the node has stored the rebuild of the controller, which no log can commit. */
+  record StoreRebuild(Rebuild rebuild) implements ControlMessage {}
+
+  /** Asks for a node's current and quarantined logs. Answered by {@link LogList}. */
+  record ListLogs() implements ControlMessage {}
+
+  /** The answer to {@link ListLogs}, newest first. */
+  record LogList(List<Log> logs) implements ControlMessage {
+    /** One log, whose files have one of the two stamps. */
+    public record Log(String name, long stamp, long previousStamp, List<String> fileNames) {}
+  }
+
+  /** Asks for a part of a file from a {@link LogList}. Answered by {@link LogFileChunk}. */
+  record ReadLogFile(String logName, String fileName, long offset) implements ControlMessage {}
+
+  /** The answer to {@link ReadLogFile}, which is empty at the end of the file. */
+  record LogFileChunk(byte[] bytes) implements ControlMessage {}
+
   /** A request that only the controller's leader serves. */
   sealed interface ControllerRequest extends ControlMessage {}
 
   /** A forwarded {@link Join} for an unknown address. */
   record AddNode(NodeInfo node) implements ControllerRequest {}
+
+  /**
+   * Accepted once {@code rebuild} has committed with new ids, and only if the controller knows as
+   * many rebuilds as the sender did.
+   */
+  record CommitRebuild(Rebuild rebuild, int knownRebuildCount) implements ControllerRequest {}
 
   /** Reports that a node's health seems to differ from its record. The controller then pings it. */
   record CheckNode(int nodeId) implements ControllerRequest {}
@@ -258,17 +250,8 @@ public sealed interface ControlMessage {
   record Enlisted(String progress, HostAndPort source, String proposedClusterId)
       implements ControlMessage {}
 
-  /**
-   * The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}.
-   *
-   * @param endedStop the answering node's {@link MetadataRelay#findEndedStop}
-   */
-  record Joined(
-      String clusterId,
-      NodeInfo node,
-      byte[] encodedRecords,
-      @JsonSetter(nulls = Nulls.SET) @Nullable HistoryStopped endedStop)
-      implements ControlMessage {}
+  /** The identity of a joining node, and the answering node's {@link ClusterMap#encodeRecords}. */
+  record Joined(String clusterId, NodeInfo node, byte[] encodedRecords) implements ControlMessage {}
 
   /**
    * The answer to {@link GetStatistics}. {@code diskStates} omits the nodes that are OK.

@@ -59,7 +59,7 @@ public final class InitialPlacement {
           voters);
     }
     placement.addShard(
-        new PlacedShard(ClusterMap.CONTROLLER_GROUP_ID, 0, 0, 0),
+        new PlacedShard(ClusterMap.FOUNDING_CONTROLLER_ID, 0, 0, 0),
         selectVoters(placement, placedNodes.get(0)));
     balanceLoad(placement);
 

@@ -30,6 +30,10 @@ final class PlacedShard {
     return others;
   }
 
+  boolean isController() {
+    return endHash == 0;
+  }
+
   /** Optional moves wait until all voters are healthy, because they would compete with a repair. */
   boolean isMovable() {
     return voters.stream().allMatch(PlacedNode::isHealthy);

@@ -2,7 +2,6 @@ package io.epochstream.controller.placement;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
@@ -89,7 +88,7 @@ final class Placement {
 
   void addShard(PlacedShard shard, List<PlacedNode> voters) {
     shards.put(shard.id, shard);
-    if (shard.id != ClusterMap.CONTROLLER_GROUP_ID) {
+    if (!shard.isController()) {
       shardsByDescendingWeight.add(shard);
     }
     setVoters(shard, voters);

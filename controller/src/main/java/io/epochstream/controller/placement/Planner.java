@@ -10,7 +10,6 @@ import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.replication.ReplicationService;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,15 +33,6 @@ public final class Planner {
   /** Nodes that keep changing postpone planning by at most this many batch delays. */
   private static final int MAX_BATCH_DELAYS = 10;
 
-  /**
-   * Each forced recovery starts a new block of node ids, because it may have lost joins that used
-   * the next ids of the previous block.
-   */
-  private static final int NODE_ID_BLOCK_SIZE = 10_000;
-
-  /** Keeps the node ids within the limit of a {@link ClusterMap}. */
-  private static final int MAX_NODE_ID_BLOCK_INDEX = 1000;
-
   private final ClusterMap map;
   private final PlannerSettings settings;
   private final long term;
@@ -51,6 +41,8 @@ public final class Planner {
   private final ReplicaBalancer replicaBalancer;
   private final Repairer repairer;
   private final Splitter splitter;
+
+  private final List<ShardPlan> conflictingPlans;
   private final Set<HostAndPort> addresses = new HashSet<>();
   private final Map<HostAndPort, NodeRecord> removedNodes = new HashMap<>();
   private final Set<PlacedNode> unissuedNodes = new LinkedHashSet<>();
@@ -83,12 +75,10 @@ public final class Planner {
     replicaBalancer = new ReplicaBalancer(placement, preferredLeaderBalancer);
     repairer = new Repairer(placement, map, this::enqueueForBalance);
     splitter = new Splitter(placement, map, settings.shardsPerNode(), this::enqueueForBalance);
-    int blockIndex =
-        (int) Math.min(ReplicationService.countForcedIncrements(term), MAX_NODE_ID_BLOCK_INDEX);
+    conflictingPlans = loader.conflictingPlans;
+    // An earlier controller may have assigned the ids between the known ones and this controller's.
     lastNodeId =
-        map.getNodes().stream()
-            .mapToInt(NodeRecord::id)
-            .reduce(blockIndex * NODE_ID_BLOCK_SIZE, Math::max);
+        map.getNodes().stream().mapToInt(NodeRecord::id).reduce(map.getControllerId(), Math::max);
     for (NodeRecord record : map.getNodes()) {
       if (record.state() == NodeRecord.State.REMOVED) {
         recordRemoval(record);
@@ -96,37 +86,15 @@ public final class Planner {
     }
     placement.nodes.values().forEach(PlacedNode::inferExpiry);
     placement.nodes.values().forEach(this::trackNode);
-    // A record of the forced term replaces every version that the recovery has lost.
-    unissuedNodes.removeIf(node -> !predatesForcedRecovery(node.version));
-    map.getShards().forEach(this::cancelLostRemovals);
-    map.getShards().forEach(this::reissueIfOutdated);
-  }
+    // A record of this generation outranks all that the voters of an earlier one can write.
+    unissuedNodes.removeIf(node -> !node.version.predatesGeneration(term));
 
-  private boolean predatesForcedRecovery(Version version) {
-    return ReplicationService.isForcedSince(version.toLeaderTerm(), term);
+    map.getShards().forEach(this::reissueIfOutdated);
   }
 
   private void recordRemoval(NodeRecord record) {
     removedNodes.merge(
         record.info().address(), record, (known, added) -> known.id() > added.id() ? known : added);
-  }
-
-  /**
-   * Adds the removed voters of a forced group again. Their removal can reach the map before the
-   * forced controller has issued their records.
-   */
-  private void cancelLostRemovals(ShardDescriptor group) {
-    if (!ReplicationService.isForcedSince(0, group.version().term())) {
-      return;
-    }
-    for (int voterId : group.membership().voters()) {
-      NodeRecord voter = map.findNode(voterId);
-      if (voter != null
-          && voter.equals(removedNodes.get(voter.info().address()))
-          && predatesForcedRecovery(voter.version())) {
-        addMember(voter.info());
-      }
-    }
   }
 
   /**
@@ -255,29 +223,12 @@ public final class Planner {
     }
   }
 
-  /** Returns whether {@code record} is a node or a plan that is later than this planner's copy. */
-  public boolean lacksRecord(MetadataRecord record) {
-    if (record instanceof ShardPlan plan) {
-      PlacedShard shard = placement.shards.get(plan.id());
-      return shard == null || shard.issuedPlan == null || plan.isAfter(shard.issuedPlan);
-    } else if (record instanceof NodeRecord nodeRecord) {
-      PlacedNode node = placement.nodes.get(nodeRecord.id());
-      NodeRecord removed = removedNodes.get(nodeRecord.info().address());
-      // The controller's leader adds the removal time after the planner has issued the record.
-      return node == null
-          ? removed == null
-              || !nodeRecord.equals(removed.withRemovalTimeMs(nodeRecord.removalTimeMs()))
-          : nodeRecord.version().isAfter(node.version);
-    }
-    return false;
-  }
-
   /** Must follow each change of the map. */
   public void onRecordChanged(MetadataRecord record) {
     mapChanged = true;
     nodesChanged |= record instanceof NodeRecord;
     if (record instanceof ShardDescriptor group) {
-      cancelLostRemovals(group);
+
       reissueIfOutdated(group);
     }
   }
@@ -338,15 +289,26 @@ public final class Planner {
       }
     }
     unissuedNodes.clear();
+    for (ShardPlan plan : conflictingPlans) {
+      records.add(
+          new ShardPlan(
+              plan.version().createSuccessor(term),
+              plan.id(),
+              plan.startHash(),
+              plan.endHash(),
+              0,
+              List.of()));
+    }
+    conflictingPlans.clear();
     if (converged) {
       for (PlacedShard shard : placement.changedShards) {
-        Version version = shard.issuedPlan == null ? Version.INITIAL : shard.issuedPlan.version();
+        Version version =
+            shard.issuedPlan == null ? map.getPlanVersion(shard.id) : shard.issuedPlan.version();
         ShardDescriptor group = map.findShard(shard.id);
         if (group != null && executesUnknownPlan(group) && group.planVersion().isAfter(version)) {
           version = group.planVersion();
         }
-        if (!shard.toPlan(version).equals(shard.issuedPlan)
-            || ReplicationService.isForcedSince(version.term(), term)) {
+        if (!shard.toPlan(version).equals(shard.issuedPlan) || version.predatesGeneration(term)) {
           shard.issuedPlan = shard.toPlan(version.createSuccessor(term));
           records.add(shard.issuedPlan);
         }
@@ -367,6 +329,11 @@ public final class Planner {
   /** Returns the number of nodes and shards examined so far. */
   public long getStepCount() {
     return stepCount;
+  }
+
+  /** Returns whether the placement has the shard or the controller {@code groupId}. */
+  public boolean hasGroup(int groupId) {
+    return placement.shards.containsKey(groupId);
   }
 
   private boolean runStep() {

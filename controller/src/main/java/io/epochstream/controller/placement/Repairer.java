@@ -99,7 +99,7 @@ final class Repairer {
             node -> ReplicaSelector.isEligible(others, node));
     if (target == null) {
       blockedShards.add(shard);
-    } else if (shard.id == ClusterMap.CONTROLLER_GROUP_ID) {
+    } else if (shard.isController()) {
       // A surviving voter stays the leader, because each new one must load the placement.
       others.add(target);
       placement.setVoters(shard, others);

@@ -138,11 +138,7 @@ final class Splitter {
   }
 
   private void splitShard(PlacedShard shard, long halfWeight) {
-    int childId = placement.shards.lastKey() + 1;
-    // After a forced recovery, the map can have ids that the placement lacks.
-    while (map.findPlan(childId) != null || map.findShard(childId) != null) {
-      childId++;
-    }
+    int childId = Math.max(placement.shards.lastKey(), map.getHighestGroupId()) + 1;
     placement.splitShard(shard, childId, halfWeight);
     shard.voters.forEach(loadListener);
   }

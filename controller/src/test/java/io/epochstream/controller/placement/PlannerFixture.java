@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.Membership;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,8 +43,19 @@ final class PlannerFixture {
     planner = createPlanner();
   }
 
-  void forceRecovery() {
-    term += 65_536;
+  /** Replaces the controller with one of the next generation, whose id is {@code groupId}. */
+  void rebuildController(int groupId) {
+    List<Integer> voters = map.findPlan(map.getControllerId()).voters();
+    Rebuild.Source source =
+        new Rebuild.Source(Rebuild.SourceKind.NONE, 0, LogPosition.ORIGIN, voters);
+    map.mergeRecord(
+        new Rebuild(
+            List.of(),
+            voters,
+            0,
+            0,
+            List.of(new Rebuild.Group(groupId, 0, 0, voters, List.of(), 0, source, true))));
+    term += Version.computeControllerTerm(1, 0);
     planner = createPlanner();
   }
 

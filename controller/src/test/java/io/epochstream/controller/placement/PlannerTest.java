@@ -8,12 +8,14 @@ import io.epochstream.controller.ClusterHealth;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.NodeRecord.State;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlMessage.Statistics;
 import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.Membership;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import java.util.Map;
@@ -38,9 +40,9 @@ final class PlannerTest {
     assertThat(cluster.computeImbalance(1)).isEqualTo(1);
   }
 
-  /** The map has only a part of the records that a forced recovery has lost. */
+  /** The map has only a part of the records of a replaced controller. */
   @Test
-  void forcedPlannerRepairsAGapAnOverlapAndAnUnknownVoter() {
+  void rebuiltPlannerRepairsAGapAnOverlapAndAnUnknownVoter() {
     PlannerFixture cluster = new PlannerFixture(3, 1, 1);
     ShardPlan first = cluster.map.findPlan(1);
     ShardPlan second = cluster.map.findPlan(2);
@@ -53,14 +55,14 @@ final class PlannerTest {
         new ShardPlan(
             lostVersion, 8, secondMiddle, second.endHash(), firstMiddle, List.of(1, 2, 9)));
 
-    cluster.forceRecovery();
+    cluster.rebuildController(10_000);
     cluster.runForSeconds(10);
 
     cluster.checkRules();
     assertThat(cluster.map.findPlan(1).endHash()).isEqualTo(first.endHash());
     assertThat(cluster.map.findPlan(2).endHash()).isEqualTo(secondMiddle);
     assertThat(cluster.map.findPlan(8).voters()).containsExactlyInAnyOrder(1, 2, 3);
-    assertThat(cluster.map.getPlans()).noneMatch(cluster.map::isPlanObsolete);
+    assertThat(cluster.map.getPlans()).allMatch(plan -> plan.version().isAfter(lostVersion));
   }
 
   /** Each size has two shards per node, and {@code balancingSplitCounts} for even leader load. */
@@ -277,39 +279,73 @@ final class PlannerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forcedNodeRecordsReplaceALostRemoval(boolean isRelocated) {
+  void rebuiltNodeRecordsReplaceALostRemoval(boolean isRestored) {
     PlannerFixture cluster = new PlannerFixture(4, 1, 1);
     NodeRecord node = cluster.map.findNode(4);
-    Version version = isRelocated ? node.version().createOfflineSuccessor() : node.version();
+    Version version = isRestored ? node.version().createOfflineSuccessor() : node.version();
     cluster.map.mergeRecord(
         new NodeRecord(version, node.info(), node.ringSlot(), State.ACTIVE, false, false));
     Version lostVersion = version.createSuccessor(2).createSuccessor(2);
 
-    cluster.forceRecovery();
+    cluster.rebuildController(10_000);
     cluster.runForSeconds(1);
 
-    Version forcedVersion = cluster.map.findNode(4).version();
-    assertThat(forcedVersion.isAfter(lostVersion)).isTrue();
-    assertThat(forcedVersion.createOfflineSuccessor().isAfter(lostVersion.createOfflineSuccessor()))
+    Version rebuiltVersion = cluster.map.findNode(4).version();
+    assertThat(rebuiltVersion.isAfter(lostVersion)).isTrue();
+    assertThat(
+            rebuiltVersion.createOfflineSuccessor().isAfter(lostVersion.createOfflineSuccessor()))
         .isTrue();
     assertThat(cluster.createPlanner().collectChanges()).isEmpty();
   }
 
   @Test
-  void eachForcedRecoveryStartsABlockOfNodeIds() {
+  void eachRebuiltControllerStartsABlockOfNodeIds() {
     PlannerFixture cluster = new PlannerFixture(3, 1, 1);
-    cluster.forceRecovery();
+    cluster.rebuildController(10_000);
     cluster.addMachines(1);
     cluster.planner = cluster.createPlanner();
     cluster.addMachines(1);
-    cluster.forceRecovery();
+    cluster.rebuildController(20_000);
     cluster.addMachines(1);
-
     assertThat(cluster.map.getNodes())
         .extracting(NodeRecord::id)
         .containsExactly(1, 2, 3, 10_001, 10_002, 20_001);
     assertThat(cluster.planner.setNodeState(List.of(9), State.REMOVING))
         .contains("node 9 is not a member");
+  }
+
+  /**
+   * Two controllers have planned the same split with different ids, and shard 1 may have executed
+   * one.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, 10001, 8", "8, 8, 10001", "10001, 10001, 8"})
+  void executedOrLaterSplitCancelsAnotherAtItsHash(int executedId, int keptId, int canceledId) {
+    PlannerFixture cluster = new PlannerFixture(3, 1, 1);
+    cluster.rebuildController(10_000);
+    ShardPlan parent = cluster.map.findPlan(1);
+    long hash = parent.endHash() / 2;
+    for (int childId : List.of(8, 10_001)) {
+      cluster.map.mergeRecord(
+          new ShardPlan(
+              new Version(childId, 1), childId, hash, parent.endHash(), hash, parent.voters()));
+    }
+    if (executedId > 0) {
+      cluster.map.mergeRecord(
+          new ShardDescriptor(
+              new Version(2, 1),
+              executedId,
+              hash,
+              parent.endHash(),
+              5,
+              new Membership(parent.voters(), List.of())));
+    }
+    cluster.planner = cluster.createPlanner();
+    cluster.runForSeconds(10);
+
+    cluster.checkRules();
+    assertThat(cluster.map.findPlan(keptId).startHash()).isEqualTo(hash);
+    assertThat(cluster.map.findPlan(canceledId)).isNull();
   }
 
   @Test

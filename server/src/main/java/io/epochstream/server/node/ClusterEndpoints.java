@@ -1,14 +1,18 @@
 package io.epochstream.server.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.primitives.Ints;
 import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpExchange;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import io.netty.handler.codec.http.HttpMethod;
@@ -29,16 +33,6 @@ final class ClusterEndpoints {
   }
 
   record StateChange(int nodeId, NodeRecord.State state) {}
-
-  record BlockedReplica(
-      int shardId,
-      List<Integer> awaitedNodeIds,
-      List<Integer> lostNodeIds,
-      boolean lacksSource,
-      boolean mayHoldLastCopy) {}
-
-  record RecoveryResult(
-      int nodeId, boolean forced, boolean historyStopped, List<BlockedReplica> replicas) {}
 
   void addRoutes(HttpGateway gateway) {
     gateway.addRoute(
@@ -65,7 +59,7 @@ final class ClusterEndpoints {
         Access.Action.ADMIN,
         exchange -> setNodeState(exchange, NodeRecord.State.REMOVING));
     gateway.addRoute(
-        HttpMethod.POST, "/v1/cluster/recover", Access.Action.ADMIN, this::recoverReplicas);
+        HttpMethod.POST, "/v1/cluster/rebuild", Access.Action.ADMIN, this::runRebuildRound);
   }
 
   private void setNodeState(HttpExchange exchange, NodeRecord.State state) {
@@ -112,53 +106,54 @@ final class ClusterEndpoints {
     return nodeIds;
   }
 
-  /** Only lists the blocked replicas, unless the caller accepts the risk. */
-  private void recoverReplicas(HttpExchange exchange) {
-    boolean forced = "true".equals(exchange.getRequest().getParameter("acceptDataLoss"));
+  private void runRebuildRound(HttpExchange exchange) {
+    RebuildRequest request;
+    try {
+      request =
+          new RebuildRequest(
+              getNodeIds(exchange, "lostNodes"),
+              getFlag(exchange, "acceptDataLoss"),
+              getFlag(exchange, "withoutMajority"),
+              getFlag(exchange, "keepDamagedShards"),
+              getFlag(exchange, "acceptUnstampedSegments"),
+              getNodeIds(exchange, "discardStoppedReplicas"));
+    } catch (IllegalArgumentException e) {
+      sendRefusal(exchange, ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      return;
+    }
     executeUnlessStale(
         exchange,
-        () -> {
-          if (forced) {
+        () ->
             node.getControlPlane()
-                .findRunningConflict(peer -> forceUnlessConflicting(exchange, peer));
-          } else {
-            runRecovery(exchange, /* forced= */ false);
-          }
-        });
+                .runRebuildRound(
+                    request,
+                    report -> {
+                      if (report.state() == RebuildReport.State.REFUSED) {
+                        sendRefusal(exchange, ErrorCode.INVALID_REQUEST, report.detail());
+                      } else {
+                        sendResult(exchange, report);
+                      }
+                    }));
   }
 
-  /** A forced recovery of each unready node would otherwise stop the history that serves. */
-  private void forceUnlessConflicting(HttpExchange exchange, @Nullable NodeInfo peer) {
-    if (peer == null) {
-      runRecovery(exchange, /* forced= */ true);
-    } else {
-      sendRefusal(
-          exchange,
-          ErrorCode.INVALID_REQUEST,
-          "node %d at %s runs another history of this cluster. To keep that history, start this node with an empty data directory. To keep this node's history, stop and empty the nodes of the other one first"
-              .formatted(peer.id(), peer.address()));
-    }
+  private static List<Integer> getNodeIds(HttpExchange exchange, String name) {
+    String parameter = exchange.getRequest().getParameter(name);
+    List<Integer> nodeIds =
+        parameter == null || parameter.isEmpty() ? List.of() : parseNodeIds(parameter);
+    checkArgument(
+        nodeIds != null,
+        "the parameter '%s' must be a node id, or several with commas between them",
+        name);
+    return nodeIds;
   }
 
-  private void runRecovery(HttpExchange exchange, boolean forced) {
-    List<BlockedReplica> replicas =
-        node.getControlPlane().listBlockedReplicas().stream()
-            .map(
-                status ->
-                    new BlockedReplica(
-                        status.shardId(),
-                        status.awaitedNodeIds(),
-                        status.lostNodeIds(),
-                        node.getReplication().lacksSource(status.shardId()),
-                        node.getReplication().mayHoldLastCopy(status.shardId())))
-            .toList();
-    boolean historyStopped = node.getReplication().isHistoryStopped();
-    if (forced) {
-      node.getControlPlane().forceBlockedReplicas();
-    }
-    sendResult(
-        exchange,
-        new RecoveryResult(node.getDirectory().getLocalNodeId(), forced, historyStopped, replicas));
+  private static boolean getFlag(HttpExchange exchange, String name) {
+    String parameter = requireNonNullElse(exchange.getRequest().getParameter(name), "false");
+    checkArgument(
+        parameter.equals("true") || parameter.equals("false"),
+        "the parameter '%s' must be true or false",
+        name);
+    return parameter.equals("true");
   }
 
   /** Runs {@code change} on the shard loop, once the connection's close would have been read. */

@@ -1,7 +1,6 @@
 package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Lists;
 import io.epochstream.controller.ClusterHealth;
@@ -17,7 +16,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.controller.metadata.Version;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Accepted;
 import io.epochstream.controller.network.ControlMessage.Refused;
@@ -25,16 +24,21 @@ import io.epochstream.controller.network.ControlMessage.Unavailable;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.MetadataRelay;
 import io.epochstream.controller.placement.DiskState;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.controller.rebuild.RebuildRequest;
+import io.epochstream.controller.rebuild.RebuildRound;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Pressure;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.server.salvage.LogServer;
+import io.epochstream.server.salvage.SalvageEnvironment;
+import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.shard.ShardContext;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,8 +53,18 @@ public final class ControlPlane {
   private final String clusterId;
   private final LocalReplicas replicas;
   private final MetadataRelay relay;
+
+  private final LostLogFile lostLog;
   private final ClusterMapFile mapFile;
   private final ReplicaReconciler reconciler;
+
+  private final RebuildExecutor rebuilds;
+  private final NodeSurveyor surveyor;
+  private final LogServer logServer;
+
+  /** Whether a {@link StoppedHistoryFile} isolates this node. */
+  private final boolean isHistoryStopped;
+
   private final FailureReporter failureReporter;
   private final LoadMonitor loadMonitor;
   private final DiskSpaceMonitor diskMonitor;
@@ -66,26 +80,21 @@ public final class ControlPlane {
       NodeIdentity identity,
       LocalReplicas replicas,
       LostLogFile lostLog,
-      ShardContext shardContext) {
+      ShardContext shardContext,
+      SalvageEnvironment salvageEnvironment) {
     this.context = context;
     this.replicas = replicas;
+    this.lostLog = lostLog;
     clusterId = identity.clusterId();
     relay =
         new MetadataRelay(
             context.loop(),
             environment.network(),
             context.map(),
-            context.replication(),
             clusterId,
             identity.node(),
-            requireNonNullElse(identity.removalVersion(), Version.INITIAL),
             context.settings().seeds());
-    StoppedHistoryFile stopFile =
-        new StoppedHistoryFile(environment.disk(), environment.storeFlushExecutor());
-    Optional.ofNullable(stopFile.readEndedStop(context.map().getHistoryChecksum()))
-        .ifPresent(relay::adoptEndedStop);
-    Optional.ofNullable(stopFile.readStop()).ifPresent(relay::stopHistory);
-    context.replication().setHistoryStopListener(() -> stopFile.saveStop(relay.findStop()));
+
     mapFile =
         new ClusterMapFile(
             identity::createMapFile,
@@ -93,13 +102,36 @@ public final class ControlPlane {
             environment.disk(),
             context.loop(),
             environment.storeFlushExecutor());
-    reconciler = new ReplicaReconciler(context, replicas, mapFile, lostLog);
+    SalvageRunner salvages = new SalvageRunner(salvageEnvironment);
+    rebuilds =
+        new RebuildExecutor(
+            context,
+            replicas,
+            new ShardBuilder(context, environment, replicas, salvages, this::requestPass));
+    surveyor = new NodeSurveyor(salvageEnvironment, replicas, rebuilds, lostLog, salvages);
+    logServer =
+        new LogServer(
+            environment.disk(),
+            identity.toStorageOwner(),
+            salvageEnvironment.files(),
+            environment.bulkReadExecutor());
+    reconciler = new ReplicaReconciler(context, replicas, mapFile, lostLog, rebuilds);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
     diskMonitor = new DiskSpaceMonitor(context, replicas, shardContext);
     healthProbe = new HealthProbe(context);
     rejoinRequester = new RejoinRequester(context, identity.node(), identity.removalVersion());
     zoneRequester = new ZoneRequester(context, identity.node().zone());
+    isHistoryStopped = StoppedHistoryFile.existsOn(environment.disk());
+    if (isHistoryStopped) {
+      stopReconciling();
+      relay.close();
+      context.replication().disconnectPeers();
+    }
+  }
+
+  private void requestPass() {
+    reconciler.requestPass();
   }
 
   void monitorQuarantine(Quarantine quarantine, BlockingExecutor executor) {
@@ -113,7 +145,12 @@ public final class ControlPlane {
 
   /** Returns the handler for an inbound control connection. */
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new ControlSession(context.loop(), connection, clusterId, this::handleRequest, relay);
+    return new ControlSession(
+        context.loop(),
+        connection,
+        clusterId,
+        this::handleRequest,
+        isHistoryStopped ? null : relay);
   }
 
   public ClusterMap getMap() {
@@ -156,7 +193,7 @@ public final class ControlPlane {
   /** Counts the shards that this node leads and that refuse records for lack of disk space. */
   long countStorageFullShards() {
     return listLedGroupIds().stream()
-        .filter(groupId -> groupId != ClusterMap.CONTROLLER_GROUP_ID)
+        .filter(groupId -> !context.map().isControllerId(groupId))
         .map(replicas::findGroup)
         .filter(group -> group != null && group.getFollowerPressure() == Pressure.DISK_FULL)
         .count();
@@ -181,45 +218,43 @@ public final class ControlPlane {
   private void sendOperatorRequest(ControlMessage request, Consumer<ControlMessage> callback) {
     context
         .client()
-        .sendHedgedToLeader(context.map(), ClusterMap.CONTROLLER_GROUP_ID, request, callback);
+        .sendHedgedToLeader(context.map(), context.map().getControllerId(), request, callback);
   }
 
-  /**
-   * Returns the local replicas that cannot recover because a member does not answer or a majority
-   * has lost its state.
-   */
-  public List<GroupStatus> listBlockedReplicas() {
-    return context.replication().getGroupStatuses().stream().filter(reconciler::isBlocked).toList();
-  }
-
-  /** Passes the node that has stopped this one if it still runs its history, and otherwise null. */
-  public void findRunningConflict(Consumer<@Nullable NodeInfo> callback) {
-    ControlMessage.HistoryStopped stop = relay.findStop();
-    if (stop == null) {
-      callback.accept(null);
+  /** Runs one {@link RebuildRound}, and passes its report to {@code callback}. */
+  public void runRebuildRound(RebuildRequest request, Consumer<RebuildReport> callback) {
+    if (isHistoryStopped) {
+      callback.accept(RebuildReport.of(RebuildReport.State.REFUSED, StoppedHistoryFile.PROBLEM));
       return;
     }
-    context
-        .client()
-        .sendRequest(
-            stop.node().address(),
-            relay.createHistoryRequest(stop),
-            reply -> callback.accept(reply instanceof Accepted ? stop.node() : null));
+    new RebuildRound(
+            context,
+            request,
+            group -> {
+              rebuilds.createController(group);
+              requestPass();
+            },
+            callback)
+        .start();
   }
 
-  /** Forces each blocked replica, and each one that has yet to start in a blocked one's range. */
-  public void forceBlockedReplicas() {
-    // A stopped node may have no replica.
-    context.replication().resumeHistory();
-    List<GroupStatus> blocked = listBlockedReplicas();
-    blocked.forEach(status -> reconciler.forceReplica(status.shardId()));
-    blocked.forEach(status -> reconciler.forceMissingChildren(status.shardId()));
+  private void storeRebuild(Rebuild rebuild, Consumer<ControlMessage> callback) {
+    context.map().mergeRecord(rebuild);
+    lostLog.excludeNewGroups(
+        rebuild.id(),
+        () ->
+            mapFile.saveAll(
+                () ->
+                    callback.accept(
+                        context.map().getControllerId() == rebuild.id()
+                            ? new Accepted()
+                            : new Refused("a later rebuild exists"))));
   }
 
   boolean isReady() {
     return requireNonNull(context.map().findNode(context.nodeId())).state()
             != NodeRecord.State.REMOVED
-        && !context.replication().isHistoryStopped()
+        && !isHistoryStopped
         && reconciler.isReady();
   }
 
@@ -280,7 +315,7 @@ public final class ControlPlane {
 
   private void handleRequest(ControlMessage request, Consumer<ControlMessage> callback) {
     ControllerReplica controller = replicas.getController();
-    if (context.replication().isHistoryStopped()) {
+    if (isHistoryStopped) {
       callback.accept(
           new Unavailable("node " + context.nodeId() + " has a stopped history of the cluster"));
     } else if (request instanceof ControlMessage.Join join) {
@@ -298,14 +333,16 @@ public final class ControlPlane {
       answerPing(callback);
     } else if (request instanceof ControlMessage.ConfirmLearner learner
         && learner.nodeId() == context.nodeId()) {
-      NodeRecord leader = context.map().findNode(learner.leaderId());
-      callback.accept(
-          leader != null && leader.state() == NodeRecord.State.REMOVED
-              ? new Unavailable("node " + leader.id() + " was removed")
-              : new Accepted());
-    } else if (request instanceof ControlMessage.ConfirmHistory history
-        && relay.hasHistory(history)) {
       callback.accept(new Accepted());
+    } else if (request instanceof ControlMessage.SurveyNode survey
+        && survey.nodeId() == context.nodeId()) {
+      surveyor.handleSurvey(survey, callback);
+    } else if (request instanceof ControlMessage.StoreRebuild store) {
+      storeRebuild(store.rebuild(), callback);
+    } else if (request instanceof ControlMessage.ListLogs) {
+      logServer.listLogs(callback);
+    } else if (request instanceof ControlMessage.ReadLogFile read) {
+      logServer.readFile(read, callback);
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
       confirmRemoval(removal, callback);
     } else if (request instanceof ControlMessage.StartReplica start) {
@@ -331,8 +368,7 @@ public final class ControlPlane {
     if (member != null) {
       NodeInfo node = member.info();
       return NodeIdentity.matchesMachine(node, joiningNode.machine())
-          ? new ControlMessage.Joined(
-              clusterId, node, context.map().encodeRecords(), relay.findEndedStop())
+          ? new ControlMessage.Joined(clusterId, node, context.map().encodeRecords())
           : new Refused(
               "%s is node %d, with --machine=%s; use that value, or remove that node first"
                   .formatted(node.address(), node.id(), node.machine()));
@@ -354,8 +390,7 @@ public final class ControlPlane {
         return new ControlMessage.Joined(
             clusterId,
             new NodeInfo(removed.id(), candidate.address(), candidate.machine(), candidate.zone()),
-            context.map().encodeRecords(),
-            relay.findEndedStop());
+            context.map().encodeRecords());
       }
     }
     context.sendToController(new ControlMessage.AddNode(candidate), reply -> {});
@@ -402,9 +437,7 @@ public final class ControlPlane {
   private void confirmRemoval(
       ControlMessage.ConfirmRemoval request, Consumer<ControlMessage> callback) {
     GroupStatus status = context.replication().getGroupStatus(request.groupId());
-    if (status == null
-        || status.leaderId() != context.nodeId()
-        || request.historyChecksum() != context.map().getHistoryChecksum()) {
+    if (status == null || status.leaderId() != context.nodeId()) {
       callback.accept(
           new Unavailable(
               "node " + context.nodeId() + " does not lead shard " + request.groupId()));

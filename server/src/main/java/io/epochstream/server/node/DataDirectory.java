@@ -3,7 +3,6 @@ package io.epochstream.server.node;
 import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
-import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
@@ -50,7 +49,7 @@ final class DataDirectory implements AutoCloseable {
     lock = DirectoryLock.acquire(option, path);
     try {
       getQuarantine().completeEntries();
-      DirectorySalvage.completeInstallation(path);
+      InterruptedSalvage.completeInstallation(path);
     } catch (IOException e) {
       lock.close();
       throw new UncheckedIOException(
@@ -113,14 +112,9 @@ final class DataDirectory implements AutoCloseable {
     return new Quarantine(path);
   }
 
-  /** Moves the log and the store into quarantine, or throws if no peer can hold another copy. */
+  /** Moves the log and the store into quarantine. */
   void quarantineReplicas(CorruptStorageException damage) {
-    if (ClusterMapFile.readMap(disk).getReplicationFactor() == 1) {
-      throw new CorruptStorageException(
-          "%s. This node holds the only copy; restore a backup, or run 'epochstream cluster salvage --data-dir %s'"
-              .formatted(damage.getMessage(), path),
-          damage);
-    }
+
     Path entry;
     try {
       entry =
@@ -129,7 +123,7 @@ final class DataDirectory implements AutoCloseable {
       throw new UncheckedIOException("cannot quarantine the files of " + path + ": " + e, e);
     }
     LOG.error(
-        "Moved the log and the store to {}, to recover all replicas from peers: {}",
+        "Moved the log and the store to {}, to recover all replicas from peers or by 'epochstream cluster rebuild': {}",
         entry,
         damage.getMessage());
   }

@@ -35,7 +35,7 @@ final class LearnerAdmission {
           .client()
           .sendRequest(
               requireNonNull(context.map().findAddress(nodeId)),
-              new ControlMessage.ConfirmLearner(nodeId, context.nodeId()),
+              new ControlMessage.ConfirmLearner(nodeId),
               reply -> {
                 if (reply instanceof ControlMessage.Accepted) {
                   mapFile.saveNewNodes(() -> admittedNodeIds.set(nodeId));

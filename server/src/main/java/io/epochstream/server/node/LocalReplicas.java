@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.ControllerReplica;
-import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.ShardRoute;
@@ -12,11 +11,12 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
-import io.epochstream.replication.ReplicationService;
 import io.epochstream.shard.RangeListener;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +45,10 @@ final class LocalReplicas {
   private final Map<Integer, ShardReplica> shards = new TreeMap<>();
   private final Map<Integer, ReplicaGroup> groups = new TreeMap<>();
   private final Set<Integer> deletingGroupIds = new HashSet<>();
+
+  /** The ranges into which a rebuild is copying rows, by the id of the new shard. */
+  private final Map<Integer, ShardRoute> reservedRoutes = new HashMap<>();
+
   private @Nullable ControllerReplica controller;
 
   LocalReplicas(
@@ -73,11 +77,12 @@ final class LocalReplicas {
       if (founding
           && shard.version().equals(Version.INITIAL)
           && shard.rangeIndex() == 0
+          && context.map().findRebuiltGroup(shard.id()) == null
           && shard.membership().contains(context.nodeId())
           && stored.values().stream()
               .noneMatch(replica -> isDescendant(replica.getRoute(), shard))) {
         createdIds.add(shard.id());
-        if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
+        if (!shard.isController()) {
           stored.computeIfAbsent(
               shard.id(), unused -> ShardReplica.open(shardContext, shard.toRoute()));
         }
@@ -90,11 +95,10 @@ final class LocalReplicas {
         (shardId, replica) ->
             attachShard(replica, startGroup(shardId, replica, createdIds.contains(shardId))));
 
-    boolean createsController = createdIds.contains(ClusterMap.CONTROLLER_GROUP_ID);
-    if (createsController
-        || context.replication().getStoredGroupIds().contains(ClusterMap.CONTROLLER_GROUP_ID)) {
-      startController(createsController).loadState();
-    }
+    Stream.concat(createdIds.stream(), context.replication().getStoredGroupIds().stream())
+        .filter(context.map()::isControllerId)
+        .max(Integer::compare)
+        .ifPresent(groupId -> startController(groupId, createdIds.contains(groupId)).loadState());
   }
 
   /**
@@ -102,12 +106,13 @@ final class LocalReplicas {
    * yet.
    */
   boolean startEmptyReplica(ShardDescriptor shard) {
-    if (deletingGroupIds.contains(shard.id()) || directory.overlapsReplica(shard.toRoute())) {
+    if (deletingGroupIds.contains(shard.id())
+        || (shard.isController() ? controller != null : !isRangeFree(shard.toRoute()))) {
       return false;
     }
     LOG.info("Adding a replica of shard {}", shard.id());
-    if (shard.id() == ClusterMap.CONTROLLER_GROUP_ID) {
-      startController(false);
+    if (shard.isController()) {
+      startController(shard.id(), false);
     } else {
       ShardReplica replica =
           ShardReplica.createEmpty(shardContext, shard.toRoute(), shard.rangeIndex());
@@ -140,7 +145,7 @@ final class LocalReplicas {
                       directory.removeReplica(shard);
                       deletingGroupIds.remove(groupId);
                     });
-              } else if (groupId == ClusterMap.CONTROLLER_GROUP_ID && controller != null) {
+              } else if (controller != null && controller.getGroupId() == groupId) {
                 controller.delete(() -> deletingGroupIds.remove(groupId));
                 controller = null;
               } else {
@@ -154,46 +159,46 @@ final class LocalReplicas {
   }
 
   /**
-   * Deletes the replicas whose ranges come from a split that a forced recovery has lost, as far as
-   * {@code shard} proves that. A range never widens, so those replicas must be created anew.
+   * Keeps other replicas out of {@code route} until {@link #startRebuiltShard}. Returns false if it
+   * is not free.
    */
-  void deleteReplicasOfLostSplits(ShardDescriptor shard) {
-    long term = shard.version().term();
-    if (!ReplicationService.isForcedSince(0, term)) {
-      return;
-    }
-    ShardReplica own = shards.get(shard.id());
-    List<ShardReplica> conflicting =
-        own != null
-            ? Stream.of(own).filter(replica -> !canReachRange(replica, shard)).toList()
-            : shards.values().stream()
-                .filter(replica -> isDescendant(replica.getRoute(), shard))
-                .toList();
-    for (ShardReplica replica : conflicting) {
-      if (context.replication().isForcedSinceLastEntry(replica.getRoute().id(), term)) {
-        deleteReplica(replica.getRoute().id());
-      }
-    }
+  boolean reserveRange(ShardRoute route) {
+    return isRangeFree(route) && reservedRoutes.putIfAbsent(route.id(), route) == null;
   }
 
-  /** Deletes each child of a lost split that was repeated with another id. */
-  void deleteReplacedReplicas() {
-    for (ShardReplica replica : List.copyOf(shards.values())) {
-      int shardId = replica.getRoute().id();
-      if (context.map().listDuplicateShards(replica.getRoute()).stream()
-          .anyMatch(
-              shard ->
-                  context.replication().isForcedSinceLastEntry(shardId, shard.version().term()))) {
-        deleteReplica(shardId);
-      }
-    }
+  /**
+   * Deletes the log of a closed shard whose rows belong to other shards now. {@code callback} may
+   * start those.
+   */
+  void removeConvertedReplica(int shardId, Runnable callback) {
+    ShardReplica shard = requireNonNull(shards.remove(shardId));
+    groups.remove(shardId);
+    deletingGroupIds.add(shardId);
+    context
+        .replication()
+        .deleteReplica(
+            shardId,
+            () -> {
+              directory.removeReplica(shard);
+              deletingGroupIds.remove(shardId);
+              callback.run();
+            });
   }
 
-  /** Returns whether {@code shard} has the range of {@code replica}, or that of a later split. */
-  private static boolean canReachRange(ShardReplica replica, ShardDescriptor shard) {
-    return replica.getRoute().startHash() == shard.startHash()
-        && replica.getRoute().endHash() >= shard.endHash()
-        && replica.getRangeIndex() <= shard.rangeIndex();
+  /** Starts the shard whose first state a rebuild has stored. */
+  void startRebuiltShard(ShardRow row) {
+    reservedRoutes.remove(row.route().id());
+    ShardReplica replica = ShardReplica.open(shardContext, row);
+    attachShard(replica, startGroup(row.route().id(), replica, false));
+  }
+
+  private boolean isRangeFree(ShardRoute route) {
+    return !directory.overlapsReplica(route)
+        && reservedRoutes.values().stream()
+            .noneMatch(
+                reserved ->
+                    reserved.startHash() < route.endHash()
+                        && route.startHash() < reserved.endHash());
   }
 
   @Nullable ShardReplica findShard(int shardId) {
@@ -239,10 +244,11 @@ final class LocalReplicas {
     return route.startHash() > shard.startHash() && route.startHash() < shard.endHash();
   }
 
-  private ControllerReplica startController(boolean create) {
+  private ControllerReplica startController(int groupId, boolean create) {
     ControllerReplica replica =
-        new ControllerReplica(context, environment.store(), environment.storeWriteExecutor());
-    replica.attach(startGroup(ClusterMap.CONTROLLER_GROUP_ID, replica, create));
+        new ControllerReplica(
+            context, groupId, environment.store(), environment.storeWriteExecutor());
+    replica.attach(startGroup(groupId, replica, create));
     controller = replica;
     return replica;
   }

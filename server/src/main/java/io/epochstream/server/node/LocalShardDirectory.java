@@ -22,7 +22,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routing table, replicas and known leaders of one node. Owned by the shard loop. */
@@ -40,7 +39,6 @@ final class LocalShardDirectory implements ShardDirectory {
 
   private RoutingTable routingTable;
   private boolean refreshScheduled;
-  private BooleanSupplier isHistoryStopped = () -> false;
 
   LocalShardDirectory(NodeIdentity identity, EventLoop loop, ClusterMap map) {
     this.identity = identity;
@@ -48,11 +46,6 @@ final class LocalShardDirectory implements ShardDirectory {
     this.map = map;
     routingTable = map.createRoutingTable(identity.clusterId(), List.of());
     map.addListener(this::onRecordChanged);
-  }
-
-  /** Withholds all routes while {@code check} is true, because they lead to stopped replicas. */
-  void setStoppedHistoryCheck(BooleanSupplier check) {
-    isHistoryStopped = check;
   }
 
   void addReplica(ShardReplica replica) {
@@ -74,7 +67,7 @@ final class LocalShardDirectory implements ShardDirectory {
   }
 
   void setLeader(ShardLeader leader) {
-    if (leader.shardId() != ClusterMap.CONTROLLER_GROUP_ID) {
+    if (!map.isControllerId(leader.shardId())) {
       leaders.put(leader.shardId(), leader);
       announceLeader(leader.shardId());
     }
@@ -95,7 +88,7 @@ final class LocalShardDirectory implements ShardDirectory {
 
   @Override
   public RoutingTable getRoutingTable() {
-    return isHistoryStopped.getAsBoolean() ? createTable(List.of()) : routingTable;
+    return routingTable;
   }
 
   @Override
@@ -123,8 +116,7 @@ final class LocalShardDirectory implements ShardDirectory {
   }
 
   private RoutingTable createTable(List<ShardDescriptor> shards) {
-    return map.createRoutingTable(
-        identity.clusterId(), isHistoryStopped.getAsBoolean() ? List.of() : shards);
+    return map.createRoutingTable(identity.clusterId(), shards);
   }
 
   private void copyReplicas() {

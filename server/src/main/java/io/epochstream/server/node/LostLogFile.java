@@ -5,12 +5,13 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Comparators;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.protocol.MalformedDataException;
-import io.epochstream.replication.GroupSalvage;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.LostLog;
+import io.epochstream.replication.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.wal.ScannedGroup;
 import io.epochstream.storage.wal.ScannedLog;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers across restarts that this node has lost its log. The file exists until the node has
@@ -41,19 +43,29 @@ final class LostLogFile implements LostLog {
   private final Disk disk;
   private final BlockingExecutor executor;
   private final Map<Integer, LogPosition> provenCommits = new TreeMap<>();
+
+  /** The last position of each group whose damaged log has an intact end. */
+  private final Map<Integer, LogPosition> intactEnds = new TreeMap<>();
+
   private final Set<Integer> recoveredGroupIds = new TreeSet<>();
 
   /** The groups that had recovered from {@link #cause} before the files were copied. */
   private final Map<Integer, LogLoss.Cause> copyCausesByGroupId = new TreeMap<>();
 
   private LogLoss.Cause cause = LogLoss.Cause.NONE;
+
+  /** The groups from this id on were created after the loss, or 0 if none is known to be. */
+  private int firstUnaffectedId;
+
   private Predicate<Set<Integer>> completenessCheck = groupIds -> false;
 
   private record Contents(
       LogLoss.Cause cause,
       Map<Integer, LogPosition> provenCommits,
       List<Integer> recoveredGroupIds,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogLoss.Cause> copyCausesByGroupId) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogLoss.Cause> copyCausesByGroupId,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogPosition> intactEnds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int firstUnaffectedId) {}
 
   /** Reads the file, if any. Blocks. Later writes use {@code executor}, which must be serial. */
   LostLogFile(Disk disk, BlockingExecutor executor) {
@@ -66,6 +78,8 @@ final class LostLogFile implements LostLog {
     try {
       Contents contents = MetadataCodec.decodeValue(encoded, Contents.class);
       cause = contents.cause();
+      intactEnds.putAll(contents.intactEnds());
+      firstUnaffectedId = contents.firstUnaffectedId();
       provenCommits.putAll(contents.provenCommits());
       recoveredGroupIds.addAll(contents.recoveredGroupIds());
       copyCausesByGroupId.putAll(contents.copyCausesByGroupId());
@@ -84,6 +98,7 @@ final class LostLogFile implements LostLog {
 
   /** Records a loss that has left no files. Blocks. */
   void recordErasure() {
+    intactEnds.clear();
     recordLoss(LogLoss.Cause.ERASED);
   }
 
@@ -97,17 +112,23 @@ final class LostLogFile implements LostLog {
       recordLoss(copyCause);
       return;
     }
+    intactEnds.clear();
     copyCausesByGroupId.replaceAll((groupId, previousCause) -> copyCause);
     recoveredGroupIds.forEach(groupId -> copyCausesByGroupId.put(groupId, copyCause));
     recoveredGroupIds.clear();
+    firstUnaffectedId = 0;
     disk.replaceFile(FILE_NAME, encodeContents());
   }
 
   /** Records the loss of {@code damagedLog}, with the commits that it still proves. Blocks. */
   void recordDamage(ScannedLog damagedLog) {
+    intactEnds.clear();
     for (int groupId : damagedLog.getGroupIds()) {
-      provenCommits.merge(
-          groupId, GroupSalvage.findProvenCommit(damagedLog.getGroup(groupId)), Comparators::max);
+      ScannedGroup group = damagedLog.getGroup(groupId);
+      if (damagedLog.hasIntactEnd(groupId) && getLoss(groupId).cause() == LogLoss.Cause.NONE) {
+        intactEnds.put(groupId, new LogPosition(group.getLastTerm(), group.getLastIndex()));
+      }
+      provenCommits.merge(groupId, SalvagedLog.findProvenCommit(group), Comparators::max);
     }
     recordLoss(LogLoss.Cause.DAMAGED);
   }
@@ -124,9 +145,29 @@ final class LostLogFile implements LostLog {
     }
   }
 
+  /**
+   * Durably records that no group from {@code firstId} on exists yet, then runs {@code callback}.
+   */
+  void excludeNewGroups(int firstId, Runnable callback) {
+    if (cause == LogLoss.Cause.NONE) {
+      callback.run();
+      return;
+    }
+    firstUnaffectedId = firstUnaffectedId == 0 ? firstId : Math.min(firstUnaffectedId, firstId);
+    byte[] encoded = encodeContents();
+    runBlocking(() -> disk.replaceFile(FILE_NAME, encoded), callback);
+  }
+
+  /** Returns the last position of the damaged log of {@code groupId}, or null if it is unknown. */
+  @Nullable LogPosition findIntactEnd(int groupId) {
+    return getLoss(groupId).cause() == LogLoss.Cause.DAMAGED ? intactEnds.get(groupId) : null;
+  }
+
   @Override
   public LogLoss getLoss(int groupId) {
-    return cause == LogLoss.Cause.NONE || recoveredGroupIds.contains(groupId)
+    return cause == LogLoss.Cause.NONE
+            || recoveredGroupIds.contains(groupId)
+            || (firstUnaffectedId > 0 && groupId >= firstUnaffectedId)
         ? LogLoss.NONE
         : new LogLoss(
             copyCausesByGroupId.getOrDefault(groupId, cause),
@@ -149,6 +190,7 @@ final class LostLogFile implements LostLog {
     cause = newCause;
     copyCausesByGroupId.clear();
     recoveredGroupIds.clear();
+    firstUnaffectedId = 0;
     disk.replaceFile(FILE_NAME, encodeContents());
   }
 
@@ -159,7 +201,13 @@ final class LostLogFile implements LostLog {
 
   private byte[] encodeContents() {
     return MetadataCodec.encodeValue(
-        new Contents(cause, provenCommits, List.copyOf(recoveredGroupIds), copyCausesByGroupId));
+        new Contents(
+            cause,
+            provenCommits,
+            List.copyOf(recoveredGroupIds),
+            copyCausesByGroupId,
+            intactEnds,
+            firstUnaffectedId));
   }
 
   private void runBlocking(Runnable operation, Runnable callback) {

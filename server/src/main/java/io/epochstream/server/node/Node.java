@@ -1,7 +1,6 @@
 package io.epochstream.server.node;
 
 import io.epochstream.controller.ControlContext;
-import io.epochstream.controller.ControllerReplica;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
@@ -9,8 +8,9 @@ import io.epochstream.controller.network.ControlClient;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.replication.ReplicationService;
-import io.epochstream.replication.StoredStateCheck;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.salvage.SalvageEnvironment;
+import io.epochstream.server.salvage.SalvageFiles;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,15 +40,15 @@ public final class Node {
   private final RefusalCounts httpRefusalCounts = new RefusalCounts();
   private final ClockMonitor clockMonitor;
 
-  /** {@code damagedLog} scans the latest log in quarantine, and is null if there is none. */
+  /** Opens the log, and starts the stored replicas. */
   public Node(
       NodeEnvironment environment,
       NodeSettings settings,
       NodeIdentity identity,
-      @Nullable Supplier<ScannedLog> damagedLog) {
+      SalvageFiles salvageFiles) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
     log = openLog(environment, settings, identity, map);
-    LostLogFile lostLog = openLostLog(environment, identity, map, log, damagedLog);
+    LostLogFile lostLog = openLostLog(environment, identity, map, log, salvageFiles);
     directory = new LocalShardDirectory(identity, environment.loop(), map);
     shardContext =
         new ShardContext(
@@ -83,8 +82,7 @@ public final class Node {
                 environment.storeWriteExecutor(),
                 () -> environment.store().write(List.of(mutation)),
                 () -> {}));
-    replication.setHistoryChecksumSource(map::getHistoryChecksum);
-    directory.setStoppedHistoryCheck(replication::isHistoryStopped);
+
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
@@ -100,10 +98,26 @@ public final class Node {
             settings.controller());
     LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
     lostLog.setCompletenessCheck(replicas::includesAllGroups);
-    replicas.startStoredReplicas(identity.createsShards());
+    if (StoppedHistoryFile.existsOn(environment.disk())) {
+      LOG.error("No replica starts, because {}", StoppedHistoryFile.PROBLEM);
+    } else {
+      replicas.startStoredReplicas(identity.createsShards());
+    }
     shardContext.startTimer();
     controlPlane =
-        new ControlPlane(context, environment, identity, replicas, lostLog, shardContext);
+        new ControlPlane(
+            context,
+            environment,
+            identity,
+            replicas,
+            lostLog,
+            shardContext,
+            new SalvageEnvironment(
+                context,
+                salvageFiles,
+                environment.storeWriteExecutor(),
+                environment.bulkReadExecutor(),
+                settings.replica()));
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized = identity.withCreatedShards().withPreviousStamp(null);
@@ -124,10 +138,8 @@ public final class Node {
     ShardRow.readAll(environment.store())
         .forEach(row -> appliedIndexes.put(row.route().id(), row.appliedIndex()));
     // Only an entry that peers have committed can reach the store before the log.
-    Map<Integer, Long> requiredIndexes =
-        map.getNodes().size() == 1 ? new TreeMap<>(appliedIndexes) : Map.of();
-    appliedIndexes.put(
-        ClusterMap.CONTROLLER_GROUP_ID, ControllerReplica.readAppliedIndex(environment.store()));
+    Map<Integer, Long> requiredIndexes = map.getNodes().size() == 1 ? appliedIndexes : Map.of();
+
     WriteAheadLog log =
         WriteAheadLog.open(
             environment.disk(),
@@ -137,13 +149,11 @@ public final class Node {
             environment.readExecutor(),
             settings.logSegmentBytes(),
             requiredIndexes);
-    if (map.getReplicationFactor() == 1) {
-      List<Integer> groupIds =
-          StoredStateCheck.listUnrecoverableGroupIds(log, identity.nodeId(), appliedIndexes);
-      if (!groupIds.isEmpty()) {
-        log.close();
-        throw new CorruptStorageException("store/ lacks the last checkpoint of shards " + groupIds);
-      }
+
+    if (log.getGroupIds().isEmpty()
+        && appliedIndexes.values().stream().anyMatch(index -> index > 0)) {
+      log.close();
+      throw new CorruptStorageException("the log is missing, but store/ has shards");
     }
     if (identity.previousStamp() != null) {
       identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
@@ -157,13 +167,18 @@ public final class Node {
       NodeIdentity identity,
       ClusterMap map,
       WriteAheadLog log,
-      @Nullable Supplier<ScannedLog> damagedLog) {
+      SalvageFiles salvageFiles) {
     LostLogFile file = new LostLogFile(environment.disk(), environment.storeFlushExecutor());
     if (!log.getGroupIds().isEmpty()) {
       return file;
     }
-    if (damagedLog != null) {
-      try (ScannedLog scanned = damagedLog.get()) {
+    SalvageFiles.Entry damaged =
+        salvageFiles.listEntries().stream()
+            .filter(entry -> !entry.replaced())
+            .findFirst()
+            .orElse(null);
+    if (damaged != null) {
+      try (ScannedLog scanned = new ScannedLog(damaged.logDisk(), damaged.owner())) {
         file.recordDamage(scanned);
       }
     } else if (!identity.createsShards()

@@ -146,7 +146,7 @@ public record NodeIdentity(
             .map(MetadataRecord::version)
             .findFirst()
             .orElse(null);
-    StoppedHistoryFile.writeEndedStop(disk, joined.endedStop());
+
     return new NodeIdentity(
             joined.clusterId(),
             joined.node(),

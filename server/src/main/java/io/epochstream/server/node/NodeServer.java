@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Ints;
@@ -20,12 +19,12 @@ import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.ThreadBlockingExecutor;
+import io.epochstream.server.salvage.SalvageFiles;
 import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
-import io.epochstream.storage.wal.ScannedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -38,7 +37,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,6 +129,9 @@ public final class NodeServer implements AutoCloseable {
             SegmentSettings.DEFAULT.withCompression(options.compression),
             decorator);
     resources.register(store::close);
+    SalvageFiles salvageFiles = new DirectorySalvageFiles(options.dataDirectory, identity);
+    salvageFiles.deleteTemporaryFiles();
+    resources.register(salvageFiles::deleteTemporaryFiles);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
 
     NettyEventLoop shardLoop = new NettyEventLoop("shard", failureHandler);
@@ -150,14 +151,9 @@ public final class NodeServer implements AutoCloseable {
     dataDirectory.recordCopy();
     // A backup of this boot may be restored into the existing files, which keep their inodes.
     resources.register(dataDirectory::markOriginal);
-    Supplier<ScannedLog> damagedLog =
-        Streams.findLast(
-                dataDirectory.getQuarantine().listEntries(Quarantine.Kind.DAMAGED).stream())
-            .<Supplier<ScannedLog>>map(entry -> () -> DirectorySalvage.scanLog(identity, entry))
-            .orElse(null);
     node =
         CompletableFuture.supplyAsync(
-                () -> new Node(environment, settings, identity, damagedLog), shardLoop)
+                () -> new Node(environment, settings, identity, salvageFiles), shardLoop)
             .join();
     security.setClusterId(ClusterIds.getBaseId(identity.clusterId()));
     security.setClockLagSource(node.getClockMonitor()::getLagMs);

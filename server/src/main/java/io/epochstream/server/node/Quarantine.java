@@ -8,6 +8,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
+import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,15 +28,17 @@ import java.util.Objects;
 final class Quarantine {
   private static final String INCOMPLETE_SUFFIX = ".incomplete";
 
+  private static final String RETAINED_FILE_NAME = "retained";
+
   private final Path dataDirectory;
   private final Path path;
 
   /** Why an entry exists. Its name is the kind in lower case, a hyphen and a rising number. */
   enum Kind {
     DAMAGED,
-    /** A damaged entry from which the node's files were rebuilt. */
+    /** A damaged entry that the salvage of an earlier release has read. */
     SALVAGED,
-    /** The files that a salvage has replaced. */
+    /** The files that such a salvage has replaced. */
     REPLACED;
 
     String getPrefix() {
@@ -111,8 +114,26 @@ final class Quarantine {
             .replace(Kind.DAMAGED.getPrefix(), Kind.SALVAGED.getPrefix()));
   }
 
-  /** Deletes the entries of {@link Kind#DAMAGED}. Only an operator deletes the others. */
+  /** Leaves the deletion of all entries to an operator, if there are any. */
+  void retainEntries() {
+    if (!listNewestFirst().isEmpty() && !isRetained()) {
+      new FileDisk(path)
+          .replaceFile(RETAINED_FILE_NAME, "read by 'cluster rebuild'\n".getBytes(UTF_8));
+    }
+  }
+
+  boolean isRetained() {
+    return Files.exists(path.resolve(RETAINED_FILE_NAME));
+  }
+
+  /**
+   * Deletes the entries of {@link Kind#DAMAGED}. Only an operator deletes the others, or retained
+   * ones.
+   */
   void deleteDamagedEntries() {
+    if (isRetained()) {
+      return;
+    }
     try {
       for (Path entry : listEntries(Kind.DAMAGED)) {
         MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
@@ -133,7 +154,7 @@ final class Quarantine {
     return renameEntry(entry, MoreFiles.getNameWithoutExtension(entry));
   }
 
-  private static boolean hasValidIdentity(FileDisk entryDisk) {
+  static boolean hasValidIdentity(Disk entryDisk) {
     try {
       return NodeIdentity.readFrom(entryDisk) != null;
     } catch (IllegalStateException e) {

@@ -5,6 +5,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.runtime.BlockingExecutor;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +61,10 @@ final class QuarantineMonitor {
 
   private void scheduleCheck() {
     executor.submit(
-        () -> quarantine.listEntries(Quarantine.Kind.DAMAGED),
+        () ->
+            quarantine.isRetained()
+                ? List.<Path>of()
+                : quarantine.listEntries(Quarantine.Kind.DAMAGED),
         entries -> {
           if (!entries.isEmpty()) {
             context
@@ -113,7 +117,7 @@ final class QuarantineMonitor {
   private void deferDeletion(String reason) {
     if (checkCount++ % CHECKS_PER_LOG_LINE == 0) {
       LOG.error(
-          "Keeping the damaged files in {}: {}. If no peer has a complete copy, stop the damaged nodes and run 'epochstream cluster salvage' on each",
+          "Keeping the damaged files in {}: {}. If no peer has a complete copy, run 'epochstream cluster rebuild'",
           quarantine.getPath(),
           reason);
     }

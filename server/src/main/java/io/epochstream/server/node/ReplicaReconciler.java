@@ -1,24 +1,21 @@
 package io.epochstream.server.node;
 
 import io.epochstream.controller.ControlContext;
-import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.CommittedVoters;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -40,6 +37,8 @@ final class ReplicaReconciler {
   private final LocalReplicas replicas;
   private final LostLogFile lostLog;
   private final PlanExecutor planExecutor;
+
+  private final RebuildExecutor rebuilds;
   private final UnlistedVoterNotifier voterNotifier;
 
   /** The groups that name this node in the map. */
@@ -48,15 +47,17 @@ final class ReplicaReconciler {
   private final Map<Integer, Long> copyStartNanos = new HashMap<>();
   private final Set<Integer> confirmingGroupIds = new HashSet<>();
 
-  /** The groups whose replicas an operator has forced before they could start. */
-  private final Set<Integer> forcedChildIds = new TreeSet<>();
-
   private Cancellable timer = () -> {};
   private boolean passRequested;
   private boolean closed;
 
   ReplicaReconciler(
-      ControlContext context, LocalReplicas replicas, ClusterMapFile mapFile, LostLogFile lostLog) {
+      ControlContext context,
+      LocalReplicas replicas,
+      ClusterMapFile mapFile,
+      LostLogFile lostLog,
+      RebuildExecutor rebuilds) {
+    this.rebuilds = rebuilds;
     this.context = context;
     this.replicas = replicas;
     this.lostLog = lostLog;
@@ -66,7 +67,7 @@ final class ReplicaReconciler {
     context.map().addListener(this::onRecordChanged);
     context.replication().setPublishedVoterSource(this::getPublishedVoters);
     context.replication().setMembershipListener((groupId, membership) -> requestPass());
-    context.replication().setForcedLeaderListener(this::requestPass);
+
     requestPass();
   }
 
@@ -85,11 +86,11 @@ final class ReplicaReconciler {
 
   private boolean isReplicaReady(GroupStatus status) {
     int groupId = status.shardId();
-    if (status.role() == GroupStatus.Role.RECOVERING) {
+    if (!status.takesPartInRaft()) {
       return false;
     } else if (status.leaderId() == 0) {
       // Streams need no controller. An election in progress may reveal a suspension, however.
-      return groupId == ClusterMap.CONTROLLER_GROUP_ID
+      return groupId == context.map().getControllerId()
           && (status.role() == GroupStatus.Role.LEARNER
               || !context.replication().isQuorumReachable(groupId));
     }
@@ -110,99 +111,12 @@ final class ReplicaReconciler {
         group.id(),
         reply -> {
           if (reply instanceof ControlMessage.Unavailable
-              && replicas.findGroup(group.id()) == null) {
+              && replicas.findGroup(group.id()) == null
+              && !context.map().isReplaced(group.id(), group.startHash(), group.endHash())
+              && !rebuilds.awaitsSource(group.id())) {
             replicas.startEmptyReplica(group);
           }
         });
-  }
-
-  boolean isBlocked(GroupStatus status) {
-    return !status.lostNodeIds().isEmpty()
-        || status.awaitedNodeIds().stream()
-            .anyMatch(nodeId -> !context.replication().isPeerAlive(nodeId));
-  }
-
-  /**
-   * Forces the recovery of {@code groupId}. The stopped child of a repeated split is deleted
-   * instead if confirmed leaders serve its whole range, because its forced log would replace
-   * theirs.
-   */
-  void forceReplica(int groupId) {
-    ShardReplica replica = replicas.findShard(groupId);
-    if (replica != null && isStoppedByLostMove(groupId)) {
-      deleteIfRangeIsServed(replica, replica.getRoute().startHash());
-    } else {
-      context.replication().forceRecovery(groupId);
-    }
-  }
-
-  /** Returns whether a forced log has diverged from a leader with a move that it has lost. */
-  private boolean isStoppedByLostMove(int groupId) {
-    if (!context.replication().hasDivergedFromPeer(groupId)) {
-      return false;
-    }
-    CommittedVoters published = getPublishedVoters(groupId);
-    CommittedVoters local = context.replication().getCommittedVoters(groupId);
-    return published.generation() > local.generation()
-        && ReplicationService.isForcedSince(published.term(), local.term());
-  }
-
-  /** Deletes {@code replica}, or forces it if a hash from {@code startHash} on has no leader. */
-  private void deleteIfRangeIsServed(ShardReplica replica, long startHash) {
-    int groupId = replica.getRoute().id();
-    if (startHash >= replica.getRoute().endHash()) {
-      replicas.deleteReplica(groupId);
-      return;
-    }
-    ShardDescriptor shard =
-        context.map().getShards().stream()
-            .filter(group -> group.startHash() == startHash && group.endHash() > startHash)
-            .findFirst()
-            .orElse(null);
-    if (shard == null) {
-      context.replication().forceRecovery(groupId);
-      return;
-    }
-    confirmRemoval(
-        shard.id(),
-        reply -> {
-          // A forced recovery would end a stop that the operator has not seen.
-          if (!isStoppedByLostMove(groupId) || context.replication().isHistoryStopped()) {
-            return;
-          }
-          if (reply instanceof ControlMessage.Unavailable) {
-            context.replication().forceRecovery(groupId);
-          } else {
-            deleteIfRangeIsServed(replica, shard.endHash());
-          }
-        });
-  }
-
-  /**
-   * Extends the forced recovery of {@code parentId} to the children that the map assigns to this
-   * node. They start only once the parent has recovered, and would then wait for the same nodes.
-   */
-  void forceMissingChildren(int parentId) {
-    ShardReplica parent = replicas.findShard(parentId);
-    for (ShardDescriptor group : assignedGroups.values()) {
-      if (parent != null
-          && group.startHash() > parent.getRoute().startHash()
-          && group.startHash() < parent.getRoute().endHash()) {
-        forcedChildIds.add(group.id());
-      }
-    }
-  }
-
-  /** Returns false while the replica of {@code groupId} may still become blocked. */
-  private boolean forceChildIfBlocked(int groupId) {
-    GroupStatus status = context.replication().getGroupStatus(groupId);
-    if (!assignedGroups.containsKey(groupId) || context.replication().isHistoryStopped()) {
-      return true;
-    }
-    return status != null
-        && (status.role() != GroupStatus.Role.RECOVERING
-            || context.replication().mayHoldLastCopy(groupId)
-            || (isBlocked(status) && context.replication().forceRecovery(groupId)));
   }
 
   void close() {
@@ -226,17 +140,19 @@ final class ReplicaReconciler {
       } else {
         assignedGroups.remove(group.id());
       }
-      // The descriptor may have replaced that of a lost shard with another id.
-      assignedGroups.keySet().removeIf(groupId -> context.map().findShard(groupId) == null);
+
       context.replication().suggestMembers(group.id(), group.membership().voters());
     }
-    if (!(record instanceof NodeRecord)
+    if (record instanceof Rebuild) {
+      assignedGroups.keySet().removeIf(groupId -> context.map().findShard(groupId) == null);
+      requestPass();
+    } else if (!(record instanceof NodeRecord)
         && (assignedGroups.containsKey(record.id()) || replicas.findGroup(record.id()) != null)) {
       requestPass();
     }
   }
 
-  private void requestPass() {
+  void requestPass() {
     if (!passRequested && !closed) {
       passRequested = true;
       timer.cancel();
@@ -245,11 +161,13 @@ final class ReplicaReconciler {
   }
 
   private void runPass() {
-    replicas.deleteReplacedReplicas();
+    if (closed) {
+      return;
+    }
+    boolean busy = rebuilds.runPass();
     replicas.publishMissingDescriptors();
     lostLog.deleteIfComplete();
-    boolean busy = startMissingReplicas();
-    forcedChildIds.removeIf(this::forceChildIfBlocked);
+    busy |= startMissingReplicas();
     for (int groupId : context.replication().getStoredGroupIds()) {
       deleteIfRemoved(groupId);
     }
@@ -285,9 +203,10 @@ final class ReplicaReconciler {
             });
     boolean missing = false;
     for (ShardDescriptor group : List.copyOf(assignedGroups.values())) {
-      replicas.deleteReplicasOfLostSplits(group);
+
       if (replicas.findGroup(group.id()) == null) {
         if ((isVoter(group) || copyStartNanos.size() < MAX_CONCURRENT_COPIES)
+            && !rebuilds.awaitsSource(group.id())
             && replicas.startEmptyReplica(group)) {
           copyStartNanos.put(group.id(), nowNanos);
         } else {
@@ -304,7 +223,7 @@ final class ReplicaReconciler {
    */
   private void deleteIfRemoved(int groupId) {
     if (assignedGroups.containsKey(groupId)
-        || hasLostDescriptor(groupId)
+        || rebuilds.isReplaced(groupId)
         || !confirmingGroupIds.add(groupId)) {
       return;
     }
@@ -326,17 +245,6 @@ final class ReplicaReconciler {
         });
   }
 
-  /** Returns whether the map names voters that the local replica's forced recovery supersedes. */
-  private boolean hasLostDescriptor(int groupId) {
-    if (context.replication().getGroupStatus(groupId) == null) {
-      return false;
-    }
-    CommittedVoters published = getPublishedVoters(groupId);
-    CommittedVoters local = context.replication().getCommittedVoters(groupId);
-    return local.generation() > published.generation()
-        && ReplicationService.isForcedSince(published.term(), local.term());
-  }
-
   private void confirmRemoval(int groupId, Consumer<ControlMessage> callback) {
     context
         .client()
@@ -347,8 +255,7 @@ final class ReplicaReconciler {
                 groupId,
                 context.nodeId(),
                 context.replication().getCommittedPosition(groupId),
-                context.replication().getMinRemovalGeneration(groupId),
-                context.map().getHistoryChecksum()),
+                context.replication().getMinRemovalGeneration(groupId)),
             reply -> {
               if (!closed) {
                 callback.accept(reply);

@@ -8,6 +8,11 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.RestorePlan;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.fakes.MemoryDisk;
@@ -20,6 +25,9 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,35 +88,50 @@ class CopiedDirectoryTest {
                       || !describeNode(url).contains("\"lostNodeIds\":[]"));
       assertThat(describeNode(url)).contains("RECOVERING").doesNotContain("\"lostNodeIds\":[]");
 
-      for (URI nodeUrl : cluster.getUrls().subList(0, 2)) {
-        sendRequest(nodeUrl, "POST", "/v1/cluster/recover?acceptDataLoss=true", "");
-      }
+      assertThat(RebuildFixture.runRebuild(url, "acceptDataLoss=true").ranges())
+          .isNotEmpty()
+          .noneMatch(RebuildReport.RangeReport::lossless);
       cluster.waitUntilReady();
       assertThat(sendRequest(url, "GET", STREAM_PATH, "").body()).isEqualTo("first");
     }
   }
 
   @Test
-  void restoreWithOneMissingArchiveNeedsNoOperator() throws IOException {
-    List<Path> nodes = listNodeDirectories(directory, 3);
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--io-threads=1")) {
-      URI url = cluster.getUrls().get(0);
-      DirectoryFixtures.createStream(url, STREAM_PATH, "first");
-      for (int index = 0; index < 3; index++) {
-        cluster.stopNode(index);
-        replacePath(nodes.get(index), directory.resolve("backup"));
-        replacePath(directory.resolve("backup"), nodes.get(index));
-      }
-      eraseReplicas(nodes.get(2));
-      for (int index = 0; index < 3; index++) {
-        cluster.startNode(index);
-      }
+  void restoreWithOneMissingArchiveNeedsNoRebuild() throws IOException {
+    List<Path> backups =
+        DirectoryFixtures.copyDirectories(
+            DirectoryFixtures.writeCluster(directory, 3, "own").subList(0, 2),
+            directory.resolve("backup"));
+    Map<HostAndPort, HostAndPort> addresses = ReleasedData.reserveNewAddresses(backups.get(0));
+    NodeInfo missing = ClusterMapFile.readMap(new FileDisk(backups.get(0))).findNode(3).info();
+    for (Path backup : backups) {
+      RestoreRequest.markDirectory(
+          backup, RestorePlan.Kind.BACKUP, ReleasedData.toChanges(addresses), List.of(3));
+    }
+    HostAndPort seed =
+        addresses.get(
+            NodeIdentity.readFrom(new FileDisk(directory.resolve("node-1"))).node().address());
+    ServerOptions options =
+        ServerOptions.parse(
+            List.of(
+                "--data-dir=" + directory.resolve("empty"),
+                "--port=" + addresses.get(missing.address()).getPort(),
+                "--machine=" + missing.machine(),
+                "--join=" + seed));
+    CompletableFuture<NodeServer> emptyNode =
+        CompletableFuture.supplyAsync(
+            () ->
+                Assertions.assertDoesNotThrow(
+                    () -> NodeServer.start(options, RuntimeDecorator.NONE, failure -> {})));
 
-      cluster.waitUntilReady();
-      assertThat(sendRequest(url, "GET", STREAM_PATH, "").body()).isEqualTo("first");
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(backups, "--io-threads=1");
+        NodeServer server = emptyNode.join()) {
+      await().atMost(TIMEOUT).until(server::isReady);
+      assertThat(DirectoryFixtures.readStreams(cluster.getUrls().get(0)))
+          .isEqualTo(DirectoryFixtures.listExpectedRecords("own"));
       await()
           .atMost(TIMEOUT)
-          .until(() -> nodes.stream().noneMatch(node -> Files.exists(node.resolve("wal.lost"))));
+          .until(() -> backups.stream().noneMatch(node -> Files.exists(node.resolve("wal.lost"))));
     }
   }
 

@@ -18,6 +18,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.FileDisk;
@@ -176,9 +177,7 @@ class DamagedDirectoryTest {
       Callable<Boolean> isReady = () -> sendRequest(url, "GET", "/readyz", "").statusCode() == 200;
       Callable<Boolean> needsOperator =
           () ->
-              sendRequest(url, "POST", "/v1/cluster/recover", "")
-                  .body()
-                  .matches(".*\"lostNodeIds\":\\[\\d.*");
+              sendRequest(url, "GET", "/v1/node", "").body().matches(".*\"lostNodeIds\":\\[\\d.*");
       await().atMost(Duration.ofMinutes(1)).until(() -> isReady.call() || needsOperator.call());
 
       KnownIssues.expectFailure(
@@ -188,7 +187,7 @@ class DamagedDirectoryTest {
   }
 
   @Test
-  void damagedMajorityKeepsItsFilesAfterAForcedRecovery() throws IOException {
+  void damagedMajorityKeepsItsFilesAfterARebuild() throws IOException {
     List<Path> nodes = copyCluster(ownNodes, "own");
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       for (int i = 0; i < 2; i++) {
@@ -200,13 +199,7 @@ class DamagedDirectoryTest {
       cluster.startNode(1);
       URI url = cluster.getUrls().get(0);
       waitForLostMajority(url);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(
-              () -> {
-                sendRequest(url, "POST", "/v1/cluster/recover?acceptDataLoss=true", "");
-                return sendRequest(url, "GET", "/readyz", "").statusCode() == 200;
-              });
+      RebuildFixture.runRebuild(url, "acceptDataLoss=true");
       cluster.waitUntilReady();
       assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
       await()
@@ -219,7 +212,7 @@ class DamagedDirectoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void writesThatOnlyDamagedLogsHoldWaitForASalvage(boolean isSecondLogErased) throws IOException {
+  void writesThatOnlyDamagedLogsHoldWaitForARebuild(boolean isSecondLogErased) throws IOException {
     List<Path> nodes = copyCluster(ownNodes, "own");
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       URI url = cluster.getUrls().get(0);
@@ -240,9 +233,7 @@ class DamagedDirectoryTest {
       waitForLostMajority(url);
       assertThat(sendRequest(url, "GET", "/readyz", "").statusCode()).isEqualTo(503);
 
-      cluster.stopNode(0);
-      salvageNode(nodes.get(0), List.of());
-      cluster.startNode(0);
+      RebuildFixture.runRebuild(url, "acceptDataLoss=true");
       cluster.waitUntilReady();
       assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
       assertThat(sendRequest(url, "GET", "/v1/stream/late", "").body()).isEqualTo("acknowledged");
@@ -250,7 +241,7 @@ class DamagedDirectoryTest {
   }
 
   @Test
-  void writesThatADamagedLogHoldsBesideAnOldDiskWaitForASalvage() throws IOException {
+  void writesThatADamagedLogHoldsBesideAnOldDiskWaitForARebuild() throws IOException {
     List<Path> nodes = copyCluster(ownNodes, "own");
     Path backup = copyDirectories(nodes, directory.resolve("backup")).get(1);
     try (EmbeddedCluster cluster = startNodes(nodes)) {
@@ -269,9 +260,7 @@ class DamagedDirectoryTest {
 
       waitForLostNodes(url, "\"lostNodeIds\":[1]");
 
-      cluster.stopNode(0);
-      salvageNode(nodes.get(0), List.of());
-      cluster.startNode(0);
+      RebuildFixture.runRebuild(url, "acceptDataLoss=true");
       cluster.waitUntilReady();
       assertThat(sendRequest(url, "GET", "/v1/stream/late", "").body()).isEqualTo("acknowledged");
     }
@@ -325,16 +314,12 @@ class DamagedDirectoryTest {
       assertThat(node.resolve("quarantine/damaged-0001/" + LOG_FILE)).hasBinaryContent(expected);
     }
 
-    for (Path node : nodes) {
-      salvageNode(node, nodes.stream().filter(peer -> !peer.equals(node)).toList());
-    }
-
-    assertAllRecordsAreServed(nodes);
+    assertAllRecordsAreRebuilt(nodes);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void onlyCopyWithATruncatedLogIsRefusedAndThenSalvagedFromItsStore(boolean hasEndFile)
+  void onlyCopyWithATruncatedLogWaitsAndIsSalvagedFromItsStore(boolean hasEndFile)
       throws IOException {
     List<Path> nodes = copyCluster(singleNode, "own");
     Path node = nodes.get(0);
@@ -345,39 +330,45 @@ class DamagedDirectoryTest {
     }
     List<HashCode> expected = hashSegments(node);
 
-    assertThatThrownBy(() -> startNode(node)).hasMessageContaining("cluster salvage");
-    DirectorySalvage.salvageDirectory(
-        new DirectorySalvage.Request(node, List.of(), false, /* installsResult= */ false),
-        line -> {});
-    assertThat(hashSegments(node)).isEqualTo(expected);
-
-    salvageNode(node, List.of());
-    MoreFiles.deleteRecursively(node.resolve("quarantine/salvaged-0001/output-log"));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(RebuildFixture.runRebuild(cluster.getUrl(), "").state())
+          .isEqualTo(RebuildReport.State.PREVIEWED);
+      assertThat(sendRequest(cluster.getUrl(), "GET", "/v1/node", "").body())
+          .contains("RECOVERING")
+          .doesNotContain("SEALED");
+      cluster.rebuild("");
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(listExpectedRecords("own"));
+      DirectoryFixtures.createStream(cluster.getUrl(), "/v1/stream/late", "new");
+    }
     assertThat(hashSegments(node.resolve("quarantine"))).isEqualTo(expected);
+    assertThat(node.resolve("salvage.tmp")).doesNotExist();
     try (EmbeddedCluster cluster = startNodes(nodes)) {
-      URI url = cluster.getUrls().get(0);
-      assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
-      sendRequest(url, "POST", "/v1/stream/s29", "new");
-      cluster.stopNode(0);
-      cluster.startNode(0);
-      assertThat(readStreams(url)).endsWith(formatRecord("own", 29) + "new");
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+      assertThat(sendRequest(cluster.getUrls().get(0), "GET", "/v1/stream/late", "").body())
+          .isEqualTo("new");
     }
   }
 
   @Test
-  void onlyCopyWithoutItsStoreIsRefusedAndThenSalvagedFromItsLog() throws IOException {
+  void onlyCopyWithoutItsStoreWaitsAndIsSalvagedFromItsLog() throws IOException {
     List<Path> nodes = copyCluster(singleNode, "own");
     Path node = nodes.get(0);
     MoreFiles.deleteRecursively(node.resolve("store"));
 
     // The second start finds the empty store that the first one has created.
     for (int i = 0; i < 2; i++) {
-      assertThatThrownBy(() -> startNode(node).close())
-          .hasMessageContainingAll("store/ lacks", "cluster salvage");
+      try (NodeServer server = startNode(node)) {
+        assertThat(server.isReady()).isFalse();
+      }
     }
-
-    salvageNode(node, List.of());
-    assertAllRecordsAreServed(nodes);
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges())
+          .isNotEmpty()
+          .allMatch(RebuildReport.RangeReport::lossless);
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(listExpectedRecords("own"));
+      assertThat(sendRequest(cluster.getUrl(), "POST", "/v1/stream/s0", "more").statusCode())
+          .isEqualTo(204);
+    }
   }
 
   @Test
@@ -397,11 +388,11 @@ class DamagedDirectoryTest {
       flipBit(nodes.get(0).resolve(LOG_FILE), formatRecord("own", streamIndex));
     }
 
-    assertThat(salvageNode(nodes.get(0), List.of()))
-        .anyMatch(line -> line.matches(".*the entries through \\d+ are lost unless.*"));
-
-    try (EmbeddedCluster cluster = startNodes(nodes)) {
-      List<String> streams = readStreams(cluster.getUrls().get(0));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges())
+          .noneMatch(RebuildReport.RangeReport::lossless)
+          .anyMatch(range -> range.lastSeenIndex() > range.source().last().index());
+      List<String> streams = readStreams(cluster.getUrl());
       assertThat(streams.subList(0, 10)).isEqualTo(listExpectedRecords("own").subList(0, 10));
       assertThat(streams.subList(10, 30)).containsOnly("404");
     }
@@ -409,14 +400,16 @@ class DamagedDirectoryTest {
 
   @Test
   void salvageOfATruncatedLogWarnsOfEntriesThatItCannotCount() throws IOException {
-    Path node = copyCluster(singleNode, "intact").get(0);
-    assertThat(salvageNode(node, List.of())).noneMatch(line -> line.contains("are lost"));
-    node = copyCluster(singleNode, "truncated").get(0);
-    MoreFiles.deleteRecursively(node.resolve("store"));
-    truncateFile(node.resolve(LOG_FILE), formatRecord("own", 10));
+    List<Path> nodes = copyCluster(singleNode, "truncated");
+    MoreFiles.deleteRecursively(nodes.get(0).resolve("store"));
+    truncateFile(nodes.get(0).resolve(LOG_FILE), formatRecord("own", 10));
 
-    assertThat(salvageNode(node, List.of()))
-        .anyMatch(line -> line.matches(".*beyond the indexes below, which are lost.*"));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      RebuildReport report = cluster.rebuild("");
+      assertThat(report.notes())
+          .anyMatch(note -> note.contains("may have held writes beyond the reported indexes"));
+      assertThat(report.ranges()).isNotEmpty().noneMatch(RebuildReport.RangeReport::lossless);
+    }
   }
 
   @Test
@@ -424,17 +417,18 @@ class DamagedDirectoryTest {
     List<Path> nodes = copyCluster(singleNode, "own");
     flipBit(nodes.get(0).resolve(RECORD_FILE), formatRecord("own", 7));
 
-    assertThat(salvageNode(nodes.get(0), List.of()))
-        .filteredOn(line -> line.startsWith("Stream"))
-        .singleElement()
-        .asString()
-        .contains("\"s7\"");
+    RebuildFixture.markStoreCorrupt(nodes.get(0));
+    // The log would restore the record.
+    Files.delete(nodes.get(0).resolve(LOG_FILE));
 
-    try (EmbeddedCluster cluster = startNodes(nodes)) {
-      sendRequest(cluster.getUrls().get(0), "DELETE", "/v1/stream/s7", "");
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges())
+          .flatExtracting(RebuildReport.RangeReport::damagedStreams)
+          .containsExactly("s7");
+      sendRequest(cluster.getUrl(), "DELETE", "/v1/stream/s7", "");
       List<String> expected = new ArrayList<>(listExpectedRecords("own"));
       expected.set(7, "404");
-      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(expected);
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(expected);
     }
   }
 
@@ -445,11 +439,8 @@ class DamagedDirectoryTest {
     replacePath(foreignNodes.get(1).resolve(RECORD_FILE), nodes.get(1).resolve(RECORD_FILE));
     Files.delete(nodes.get(2).resolve("store/CURRENT"));
 
-    for (Path node : nodes) {
-      salvageNode(node, List.of());
-    }
-
-    assertAllRecordsAreServed(nodes);
+    RebuildFixture.markStoreCorrupt(nodes.get(0));
+    assertAllRecordsAreRebuilt(nodes);
   }
 
   private static void waitForLostMajority(URI url) {
@@ -461,15 +452,8 @@ class DamagedDirectoryTest {
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () ->
-                assertThat(sendRequest(url, "POST", "/v1/cluster/recover", "").body())
+                assertThat(sendRequest(url, "GET", "/v1/node", "").body())
                     .containsAnyOf(expectedFields));
-  }
-
-  private static List<String> salvageNode(Path node, List<Path> peers) throws IOException {
-    List<String> report = new ArrayList<>();
-    DirectorySalvage.salvageDirectory(
-        new DirectorySalvage.Request(node, peers, false, /* installsResult= */ true), report::add);
-    return report;
   }
 
   private static NodeServer startNode(Path node) throws IOException {
@@ -494,6 +478,13 @@ class DamagedDirectoryTest {
   private static void assertAllRecordsAreServed(List<Path> nodes) throws IOException {
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
+    }
+  }
+
+  private static void assertAllRecordsAreRebuilt(List<Path> nodes) throws IOException {
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(listExpectedRecords("own"));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.RestorePlan;
@@ -41,7 +43,12 @@ public final class ReleasedData {
   /** Changes the addresses without a restore, so that a start is an ordinary upgrade. */
   static void relocateToFreePorts(List<Path> nodeDirectories) {
     Map<HostAndPort, HostAndPort> newAddresses = reserveNewAddresses(nodeDirectories.get(0));
-    nodeDirectories.forEach(path -> ReleasedRelocation.relocateDirectory(path, newAddresses));
+    for (Path path : nodeDirectories) {
+      ReleasedRelocation.relocateDirectory(path, newAddresses);
+      if (Files.exists(path.resolve(CopyDetector.FILE_NAME))) {
+        assertThatCode(() -> CopyDetector.markOriginal(path)).doesNotThrowAnyException();
+      }
+    }
   }
 
   static Map<HostAndPort, HostAndPort> reserveNewAddresses(Path nodeDirectory) {

@@ -162,8 +162,7 @@ class RestoreRequestTest {
     return new ControlMessage.Joined(
         clusterId,
         request.readNode(disk),
-        MetadataCodec.encodeRecords(request.plan().relocateRecords(ClusterMapFile.readMap(disk))),
-        null);
+        MetadataCodec.encodeRecords(request.plan().relocateRecords(ClusterMapFile.readMap(disk))));
   }
 
   private Map<String, String> readFiles() {

@@ -11,16 +11,12 @@ import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
-import io.epochstream.controller.metadata.ClusterMapFile;
-import io.epochstream.runtime.EventLoop;
-import io.epochstream.runtime.Network;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -28,8 +24,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -37,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Salvages and forces real nodes after splits, earlier recoveries and earlier salvages. */
+/** Rebuilds real nodes from their damaged files, after splits and earlier damage. */
 @Timeout(180)
 class SalvageTest {
   private static final String RECORD_FILE = "store/0000000000.chunks";
@@ -57,7 +51,7 @@ class SalvageTest {
   }
 
   @Test
-  void currentFilesWinOverAnEarlierQuarantineEntry() throws IOException {
+  void laterFilesWinOverAnEarlierQuarantineEntry() throws IOException {
     List<Path> nodes = copyCluster(singleNode);
     Path node = nodes.get(0);
     Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(0);
@@ -66,10 +60,10 @@ class SalvageTest {
     }
     replacePath(earlier, node.resolve("quarantine/damaged-0001"));
 
-    salvageNode(node, /* keepsDamagedShards= */ false);
-
-    try (EmbeddedCluster cluster = startNodes(nodes)) {
-      assertLateStreamIsServed(cluster.getUrls().get(0));
+    RebuildFixture.markStoreCorrupt(node);
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertLateStreamIsServed(cluster.getUrl());
     }
   }
 
@@ -80,41 +74,129 @@ class SalvageTest {
     quarantine.addEntry(Quarantine.Kind.DAMAGED, "first damage");
     quarantine.addEntry(Quarantine.Kind.DAMAGED, "second damage");
 
-    assertThat(salvageNode(nodes.get(0), /* keepsDamagedShards= */ false))
-        .anyMatch(line -> line.startsWith("Shard 1 is intact"));
-
-    assertThat(quarantine.listEntries(Quarantine.Kind.DAMAGED)).isEmpty();
-    assertAllRecordsAreServed(nodes);
+    assertAllRecordsAreRebuilt(nodes);
   }
 
   @Test
-  void interruptedInstallationIsCompleted() throws IOException {
+  void installationThatAnEarlierReleaseBeganIsCompleted() throws IOException {
     List<Path> nodes = copyCluster(singleNode);
     Path node = nodes.get(0);
-    salvageNode(node, /* keepsDamagedShards= */ false);
     Path output = Files.createDirectories(node.resolve("salvage.installing/store"));
     Files.move(node.resolve(RECORD_FILE), output.resolve("0000000000.chunks"));
 
-    new DataDirectory(node).close();
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(EXPECTED_RECORDS);
+    }
+  }
 
-    assertThat(node.resolve(RECORD_FILE)).exists();
-    assertAllRecordsAreServed(nodes);
+  /** Such files may hold a discarded history, although their log is longer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void filesThatAnEarlierSalvageReplacedAreTheLastResort(boolean hasOtherFiles) throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path node = nodes.get(0);
+    Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(0);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      createLateStream(cluster.getUrls().get(0));
+    }
+    new Quarantine(node).addEntry(Quarantine.Kind.SALVAGED, "replaced");
+    if (hasOtherFiles) {
+      replacePath(earlier, node.resolve("quarantine/damaged-0002"));
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
+      assertThat(sendRequest(cluster.getUrl(), "GET", "/v1/stream/late", "").statusCode())
+          .isEqualTo(hasOtherFiles ? 404 : 200);
+    }
   }
 
   @Test
-  void secondSalvageRestoresAShardThatTheFirstLeftOut() throws IOException {
-    List<Path> nodes = copyCluster(threeNodes);
-    for (Path node : nodes) {
-      flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
-      deleteLog(node);
-      salvageNode(node, /* keepsDamagedShards= */ false);
+  void entryOfAnotherNodeIsNamedAndIgnored() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path foreign = nodes.get(0).resolve("quarantine/damaged-0001");
+    replacePath(threeNodes.get(0), foreign);
+    Files.delete(foreign.resolve(NodeIdentity.FILE_NAME));
+    RebuildFixture.markStoreCorrupt(nodes.get(0));
 
-      assertThat(salvageNode(node, /* keepsDamagedShards= */ true))
-          .anyMatch(line -> line.startsWith("Stream \"s7\""));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").notes())
+          .anyMatch(note -> note.contains("damaged-0001 is ignored"));
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
+    }
+  }
+
+  @Test
+  void entryFromBeforeARelocationIsRead() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    new Quarantine(nodes.get(0)).addEntry(Quarantine.Kind.DAMAGED, "damage");
+    ReleasedData.relocateToFreePorts(nodes);
+
+    assertAllRecordsAreRebuilt(nodes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void quarantinedFilesOfEachReleaseAreSalvaged(String release) throws IOException {
+    List<String> expected;
+    try (EmbeddedCluster cluster =
+        ReleasedData.startCluster(release, directory.resolve("intact"))) {
+      expected = listStreamEnds(cluster.getUrls().get(0));
+    }
+    List<Path> nodes = ReleasedData.extractArchive(release, directory.resolve("damaged"));
+    ReleasedData.relocateToFreePorts(nodes);
+    for (Path node : nodes) {
+      RebuildFixture.markStoreCorrupt(node);
     }
 
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges())
+          .isNotEmpty()
+          .allMatch(range -> range.source().kind() == Rebuild.SourceKind.SALVAGE);
+      assertThat(listStreamEnds(cluster.getUrl())).isNotEmpty().containsAll(expected);
+    }
+  }
+
+  private static List<String> listStreamEnds(URI url) throws IOException {
+    return new ObjectMapper()
+        .readTree(sendRequest(url, "GET", "/v1/streams?limit=1000", "").body())
+        .path("streams")
+        .valueStream()
+        .map(
+            stream ->
+                stream.required("stream").asText() + " " + stream.required("nextOffset").asText())
+        .toList();
+  }
+
+  /**
+   * Only the damaged stores have the late stream, and only the lagging replica has every record of
+   * s7.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void operatorChoosesBetweenALaterDamagedStateAndAnEarlierIntactOne(boolean keepsDamagedShards)
+      throws IOException {
+    List<Path> nodes = copyCluster(threeNodes);
     try (EmbeddedCluster cluster = startNodes(nodes)) {
-      assertOnlyTheLostStreamFails(cluster.getUrls().get(0));
+      cluster.stopNode(2);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  sendRequest(cluster.getUrls().get(0), "POST", "/v1/stream/s7", "late")
+                          .statusCode()
+                      == 204);
+    }
+    for (Path node : nodes.subList(0, 2)) {
+      flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
+      deleteLog(node);
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("keepDamagedShards=" + keepsDamagedShards);
+      assertThat(readStreams(cluster.getUrl()).get(7))
+          .isEqualTo(keepsDamagedShards ? "409" : formatRecord("own", 7));
     }
   }
 
@@ -123,9 +205,12 @@ class SalvageTest {
     List<Path> nodes = copyCluster(threeNodes);
     for (Path node : nodes.subList(0, 2)) {
       flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
-      salvageNode(node, /* keepsDamagedShards= */ true);
+      deleteLog(node);
     }
     eraseNode(nodes.get(2));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+    }
 
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       cluster.stopNode(0);
@@ -151,10 +236,9 @@ class SalvageTest {
       cluster.stopNode(1);
       for (Path node : nodes.subList(0, 2)) {
         deleteLog(node);
-        salvageNode(node, /* keepsDamagedShards= */ false);
       }
       startAllNodes(cluster);
-
+      RebuildFixture.runRebuild(url, "acceptDataLoss=true");
       waitUntilReady(url);
       assertLateStreamIsServed(url);
     }
@@ -171,175 +255,34 @@ class SalvageTest {
       for (int i = 0; i < nodeCount; i++) {
         cluster.stopNode(i);
         MoreFiles.deleteRecursively(nodes.get(i).resolve("store"));
-        salvageNode(nodes.get(i), /* keepsDamagedShards= */ false);
       }
       startAllNodes(cluster);
-
+      RebuildFixture.runRebuild(url, "acceptDataLoss=true");
       waitUntilReady(url);
       assertLateStreamIsServed(url);
     }
   }
 
-  /** The backups have the first node suspended, because it stopped before the others. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 2})
-  void nodeWithASplitThatAForcedRecoveryLostStopsUntilItIsRestored(int staleIndex)
-      throws IOException {
-    int restoredIndex = 2 - staleIndex;
-    List<Path> nodes = copyCluster(threeNodes);
-    List<Path> backups = copyDirectories(nodes, directory.resolve("backup"));
-    try (EmbeddedCluster cluster = startNodes(nodes, "--shards-per-node=4")) {
-      URI url = cluster.getUrls().get(1);
-      waitForShards(url, 12);
-      for (int i = 0; i < 8 * DirectoryFixtures.STREAM_COUNT; i++) {
-        sendRequest(url, "POST", "/v1/stream/s" + i % DirectoryFixtures.STREAM_COUNT, "lost");
-      }
-      IntStream.range(0, 3).forEach(cluster::stopNode);
-      for (int i : IntStream.of(1, restoredIndex).sorted().toArray()) {
-        replacePath(backups.get(i), nodes.get(i));
-        cluster.startNode(i);
-      }
-      await()
-          .atMost(TIMEOUT)
-          .untilAsserted(() -> assertThat(forceRecovery(url).path("replicas")).isNotEmpty());
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () -> {
-                forceRecovery(url);
-                forceRecovery(cluster.getUrls().get(restoredIndex));
-                return isReady(url) && isReady(cluster.getUrls().get(restoredIndex));
-              });
-      createLateStream(url);
-
-      cluster.startNode(staleIndex);
-
-      await()
-          .atMost(TIMEOUT)
-          .until(() -> Files.exists(nodes.get(staleIndex).resolve(StoppedHistoryFile.FILE_NAME)));
-      assertThat(isReady(cluster.getUrls().get(staleIndex))).isFalse();
-      assertThat(
-              sendRequest(
-                      cluster.getUrls().get(staleIndex),
-                      "POST",
-                      "/v1/cluster/recover?acceptDataLoss=true",
-                      "")
-                  .body())
-          .contains("runs another history");
-      assertLateStreamIsServed(url);
-      cluster.stopNode(staleIndex);
-      replacePath(backups.get(staleIndex), nodes.get(staleIndex));
-      cluster.startNode(staleIndex);
-      waitUntilReady(cluster.getUrls().get(staleIndex));
-      waitForShards(url, 12);
-      cluster.waitUntilReady();
-      cluster.getUrls().forEach(SalvageTest::assertLateStreamIsServed);
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forcedReplicaWithoutASourceStaysListed(boolean isErased) throws IOException {
+  void shardWithoutASourceIsReportedAsEmpty(boolean isErased) throws IOException {
     List<Path> nodes = copyCluster(threeNodes);
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       URI url = cluster.getUrls().get(0);
       for (int i = 0; i < 3; i++) {
         cluster.stopNode(i);
-        if (isErased) {
-          eraseNode(nodes.get(i));
-        } else {
+        eraseNode(nodes.get(i));
+        if (!isErased) {
           new Quarantine(nodes.get(i)).addEntry(Quarantine.Kind.DAMAGED, "damage");
         }
       }
       startAllNodes(cluster);
 
-      await()
-          .atMost(TIMEOUT)
-          .during(Duration.ofSeconds(3))
-          .untilAsserted(
-              () ->
-                  assertThat(forceRecovery(url).path("replicas"))
-                      .hasSize(7)
-                      .allMatch(replica -> replica.path("lacksSource").asBoolean()));
+      assertThat(RebuildFixture.runRebuild(url, "").ranges())
+          .hasSize(6)
+          .allMatch(range -> range.source().kind() == Rebuild.SourceKind.NONE && !range.lossless());
+      assertThat(isReady(url)).isFalse();
     }
-  }
-
-  /** A backup of a release before 0.3.0 lacks the file of the {@link CopyDetector}. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void unrecoveredNodeFetchesTheForcedMap(boolean isEarlierRelease) throws Exception {
-    List<Path> nodes = copyCluster(threeNodes);
-    List<Path> backups = copyDirectories(nodes, directory.resolve("backup"));
-    try (EmbeddedCluster cluster = startNodes(nodes)) {
-      for (int i = 0; i < 3; i++) {
-        cluster.stopNode(i);
-        replacePath(backups.get(i), nodes.get(i));
-      }
-      if (isEarlierRelease) {
-        Files.delete(nodes.get(2).resolve(CopyDetector.FILE_NAME));
-      } else {
-        cluster.startNode(2);
-        cluster.stopNode(2);
-      }
-      cluster.startNode(0);
-      cluster.startNode(1);
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () -> {
-                forceRecovery(cluster.getUrls().get(0));
-                forceRecovery(cluster.getUrls().get(1));
-                return readHistoryChecksum(nodes.get(0)) != 0;
-              });
-
-      long historyChecksum = startIsolatedNode(cluster, 2, nodes.get(2));
-
-      KnownIssues.expectFailure(
-          "A restored node that starts late can join a lost history",
-          () -> assertThat(historyChecksum).isNotZero());
-    }
-  }
-
-  /** Returns the stored history checksum from before the node has any relay link. */
-  private static long startIsolatedNode(EmbeddedCluster cluster, int index, Path node)
-      throws IOException {
-    CompletableFuture<Long> historyChecksum = new CompletableFuture<>();
-    cluster.startNode(
-        index,
-        new RuntimeDecorator() {
-          @Override
-          public NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
-            return new NodeEnvironment(
-                environment.loop(),
-                (address, service, handler) ->
-                    environment
-                        .network()
-                        .connect(cluster.getAddresses().get(index), service, handler),
-                environment.disk(),
-                environment.store(),
-                environment.logExecutor(),
-                environment.storeWriteExecutor(),
-                environment.storeFlushExecutor(),
-                environment.readExecutor(),
-                environment.bulkReadExecutor());
-          }
-
-          @Override
-          public Network decorateGatewayNetwork(EventLoop loop, Network network) {
-            historyChecksum.complete(readHistoryChecksum(node));
-            return network;
-          }
-        });
-    return historyChecksum.join();
-  }
-
-  private static long readHistoryChecksum(Path node) {
-    return ClusterMapFile.readMap(new FileDisk(node)).getHistoryChecksum();
-  }
-
-  private static JsonNode forceRecovery(URI url) throws IOException {
-    return new ObjectMapper()
-        .readTree(sendRequest(url, "POST", "/v1/cluster/recover?acceptDataLoss=true", "").body());
   }
 
   private static void waitForShards(URI url, int shardCount) {
@@ -380,9 +323,10 @@ class SalvageTest {
         .contains("has lost the record at offset 0");
   }
 
-  private static void assertAllRecordsAreServed(List<Path> nodes) throws IOException {
-    try (EmbeddedCluster cluster = startNodes(nodes)) {
-      assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(EXPECTED_RECORDS);
+  private static void assertAllRecordsAreRebuilt(List<Path> nodes) throws IOException {
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
     }
   }
 
@@ -394,16 +338,6 @@ class SalvageTest {
   private static void eraseNode(Path node) throws IOException {
     deleteLog(node);
     MoreFiles.deleteRecursively(node.resolve("store"));
-  }
-
-  private static List<String> salvageNode(Path node, boolean keepsDamagedShards)
-      throws IOException {
-    List<String> report = new ArrayList<>();
-    DirectorySalvage.salvageDirectory(
-        new DirectorySalvage.Request(
-            node, List.of(), keepsDamagedShards, /* installsResult= */ true),
-        report::add);
-    return report;
   }
 
   private List<Path> copyCluster(List<Path> nodes) throws IOException {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class StartFailureTest {
   @ParameterizedTest
-  @CsvSource({"lock, cannot open, 70", "wal.end, wal.end is missing or damaged, 1"})
+  @CsvSource({"lock, cannot open, 70", "wal.end, cannot open, 70"})
   void unusableFileIsNamed(
       String fileName, String expectedError, int expectedExitCode, @TempDir Path directory)
       throws IOException {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param rangeIndex the index of the split that set the range, or 0
  */
 public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, ShardState state) {
+  /** The shard id of a range whose rows belong to no replica, and which a start deletes. */
+  static final int NO_SHARD_ID = Integer.MAX_VALUE;
+
   public static ShardRow createInitial(ShardRoute route, long rangeIndex) {
     return new ShardRow(route, rangeIndex, 0, new ShardState());
   }
@@ -53,7 +56,7 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
   public static List<ShardRow> recoverAll(KeyValueStore store) {
     List<ShardRow> rows = readAll(store);
     rows.forEach(row -> row.discardIfIncomplete(store));
-    return rows;
+    return rows.stream().filter(row -> row.route().id() != NO_SHARD_ID).toList();
   }
 
   /**
@@ -81,11 +84,12 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
 
   private void discardIfIncomplete(KeyValueStore store) {
     if (appliedIndex == 0) {
-      new ShardDeletion(store, this, /* keepsRange= */ true).runToCompletion();
+      new ShardDeletion(store, this, /* keepsRange= */ route.id() != NO_SHARD_ID).runToCompletion();
     }
   }
 
-  static @Nullable ShardRow read(KeyValueReader reader, ShardRoute route) {
+  /** Returns the row at the start hash of {@code route}, if any. Blocks. */
+  public static @Nullable ShardRow read(KeyValueReader reader, ShardRoute route) {
     byte[] value = reader.get(Table.STATE, RowKind.SHARD.createKey(route.startHash()));
     return value == null ? null : decode(value);
   }

@@ -31,18 +31,27 @@ public final class SegmentRepair {
   private static final byte[] START_KEY = {};
   private static final byte[] END_KEY = {(byte) 0xFF};
 
+  /** Which files that have lost their last stamp count as the store's own. */
+  public enum Acceptance {
+    /** Only those with an earlier stamp that the store knows. */
+    KNOWN_STAMP,
+    /**
+     * Also those without a stamp, which release 0.1.0 wrote or which end within their first write.
+     */
+    NO_STAMP,
+    /** Also those with an unknown stamp, if release 0.2.0 may have relocated the store. */
+    UNKNOWN_STAMP
+  }
+
   private SegmentRepair() {}
 
   /**
    * Replaces each damaged or missing part of a segment with padding, and returns the keys of the
    * rows that were there. Reading such a row still reports corruption, and deleting it works.
    * Blocks.
-   *
-   * @param isRelocated whether the cluster was ever relocated, so that the store can have former
-   *     owners
    */
   public static List<byte[]> repairSegments(
-      KeyValueStore index, Disk disk, StorageOwner owner, boolean isRelocated) {
+      KeyValueStore index, Disk disk, StorageOwner owner, Acceptance acceptance) {
     Map<Integer, NavigableSet<Integer>> blockOffsets = new HashMap<>();
     scanRows(
         index,
@@ -55,9 +64,14 @@ public final class SegmentRepair {
           Suppliers.memoize(() -> listOwnStamps(index, disk, owner, codec));
       Predicate<Long> mayBeOwnStamp =
           stamp ->
-              ((isRelocated || stamp == StorageOwner.NO_STAMP)
-                      && StoreRecovery.mayBeFormerOwner(index, stamp))
-                  || ownStamps.get().contains(stamp);
+              stamp == StorageOwner.NO_STAMP
+                  ? acceptance != Acceptance.KNOWN_STAMP
+                      && (StoreRecovery.mayBeFormerOwner(index, stamp)
+                          || ownStamps.get().contains(stamp))
+                  : StoreRecovery.isFormerOwner(index, stamp)
+                      || ownStamps.get().contains(stamp)
+                      || (acceptance == Acceptance.UNKNOWN_STAMP
+                          && StoreRecovery.mayBeFormerOwner(index, stamp));
       for (SegmentUsage segment : SegmentUsage.readAll(index).values()) {
         String name = SegmentFiles.getFileName(segment.segmentId());
         byte[] contents = readSegment(disk, segment);
@@ -69,7 +83,9 @@ public final class SegmentRepair {
             damageEndOffset < contents.length
                 ? !hasAcceptedEnd(contents, owner)
                 : !offsets.isEmpty()
-                    && !(mayBeOwnFile(stamps, mayBeOwnStamp)
+                    && !((stamps.isEmpty()
+                            ? acceptance != Acceptance.KNOWN_STAMP
+                            : mayBeOwnFile(stamps, mayBeOwnStamp))
                         && hasIndexedRows(index, segment, contents, offsets, codec));
         if (isForeign) {
           Arrays.fill(contents, (byte) 0);
@@ -96,9 +112,7 @@ public final class SegmentRepair {
 
   /** {@code stamps} are those of a file's intact padding blocks, in file order. */
   private static boolean mayBeOwnFile(List<Long> stamps, Predicate<Long> mayBeOwnStamp) {
-    if (stamps.isEmpty()) {
-      return true;
-    }
+
     long lastStamp = stamps.get(stamps.size() - 1);
     // A repair by release 0.2.0 turned a zeroed range into padding without a stamp.
     return lastStamp == StorageOwner.NO_STAMP

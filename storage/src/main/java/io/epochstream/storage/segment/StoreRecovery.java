@@ -72,8 +72,11 @@ final class StoreRecovery {
   }
 
   static boolean mayBeFormerOwner(KeyValueStore index, long stamp) {
-    return mayLackFormerOwners(index)
-        || IndexSpace.FORMER_OWNERS.get(index, Longs.toByteArray(stamp)) != null;
+    return mayLackFormerOwners(index) || isFormerOwner(index, stamp);
+  }
+
+  static boolean isFormerOwner(KeyValueStore index, long stamp) {
+    return IndexSpace.FORMER_OWNERS.get(index, Longs.toByteArray(stamp)) != null;
   }
 
   /** Release 0.2.0 replaced the owner's stamp without recording it. Release 0.1.0 had no stamps. */

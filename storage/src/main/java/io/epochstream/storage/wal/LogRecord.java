@@ -17,11 +17,16 @@ import org.jspecify.annotations.Nullable;
  */
 record LogRecord(Type type, int groupId, long index, long term, int argument, byte[] payload) {
   static final int HEADER_BYTES = 33;
+
+  static final long UNKNOWN_TERM = -1;
+  private static final int MAX_TERM_DISTANCE = (1 << 24) - 1;
   private static final byte[] NO_PAYLOAD = new byte[0];
   private static final Type[] TYPES = Type.values();
 
   enum Type {
-    /** {@code argument} is the entry's kind. */
+    /**
+     * The low byte of {@code argument} is the entry's kind. The others encode its previous term.
+     */
     ENTRY(1),
     /** Removes the entries from {@code index} on. */
     TRUNCATE_SUFFIX(2),
@@ -56,9 +61,26 @@ record LogRecord(Type type, int groupId, long index, long term, int argument, by
     return new LogRecord(type, groupId, index, 0, 0, NO_PAYLOAD);
   }
 
-  static LogRecord ofEntry(int groupId, LogEntry entry) {
+  /** {@code previousTerm} is that of the entry before {@code entry}, or {@link #UNKNOWN_TERM}. */
+  static LogRecord ofEntry(int groupId, LogEntry entry, long previousTerm) {
+    long distance = entry.term() - previousTerm;
+    int encoded =
+        previousTerm == UNKNOWN_TERM || distance < 0 || distance > MAX_TERM_DISTANCE
+            ? 0
+            : (int) distance;
     return new LogRecord(
-        Type.ENTRY, groupId, entry.index(), entry.term(), entry.kind(), entry.payload());
+        Type.ENTRY,
+        groupId,
+        entry.index(),
+        entry.term(),
+        encoded << Byte.SIZE | (entry.kind() & 0xff),
+        entry.payload());
+  }
+
+  /** Returns the term of the entry before the first one of a term, or {@link #UNKNOWN_TERM}. */
+  long getPreviousTerm() {
+    int distance = argument >>> Byte.SIZE;
+    return distance == 0 ? UNKNOWN_TERM : term - distance;
   }
 
   static LogRecord ofEntryCopy(int groupId, LogEntry entry) {

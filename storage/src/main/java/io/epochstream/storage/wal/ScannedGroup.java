@@ -22,11 +22,8 @@ public final class ScannedGroup {
   /** The last marker after each number of gaps, unless entries were removed before the next gap. */
   private final Map<Integer, SnapshotMarker> lastMarkersByGapCount = new HashMap<>();
 
-  private HardState hardState = HardState.INITIAL;
-  private long highestTerm;
-  private int resetCount;
-  private boolean hasHardState;
-  private boolean hasChangeAfterHardState;
+  /** The number of gaps before the last appended entry. */
+  private int lastAppendGapCount;
 
   /**
    * An index whose term is known.
@@ -34,50 +31,49 @@ public final class ScannedGroup {
    * @param gapCount the number of gaps in the log before the record
    * @param location null if only a marker names the index
    */
-  private record Slot(long term, byte kind, int gapCount, @Nullable EntryLocation location) {}
+  private record Slot(
+      long term, long previousTerm, byte kind, int gapCount, @Nullable EntryLocation location) {}
 
   ScannedGroup() {}
 
   void addRecord(LogRecord record, EntryLocation location, int gapCount) {
-    highestTerm = Math.max(highestTerm, record.term());
+
     switch (record.type()) {
       case ENTRY -> {
-        hasChangeAfterHardState |= hasHardState;
+        lastAppendGapCount = gapCount;
+
         slots.tailMap(record.index()).clear();
         slots.put(
-            record.index(), new Slot(record.term(), (byte) record.argument(), gapCount, location));
+            record.index(),
+            new Slot(
+                record.term(),
+                record.getPreviousTerm(),
+                (byte) record.argument(),
+                gapCount,
+                location));
       }
       case ENTRY_COPY ->
           slots.put(
               record.index(),
-              new Slot(record.term(), (byte) record.argument(), gapCount, location));
+              new Slot(
+                  record.term(),
+                  record.getPreviousTerm(),
+                  (byte) record.argument(),
+                  gapCount,
+                  location));
       case TRUNCATE_SUFFIX -> {
         slots.tailMap(record.index()).clear();
         lastMarkersByGapCount.remove(gapCount);
       }
-      case HARD_STATE -> {
-        hasHardState = true;
-        hardState = new HardState(record.term(), record.argument());
-      }
+      case HARD_STATE -> {}
       case SNAPSHOT_MARKER -> addMarker(record, gapCount);
       case RESET -> {
-        resetCount++;
-        hasChangeAfterHardState |= hasHardState;
         slots.clear();
         markers.clear();
         addMarker(record, gapCount);
       }
       case LOG_END -> slots.tailMap(record.index() + 1).clear();
     }
-  }
-
-  public HardState getHardState() {
-    return hardState;
-  }
-
-  /** Returns the highest term of any record. A gap may hide the hard state of that term. */
-  public long getHighestTerm() {
-    return highestTerm;
   }
 
   /** Returns the markers since the last reset, by index. */
@@ -104,6 +100,10 @@ public final class ScannedGroup {
     return estimateTerm(getLastIndex());
   }
 
+  int getLastAppendGapCount() {
+    return lastAppendGapCount;
+  }
+
   /** Returns the term at {@code index}, or else the nearest known one before it, or else 0. */
   public long estimateTerm(long index) {
     Map.Entry<Long, Slot> nearest = slots.floorEntry(index);
@@ -116,7 +116,8 @@ public final class ScannedGroup {
 
   /**
    * Reads the entry that follows the one with {@code index} and {@code term}, or returns null. A
-   * gap may hide a truncation, so only an entry of the same term is known to continue across one.
+   * gap may hide a truncation, so only an entry that has or names that term is known to continue
+   * across one.
    */
   public @Nullable LogEntry readSuccessor(long index, long term) {
     return readSuccessor(index, term, gapIndex -> true);
@@ -128,6 +129,9 @@ public final class ScannedGroup {
     Slot next = slots.get(index + 1);
     if (next == null || next.location() == null) {
       return null;
+    }
+    if (next.previousTerm() != LogRecord.UNKNOWN_TERM && next.term() != term) {
+      return next.previousTerm() == term ? next.location().readEntry() : null;
     }
     boolean isSuccessor =
         index == 0
@@ -177,14 +181,6 @@ public final class ScannedGroup {
         && Arrays.equals(readPayload(index), other.readPayload(index));
   }
 
-  /**
-   * Returns whether the group has only the entries that an {@link OfflineLogWriter} wrote, which
-   * lie between a reset and the first hard state.
-   */
-  public boolean isUnchangedSalvageOutput() {
-    return resetCount == 1 && hasHardState && !hasChangeAfterHardState;
-  }
-
   private boolean hasCommonPosition(ScannedGroup other, long index) {
     return findLocation(index) != null
         && other.findLocation(index) != null
@@ -207,7 +203,7 @@ public final class ScannedGroup {
     lastMarkersByGapCount.put(gapCount, snapshotMarker);
     slots.merge(
         record.index(),
-        new Slot(record.term(), (byte) 0, gapCount, null),
+        new Slot(record.term(), LogRecord.UNKNOWN_TERM, (byte) 0, gapCount, null),
         (entry, marker) -> entry.term() == marker.term() ? entry : marker);
   }
 }

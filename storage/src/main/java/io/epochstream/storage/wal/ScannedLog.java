@@ -22,10 +22,9 @@ public final class ScannedLog implements Closeable {
   private final List<DiskFile> files = new ArrayList<>();
   private final SortedMap<Integer, ScannedGroup> groups = new TreeMap<>();
   private final Map<Integer, DamagedRange> rangesByGapIndex = new HashMap<>();
-  private final boolean isAbsent;
+
   private long endPosition = -1;
   private int gapCount;
-  private boolean hasRecoveredHeader;
 
   /** A gap that lies within one segment. */
   private record DamagedRange(Segment segment, long startOffset, long endOffset) {}
@@ -35,7 +34,7 @@ public final class ScannedLog implements Closeable {
     try {
       List<String> names = Segment.listFileNames(disk);
       long durablePosition = Math.max(0, LogEndFile.readPosition(disk, owner));
-      isAbsent = names.isEmpty() && durablePosition == 0;
+
       for (int i = 0; i < names.size(); i++) {
         scanSegment(
             names.get(i),
@@ -55,16 +54,9 @@ public final class ScannedLog implements Closeable {
     return gapCount;
   }
 
-  /**
-   * Returns whether the log has neither a segment nor a recorded end, as before its first write.
-   */
-  public boolean isAbsent() {
-    return isAbsent;
-  }
-
-  /** Returns whether a segment was read although its header is damaged. */
-  public boolean hasRecoveredHeader() {
-    return hasRecoveredHeader;
+  /** Returns whether no gap can hide the end of the log of {@code groupId}. */
+  public boolean hasIntactEnd(int groupId) {
+    return groups.containsKey(groupId) && getGroup(groupId).getLastAppendGapCount() == gapCount;
   }
 
   public Set<Integer> getGroupIds() {
@@ -115,7 +107,7 @@ public final class ScannedLog implements Closeable {
   private void scanSegment(String fileName, DiskFile file, StorageOwner owner, long knownPosition) {
     files.add(file);
     Segment segment = Segment.readHeader(fileName, file);
-    boolean isHeaderDamaged = segment == null;
+
     if (segment == null) {
       segment = Segment.recoverHeader(fileName, file, owner);
     }
@@ -126,7 +118,7 @@ public final class ScannedLog implements Closeable {
       gapCount++;
       return;
     }
-    hasRecoveredHeader |= isHeaderDamaged;
+
     owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
     long fileSize = file.getSize();
     endPosition = endPosition < 0 ? segment.basePosition : endPosition;

@@ -159,11 +159,30 @@ public final class WriteAheadLog implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Returns the files that a {@link ScannedLog} reads, in an order in which a running log can be
+   * copied. Blocks.
+   */
+  public static List<String> listScannedFileNames(Disk disk) {
+    return Streams.concat(
+            disk.listFiles().stream().filter(LogEndFile.FILE_NAME::equals),
+            Segment.listFileNames(disk).stream())
+        .toList();
+  }
+
   /** Appends {@code entry}, whose index must follow the group's last index. */
   public long appendEntry(int groupId, LogEntry entry) {
     long nextIndex = getLastIndex(groupId) + 1;
     checkIndex("entry index", groupId, entry.index(), nextIndex, nextIndex);
-    return appendRecord(LogRecord.ofEntry(groupId, entry));
+    long previousIndex = nextIndex - 1;
+    boolean hasPreviousTerm =
+        previousIndex >= getFirstIndex(groupId)
+            || previousIndex == getSnapshotMarker(groupId).index();
+    return appendRecord(
+        LogRecord.ofEntry(
+            groupId,
+            entry,
+            hasPreviousTerm ? getTerm(groupId, previousIndex) : LogRecord.UNKNOWN_TERM));
   }
 
   /** Removes the entries from {@code fromIndex} on, which must be above the snapshot marker. */

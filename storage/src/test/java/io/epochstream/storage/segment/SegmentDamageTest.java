@@ -11,7 +11,7 @@ import io.epochstream.storage.Table;
 import io.epochstream.storage.UnreadableFileException;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
-import io.epochstream.testsupport.KnownIssues;
+import io.epochstream.storage.segment.SegmentRepair.Acceptance;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -61,7 +61,7 @@ class SegmentDamageTest {
   }
 
   private List<String> repairSegments(StorageOwner owner) {
-    return SegmentRepair.repairSegments(index, disk, owner, /* isRelocated= */ true).stream()
+    return SegmentRepair.repairSegments(index, disk, owner, Acceptance.UNKNOWN_STAMP).stream()
         .map(key -> new String(key, UTF_8))
         .toList();
   }
@@ -87,6 +87,21 @@ class SegmentDamageTest {
     writeRows(openStore(index, disk, OWNER), "a", "b");
     disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a"));
     assertThat(repairSegments(OWNER)).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15000, KNOWN_STAMP, 1", "10100, KNOWN_STAMP, 3", "10100, NO_STAMP, 2"})
+  void truncatedFileIsKeptIfItHasAStampOrIsAccepted(
+      int fileBytes, Acceptance acceptance, int lostRowCount) {
+    SegmentedStore store = openStore(index, disk, OWNER);
+    if (fileBytes == 15_000) {
+      writeRows(store, "a", "b");
+    } else {
+      store.write(List.of(createRow("a"), createRow("b"), createRow("c")));
+    }
+    disk.openFile(FILE_NAME).truncate(fileBytes);
+
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, acceptance)).hasSize(lostRowCount);
   }
 
   @Test
@@ -145,7 +160,7 @@ class SegmentDamageTest {
 
   /** Row "c" follows the relocation, so the segment's end does not show the former stamp. */
   @Test
-  void repairKeepsSegmentThatLostAllWritesSinceARelocationBeforeTheUpgrade() throws Exception {
+  void repairKeepsSegmentThatLostAllWritesSinceARelocationBeforeTheUpgrade() {
     writeRows(openStore(index, disk, OTHER_OWNER), "a", "b");
     writeRows(openStore(index, disk, new StorageOwner(OWNER.stamp(), OTHER_OWNER.stamp())), "c");
     index.write(
@@ -214,22 +229,17 @@ class SegmentDamageTest {
     writeRows(openStore(index, disk, OWNER), "a", "b");
     deleteFormerOwners();
     disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a"));
-    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
-        .hasSize(2);
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, Acceptance.NO_STAMP)).hasSize(2);
   }
 
   @Test
-  void repairOfRelocatedStoreRejectsForeignFileWithEqualKeysBeforeTheUpgrade() throws Exception {
+  void repairOfRelocatedStoreRejectsForeignFileWithEqualKeysBeforeTheUpgrade() {
     StorageOwner formerOwner = StorageOwner.of("former", 1);
     writeRows(openStore(index, disk, formerOwner), "a", "b");
     openStore(index, disk, new StorageOwner(OWNER.stamp(), formerOwner.stamp()));
     deleteFormerOwners();
     disk.replaceFile(FILE_NAME, createForeignFile(OTHER_OWNER, "a"));
-    List<String> lostKeys = repairSegments(OWNER);
-    assertThat(lostKeys).contains("b");
-    KnownIssues.expectFailure(
-        "A salvage can accept a foreign segment in a store that 0.2.0 relocated",
-        () -> assertThat(lostKeys).contains("a"));
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, Acceptance.KNOWN_STAMP)).hasSize(2);
   }
 
   @ParameterizedTest
@@ -241,8 +251,7 @@ class SegmentDamageTest {
       openStore(index, disk, OWNER);
     }
     disk.replaceFile(FILE_NAME, createForeignFile(UNSTAMPED_OWNER, "a"));
-    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
-        .hasSize(2);
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, Acceptance.NO_STAMP)).hasSize(2);
   }
 
   /** A directory of release 0.2.0 lacks the former stamps, until its first start. */
@@ -257,7 +266,7 @@ class SegmentDamageTest {
       openStore(index, disk, OWNER);
     }
     disk.openFile(FILE_NAME).truncate(15_000);
-    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, Acceptance.NO_STAMP))
         .containsExactly("b".getBytes(UTF_8));
   }
 
@@ -270,15 +279,10 @@ class SegmentDamageTest {
   }
 
   @Test
-  void repairOfUnstampedStoreRejectsUnstampedFileWithEqualKeys() throws Exception {
+  void repairOfUnstampedStoreRejectsUnstampedFileWithEqualKeys() {
     writeUnstampedStore();
     disk.replaceFile(FILE_NAME, createForeignFile(UNSTAMPED_OWNER, "a"));
-    List<byte[]> lostKeys =
-        SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false);
-    assertThat(lostKeys).isNotEmpty();
-    KnownIssues.expectFailure(
-        "A salvage can accept a foreign segment that 0.1.0 wrote",
-        () -> assertThat(lostKeys).hasSize(2));
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, Acceptance.KNOWN_STAMP)).hasSize(2);
   }
 
   /** Leaves the index as release 0.2.0 wrote it. */
@@ -323,7 +327,7 @@ class SegmentDamageTest {
 
     disk.openFile(fileName).truncate(15_000);
 
-    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, /* isRelocated= */ false))
+    assertThat(SegmentRepair.repairSegments(index, disk, OWNER, Acceptance.NO_STAMP))
         .containsExactly("f".getBytes(UTF_8));
   }
 

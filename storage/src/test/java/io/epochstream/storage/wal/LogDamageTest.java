@@ -27,9 +27,9 @@ class LogDamageTest {
 
   @Test
   void damagedHeaderCostsTheSalvageNoBlockAndAdmitsNoForeignOne() {
-    try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
-      writer.appendEntry(1, createEntry(1));
-    }
+    ReleasedLogWriter writer = new ReleasedLogWriter(disk, OWNER);
+    writer.appendEntry(1, createEntry(1));
+    writer.endBlock();
 
     for (int offset = 0; offset < Segment.HEADER_BYTES; offset++) {
       MemoryDisk damaged = disk.copy();
@@ -108,17 +108,6 @@ class LogDamageTest {
 
       assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class);
     }
-  }
-
-  @Test
-  void damagedLastBlockOfASalvagedLogIsCorruption() {
-    try (OfflineLogWriter writer = new OfflineLogWriter(disk, OWNER)) {
-      writer.appendEntry(1, new LogEntry(1, 1, (byte) 0, new byte[5 << 20]));
-      writer.appendEntry(1, createEntry(2));
-    }
-    flipBit(disk, (int) openLog(disk.copy()).getDurablePosition() - 1);
-
-    assertThatThrownBy(() -> openLog(disk)).isInstanceOf(CorruptStorageException.class);
   }
 
   @Test

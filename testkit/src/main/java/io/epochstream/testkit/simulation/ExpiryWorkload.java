@@ -3,7 +3,6 @@ package io.epochstream.testkit.simulation;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -55,7 +54,7 @@ final class ExpiryWorkload {
     loop = client.loop;
     channel = client.openChannel();
     for (ShardDescriptor shard : cluster.placement.map.getShards()) {
-      if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
+      if (!shard.isController()) {
         unreachedShardCount++;
         Query query = new Query.Describe(findNameIn(shard.toRoute()));
         loop.execute(() -> sendRequest(query, response -> unreachedShardCount--));

@@ -28,7 +28,7 @@ final class FaultScheduler {
   private static final long MAX_CLOCK_STEP_MILLIS = Duration.ofDays(2).toMillis();
 
   private final SimulatedCluster cluster;
-  private final ExpiryWorkload expiry;
+  private final @Nullable ExpiryWorkload expiry;
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final List<String> hosts;
@@ -42,6 +42,11 @@ final class FaultScheduler {
   private boolean healed;
 
   FaultScheduler(SimulatedCluster cluster, ExpiryWorkload expiry) {
+    this(cluster, expiry, List.of(FaultKind.values()));
+  }
+
+  /** Draws from {@code kinds}. Shared clock steps need {@code expiry}. */
+  FaultScheduler(SimulatedCluster cluster, @Nullable ExpiryWorkload expiry, List<FaultKind> kinds) {
     this.expiry = expiry;
     this.cluster = cluster;
     scheduler = cluster.scheduler;
@@ -51,7 +56,7 @@ final class FaultScheduler {
       backups.put(node.getId(), node.getStorage().copy());
     }
     for (int i = random.nextInt(2, 12); i > 0; i--) {
-      enabledKinds.add(scheduler.drawElement(List.of(FaultKind.values())));
+      enabledKinds.add(scheduler.drawElement(kinds));
     }
     maxGapNanos = scheduler.drawLogUniform(200_000_000, 1_500_000_000);
   }
@@ -181,7 +186,7 @@ final class FaultScheduler {
   }
 
   private @Nullable Runnable stepSharedClock(SimulatedNode target, boolean restarts) {
-    if (!expiry.hasReachedAllShards()) {
+    if (expiry == null || !expiry.hasReachedAllShards()) {
       cluster.trace.printEvent("skipped, because a shard could be founded with wrong clocks");
       return null;
     }

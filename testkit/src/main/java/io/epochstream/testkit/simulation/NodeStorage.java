@@ -13,14 +13,18 @@ import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** All persistent state of one simulated node. */
-record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store) {
+/**
+ * All persistent state of one simulated node. {@code quarantine} has its damaged files, newest
+ * first.
+ */
+record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store, List<NodeStorage> quarantine) {
   /** Small enough that a run fills and compacts several segments. */
-  private static final SegmentSettings SEGMENT_SETTINGS = new SegmentSettings(8 << 10, 512, true);
+  static final SegmentSettings SEGMENT_SETTINGS = new SegmentSettings(8 << 10, 512, true);
 
   static NodeStorage createEmpty() {
-    return new NodeStorage(new MemoryDisk(), new MemoryKeyValueStore());
+    return new NodeStorage(new MemoryDisk(), new MemoryKeyValueStore(), List.of());
   }
 
   /** Opens the store as a starting node does, with {@link #store} as its index. */
@@ -38,12 +42,20 @@ record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store) {
     WriteAheadLog.listFileNames(disk).forEach(copy::deleteFile);
     listSegmentFiles().forEach(copy::deleteFile);
     copy.syncDirectory();
-    return new NodeStorage(copy, new MemoryKeyValueStore());
+    return new NodeStorage(
+        copy,
+        new MemoryKeyValueStore(),
+        Stream.concat(Stream.of(this), quarantine.stream()).toList());
+  }
+
+  /** Returns a copy whose store is empty, beside the intact log. */
+  NodeStorage copyWithoutStore() {
+    return copyWithStoreOf(createEmpty());
   }
 
   /** Returns a copy that has the store, with its segment files, of {@code other}. */
   NodeStorage copyWithStoreOf(NodeStorage other) {
-    NodeStorage copy = new NodeStorage(disk.copy(), other.store.copy());
+    NodeStorage copy = new NodeStorage(disk.copy(), other.store.copy(), quarantine);
     listSegmentFiles().forEach(copy.disk::deleteFile);
     copy.disk.syncDirectory();
     for (String name : other.listSegmentFiles()) {
@@ -57,7 +69,7 @@ record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store) {
   }
 
   NodeStorage copy() {
-    return new NodeStorage(disk.copy(), store.copy());
+    return new NodeStorage(disk.copy(), store.copy(), quarantine);
   }
 
   /** Returns a copy in which one log segment has a flipped bit, is truncated or is missing. */

@@ -51,10 +51,7 @@ final class PlacementObserver {
         cluster.trace.countEvent("placement: SPLIT", 1);
       } else if (!previous.membership().voters().containsAll(voters)) {
         cluster.trace.countEvent(
-            shard.id() == ClusterMap.CONTROLLER_GROUP_ID
-                ? "placement: CONTROLLER_MOVE"
-                : "placement: MOVE",
-            1);
+            shard.isController() ? "placement: CONTROLLER_MOVE" : "placement: MOVE", 1);
       }
     }
   }

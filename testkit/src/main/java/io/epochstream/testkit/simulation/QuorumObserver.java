@@ -1,7 +1,6 @@
 package io.epochstream.testkit.simulation;
 
 import com.google.common.collect.Sets;
-import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.replication.GroupStatus;
 import java.util.Comparator;
@@ -18,7 +17,7 @@ final class QuorumObserver {
 
   ShardDescriptor findShard(long hash) {
     return cluster.placement.map.getShards().stream()
-        .filter(shard -> shard.id() != ClusterMap.CONTROLLER_GROUP_ID && shard.startHash() <= hash)
+        .filter(shard -> !shard.isController() && shard.startHash() <= hash)
         .max(Comparator.comparingLong(ShardDescriptor::startHash))
         .orElseThrow();
   }
@@ -34,7 +33,7 @@ final class QuorumObserver {
       SimulatedNode node = cluster.getNode(voterId);
       GroupStatus status = node.findStatus(shard.id()).orElse(null);
       if (status != null
-          && status.role() != GroupStatus.Role.RECOVERING
+          && status.takesPartInRaft()
           && node.getProcess().isHealthy()
           && node.getStorage().disk().getFreeBytes() > 0
           && cluster.network.isIntact(clientHost, node.getHost())) {

@@ -3,7 +3,6 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupStatus;
@@ -54,7 +53,7 @@ final class ReplicaAudit {
     // Opening a log can delete unused segments, so each is opened once.
     Map<Integer, WriteAheadLog> logs = new TreeMap<>();
     for (ShardDescriptor shard : shards) {
-      if (shard.id() != ClusterMap.CONTROLLER_GROUP_ID) {
+      if (!shard.isController()) {
         for (int nodeId : shard.membership().voters()) {
           searchLog(
               logs.computeIfAbsent(nodeId, this::openLog),

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -120,8 +121,25 @@ final class SimulatedCluster implements AutoCloseable {
     return results.get(0);
   }
 
+  /** Forgets the records that no running node has, because they were lost with their disks. */
+  void observeRunningMaps() {
+    List<ClusterMap> maps =
+        nodes.stream().map(SimulatedNode::findMap).filter(Objects::nonNull).toList();
+    placement =
+        new PlacementObserver(
+            this, maps.stream().flatMap(map -> map.listRecords().stream()).toList());
+    observersByClusterId.replaceAll((clusterId, unused) -> placement);
+    for (ClusterMap map : maps) {
+      map.addListener(placement::observeRecord);
+    }
+  }
+
   KeyValueStore openStore(NodeStorage storage) {
-    KeyValueStore store = storage.openStore();
+    return registerStore(storage.openStore());
+  }
+
+  /** Returns {@code store}, and closes it with the cluster. */
+  KeyValueStore registerStore(KeyValueStore store) {
     openStores.add(store);
     return store;
   }

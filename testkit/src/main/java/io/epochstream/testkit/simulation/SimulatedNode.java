@@ -24,10 +24,10 @@ import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.RestoreRequest;
 import io.epochstream.shard.RequestContext;
+import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
-import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
@@ -50,6 +50,8 @@ final class SimulatedNode {
   private @Nullable Node node;
   private GatewayChannel.@Nullable Gateway gateway;
   private boolean stateLost;
+
+  private boolean disabled;
   private long clockOffsetMillis;
 
   /** Starts a founding member of the cluster, or a node that joins it. */
@@ -103,6 +105,14 @@ final class SimulatedNode {
 
   boolean hasRole(GroupStatus.Role role) {
     return getGroupStatuses().stream().anyMatch(status -> status.role() == role);
+  }
+
+  /** Returns whether the node runs a replica with applied entries for {@code hash}. */
+  boolean hasState(long hash) {
+    return node != null
+        && node.getDirectory().findReplica(hash) instanceof ShardReplica replica
+        && replica.getAppliedIndex() > 0
+        && findStatus(replica.getRoute().id()).filter(GroupStatus::takesPartInRaft).isPresent();
   }
 
   boolean isReady() {
@@ -171,9 +181,14 @@ final class SimulatedNode {
     process.setClockOffsetMillis(offsetMillis);
   }
 
-  /** Starts the node unless it is running. */
+  /** While it is {@code disabled}, the end of a fault does not start the node. */
+  void setDisabled(boolean disabled) {
+    this.disabled = disabled;
+  }
+
+  /** Starts the node unless it is running or disabled. */
   void start() {
-    if (!process.isAlive()) {
+    if (!process.isAlive() && !disabled) {
       cluster.trace.printEvent("starting " + getHost());
       cluster.network.setPoweredOn(getHost(), true);
       process = createProcess();
@@ -318,18 +333,21 @@ final class SimulatedNode {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
     try {
-      return new Node(environment, cluster.settings.node(), identity, /* damagedLog= */ null);
+      return new Node(
+          environment,
+          cluster.settings.node(),
+          identity,
+          new SimulatedSalvageFiles(cluster, storage));
     } catch (CorruptStorageException e) {
 
       LoggerFactory.getLogger(SimulatedNode.class)
           .error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
-      NodeStorage damaged = storage;
-      storage = damaged.copyWithoutReplicas();
+      storage = storage.copyWithoutReplicas();
       return new Node(
           createEnvironment(loop, network),
           cluster.settings.node(),
           identity,
-          () -> new ScannedLog(damaged.disk(), identity.toStorageOwner()));
+          new SimulatedSalvageFiles(cluster, storage));
     }
   }
 

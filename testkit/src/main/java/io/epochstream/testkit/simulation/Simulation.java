@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
   private static final int MAX_AGENT_COUNT = 4;
+
+  private static final int SEEDS_PER_REBUILD = 4;
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
@@ -48,13 +50,26 @@ public final class Simulation {
    * Runs one seed, and passes each line of its trace to {@code traceOutput} unless that is null.
    */
   public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    SimulationResult result = runCluster(seed, traceOutput, cluster -> runWorkloads(cluster, seed));
+    return result.failure() == null && seed % SEEDS_PER_REBUILD == 0
+        ? result.combineWith(runRebuildSeed(seed, traceOutput))
+        : result;
+  }
+
+  /** Runs only the {@link RebuildSimulation} of a seed, which has a cluster of its own. */
+  static SimulationResult runRebuildSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runCluster(seed, traceOutput, cluster -> new RebuildSimulation(cluster).runRebuild());
+  }
+
+  private static SimulationResult runCluster(
+      long seed, @Nullable Consumer<String> traceOutput, Consumer<SimulatedCluster> scenario) {
     Scheduler scheduler = new Scheduler(seed);
     try (Trace trace = new Trace(scheduler, traceOutput);
         SimulatedCluster cluster =
             new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler))) {
       String failure = null;
       try {
-        runWorkloads(cluster, seed);
+        scenario.accept(cluster);
         new ReplicaAudit(cluster).checkReplicas();
       } catch (RuntimeException | AssertionError | StackOverflowError e) {
         failure = Throwables.getStackTraceAsString(e) + cluster.describeReplicas();

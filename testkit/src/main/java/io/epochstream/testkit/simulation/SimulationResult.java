@@ -16,4 +16,14 @@ public record SimulationResult(
     @Nullable String failure,
     long traceHash,
     Duration virtualTime,
-    ImmutableMultiset<String> eventCounts) {}
+    ImmutableMultiset<String> eventCounts) {
+  /** Returns the result of this successful run followed by {@code next}. */
+  SimulationResult combineWith(SimulationResult next) {
+    return new SimulationResult(
+        seed,
+        next.failure,
+        traceHash ^ next.traceHash,
+        virtualTime.plus(next.virtualTime),
+        ImmutableMultiset.<String>builder().addAll(eventCounts).addAll(next.eventCounts).build());
+  }
+}

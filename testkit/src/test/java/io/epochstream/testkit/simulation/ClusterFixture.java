@@ -3,17 +3,17 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.ControllerSettings;
-import io.epochstream.controller.metadata.ClusterMap;
-import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.storage.Disk;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -90,33 +90,29 @@ final class ClusterFixture {
         () -> cluster.placement.map.findShard(groupId).membership().voters().equals(voterIds));
   }
 
-  static void forceRecovery(SimulatedNode node) {
-    node.runOnReplication(
-        replication ->
-            replication
-                .getGroupStatuses()
-                .forEach(status -> replication.forceRecovery(status.shardId())));
+  /** Runs {@code cluster rebuild --accept-data-loss} through {@code node} until it is complete. */
+  @CanIgnoreReturnValue
+  static RebuildReport rebuildCluster(
+      SimulatedCluster cluster, SimulatedNode node, Integer... lostNodeIds) {
+    return runRebuild(
+        cluster, node, SimulatedOperator.createRequest(List.of(lostNodeIds), List.of()));
   }
 
-  /**
-   * Merges {@code map} into the map file of the stopped {@code node}. Only its logs then show that
-   * it has another history, as after the loss of that file.
-   */
-  static void mergeStoredMap(SimulatedNode node, ClusterMap map) {
-    Disk disk = node.getStorage().disk();
-    ClusterMap stored = ClusterMapFile.readMap(disk);
-    map.listRecords().forEach(stored::mergeRecord);
-    requireNonNull(NodeIdentity.readFrom(disk)).initializeDisk(disk, stored.listRecords());
+  /** Like {@link #rebuildCluster}, and deletes the stopped replicas of all members. */
+  static void discardStoppedReplicas(SimulatedCluster cluster, SimulatedNode node) {
+    List<Integer> nodeIds =
+        requireNonNull(node.findMap()).streamMembers().map(NodeRecord::id).toList();
+    assertThat(
+            runRebuild(cluster, node, SimulatedOperator.createRequest(List.of(), nodeIds))
+                .stoppedReplicas())
+        .isEmpty();
   }
 
-  /** Asserts that {@code nodes} have stopped all their replicas, and have discarded no log. */
-  static void assertHistoryStopped(SimulatedCluster cluster, List<SimulatedNode> nodes) {
-    for (SimulatedNode node : nodes) {
-      assertThat(node.isReady()).as(cluster.describeReplicas()).isFalse();
-      assertThat(node.getGroupStatuses())
-          .as(cluster.describeReplicas())
-          .allMatch(status -> !status.lostNodeIds().isEmpty() && status.lastIndex() > 0);
-    }
+  private static RebuildReport runRebuild(
+      SimulatedCluster cluster, SimulatedNode node, RebuildRequest request) {
+    RebuildReport report = new SimulatedOperator(cluster).runRebuild(node, request);
+    assertThat(report.state()).as(report.detail()).isEqualTo(RebuildReport.State.COMPLETE);
+    return report;
   }
 
   static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {

@@ -10,7 +10,6 @@ import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardPlan;
-import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
@@ -60,9 +59,9 @@ final class ControlPlaneTest {
     // majority.
     ClusterMap map = cluster.placement.map;
     List<Integer> lostIds =
-        requireNonNull(map.findPlan(ClusterMap.CONTROLLER_GROUP_ID)).voters().subList(0, 2);
+        requireNonNull(map.findPlan(ClusterMap.FOUNDING_CONTROLLER_ID)).voters().subList(0, 2);
     for (ShardPlan plan : List.copyOf(map.getPlans())) {
-      if (plan.id() != ClusterMap.CONTROLLER_GROUP_ID && plan.voters().containsAll(lostIds)) {
+      if (plan.id() != ClusterMap.FOUNDING_CONTROLLER_ID && plan.voters().containsAll(lostIds)) {
         List<Integer> voters =
             Stream.concat(
                     Stream.of(lostIds.get(0)),
@@ -118,10 +117,7 @@ final class ControlPlaneTest {
 
     assertThat(sender.apply(new ControlMessage.SetNodeState(List.of(4), NodeRecord.State.REMOVING)))
         .isEqualTo(new ControlMessage.Unavailable("the node belongs to another cluster"));
-    assertThat(
-            sender.apply(
-                new ControlMessage.Synchronize(
-                    new ClusterMap().computeChecksum(), 2, Version.INITIAL, 0, null)))
+    assertThat(sender.apply(new ControlMessage.Synchronize(new ClusterMap().computeChecksum())))
         .isInstanceOf(ControlMessage.Unavailable.class);
     ControlMessage join =
         new ControlMessage.Join(new NodeInfo(0, cluster.seeds.get(1), "machine9", ""));
@@ -162,7 +158,7 @@ final class ControlPlaneTest {
   void removedNodeRejoinsWithAnEmptyDiskWhileTheControllerAwaitsIt() {
     SimulatedCluster cluster = startCluster(4);
     List<Integer> voterIds =
-        requireNonNull(cluster.placement.map.findPlan(ClusterMap.CONTROLLER_GROUP_ID)).voters();
+        requireNonNull(cluster.placement.map.findPlan(ClusterMap.FOUNDING_CONTROLLER_ID)).voters();
     SimulatedNode leader = cluster.getNode(voterIds.get(0));
     SimulatedNode removed = cluster.getNode(voterIds.get(2));
     ClusterMap map = cluster.placement.map;
@@ -170,7 +166,7 @@ final class ControlPlaneTest {
     cluster.awaitCondition(
         "the controller's move",
         () ->
-            !requireNonNull(map.findShard(ClusterMap.CONTROLLER_GROUP_ID))
+            !requireNonNull(map.findShard(ClusterMap.FOUNDING_CONTROLLER_ID))
                 .membership()
                 .contains(removed.getId()));
 
@@ -193,7 +189,7 @@ final class ControlPlaneTest {
         node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(removal)));
     cluster.runFor(Duration.ofSeconds(2));
     assertThat(leader.getGroupStatuses())
-        .filteredOn(status -> status.shardId() == ClusterMap.CONTROLLER_GROUP_ID)
+        .filteredOn(status -> status.shardId() == ClusterMap.FOUNDING_CONTROLLER_ID)
         .singleElement()
         .satisfies(status -> assertThat(status.awaitedNodeIds()).containsExactly(removed.getId()));
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ShardReplica;
@@ -54,8 +55,10 @@ class LostLogTest {
     assertThat(client.readTailOffset()).isEqualTo(-1);
     assertThat(getStatus(nodeA).lostNodeIds()).containsExactly(nodeA.getId(), nodeB.getId());
 
-    nodeA.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
+    ClusterFixture.rebuildCluster(cluster, nodeA);
     assertThat(client.readTailOffset()).isOne();
+    assertThat(client.describeStream(ScriptedClient.STREAM).endReason())
+        .isEqualTo(StreamInfo.REASON_DATA_LOST);
   }
 
   /** A simulated disk is restored like a volume, so its node cannot tell that it is a copy. */
@@ -76,18 +79,19 @@ class LostLogTest {
         () -> assertThat(tailOffset).isIn(-1L, 2L));
   }
 
-  /** The controller's recovery leaves logs that are not empty. */
+  /** The first round rebuilds only the controller, which leaves logs that are not empty. */
   @Test
   void lossIsRememberedAcrossRestarts() {
     eraseBothCopiesOfARecord();
-    nodeA.runOnReplication(
-        replication -> replication.forceRecovery(ClusterMap.CONTROLLER_GROUP_ID));
+    var unused =
+        new SimulatedOperator(cluster)
+            .runRound(nodeA, SimulatedOperator.createRequest(List.of(), List.of()));
     cluster.runFor(Duration.ofSeconds(3));
     cluster.nodes.forEach(SimulatedNode::cutPower);
     cluster.nodes.forEach(SimulatedNode::start);
 
     assertThat(client.readTailOffset()).isEqualTo(-1);
-    assertThat(nodeA.findStatus(ClusterMap.CONTROLLER_GROUP_ID).orElseThrow().leaderId())
+    assertThat(nodeA.findStatus(cluster.placement.map.getControllerId()).orElseThrow().leaderId())
         .isPositive();
   }
 
@@ -137,11 +141,11 @@ class LostLogTest {
     cluster.addNode("machine4");
     cluster.runFor(Duration.ofSeconds(3));
     ClusterFixture.moveGroup(
-        cluster, ClusterMap.CONTROLLER_GROUP_ID, List.of(nodeA.getId(), nodeB.getId(), 4));
+        cluster, ClusterMap.FOUNDING_CONTROLLER_ID, List.of(nodeA.getId(), nodeB.getId(), 4));
     nodeC.start();
     nodeC.getProcess().setDiskStalled(true);
     cluster.runFor(Duration.ofMillis(500));
-    assertThat(nodeC.findStatus(ClusterMap.CONTROLLER_GROUP_ID)).isEmpty();
+    assertThat(nodeC.findStatus(ClusterMap.FOUNDING_CONTROLLER_ID)).isEmpty();
     nodeC.getProcess().setDiskStalled(false);
     cluster.pollCondition("the recovery of node C", nodeC::isReady);
 
@@ -185,32 +189,18 @@ class LostLogTest {
     "60, false, PLAN_LOST"
   })
   void replicaKeepsCommitsThatItsGroupHasLost(
-      int laterRecordCount, boolean shutsDown, SavedMap savedMap) throws Exception {
+      int laterRecordCount, boolean shutsDown, SavedMap savedMap) {
     SimulatedNode nodeD = loseCommitOfNewVoter(laterRecordCount, shutsDown, savedMap);
 
     // Node D is a voter of the latest membership, so the superseded voters report the loss.
     assertThat(getStatus(nodeD).membership().voters()).contains(nodeD.getId());
     assertLossIsReported(nodeA);
     assertLossIsReported(nodeC);
-    var plan = requireNonNull(cluster.placement.map.findPlan(SHARD_ID));
-    assertThat(nodeB.isReady()).as(cluster.describeReplicas()).isFalse();
-    boolean isPlanLost = savedMap == SavedMap.PLAN_LOST;
-    if (isPlanLost || savedMap == SavedMap.PLAN_ONLY) {
-      KnownIssues.expectFailure(
-          "A removed voter does not report that its restored shard has stopped",
-          () -> assertThat(getStatus(nodeB).lostNodeIds()).isNotEmpty());
-    } else {
-      assertLossIsReported(nodeB);
-    }
+    assertLossIsReported(nodeB);
     assertThat(client.readTailOffset()).isEqualTo(-1);
 
-    cluster.nodes.forEach(LostLogTest::forceWaitingReplica);
-    cluster.runFor(Duration.ofSeconds(10));
-    if (isPlanLost) {
-      // The placement check still has the plan, and this controller makes no new one.
-      cluster.nodes.forEach(
-          node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(plan)));
-    }
+    ClusterFixture.rebuildCluster(cluster, nodeA);
+    cluster.observeRunningMaps();
     cluster.pollCondition("the placement", cluster.placement::isSettled);
     assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
     assertThat(cluster.nodes).noneMatch(node -> node.hasRole(GroupStatus.Role.RECOVERING));
@@ -218,15 +208,15 @@ class LostLogTest {
   }
 
   @Test
-  void forcedRecoveryWithoutTheNewVoterKeepsTheLaterRecords() {
+  void rebuildWithoutTheNewVoterKeepsTheLaterRecords() {
     SimulatedNode nodeD = loseCommitOfNewVoter(5, /* shutsDown= */ true, SavedMap.CURRENT);
     nodeD.kill();
-    List.of(nodeA, nodeB, nodeC).forEach(LostLogTest::forceWaitingReplica);
+    ClusterFixture.rebuildCluster(cluster, nodeA, 4);
     assertThat(client.readTailOffset()).isEqualTo(6);
 
     nodeD.start();
     cluster.runFor(Duration.ofSeconds(5));
-    forceWaitingReplica(nodeD);
+    ClusterFixture.discardStoppedReplicas(cluster, nodeA);
     cluster.pollCondition("the placement", cluster.placement::isSettled);
     assertThat(client.readTailOffset()).isEqualTo(6);
   }
@@ -247,10 +237,6 @@ class LostLogTest {
   private void assertLossIsReported(SimulatedNode node) {
     assertThat(getStatus(node).lostNodeIds()).as(cluster.describeReplicas()).isNotEmpty();
     assertThat(node.isReady()).as(cluster.describeReplicas()).isFalse();
-  }
-
-  private static void forceWaitingReplica(SimulatedNode node) {
-    node.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
   }
 
   /** The other nodes cannot detect this loss while the new voter, which is returned, is down. */

@@ -10,7 +10,6 @@ import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,7 +88,7 @@ class LostMachineTest {
   }
 
   @Test
-  void forcedRecoveryRebuildsAShardFromOneReplica() throws Exception {
+  void rebuildContinuesFromOneReplicaAtNewAddresses() {
     try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -97,19 +96,17 @@ class LostMachineTest {
       List.of(2, 3).forEach(nodeId -> cluster.getNode(nodeId).cutPower());
       List.of("machine4", "machine5").forEach(cluster::addNode);
       cluster.runFor(Duration.ofSeconds(5));
-      cluster
-          .getNode(1)
-          .runOnReplication(
-              replication ->
-                  replication
-                      .getGroupStatuses()
-                      .forEach(status -> replication.forceRecovery(status.shardId())));
-      cluster.runFor(ControllerSettings.DEFAULTS.planner().repairDelay().multipliedBy(2));
-      long tailOffset = client.readTailOffset();
+      ClusterFixture.rebuildCluster(cluster, cluster.getNode(1), 2, 3);
+      assertThat(client.readTailOffset()).isOne();
 
-      KnownIssues.expectFailure(
-          "Rebuilding a shard from a minority needs its nodes' addresses, or a stop of the cluster",
-          () -> assertThat(tailOffset).isOne());
+      cluster.runFor(ControllerSettings.DEFAULTS.planner().repairDelay().multipliedBy(2));
+      assertThat(cluster.placement.map.getShards())
+          .as(cluster.describeReplicas())
+          .allMatch(
+              group ->
+                  group.membership().voters().size() == 3
+                      && !group.membership().contains(2)
+                      && !group.membership().contains(3));
     }
   }
 

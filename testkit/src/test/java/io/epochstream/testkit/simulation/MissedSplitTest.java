@@ -12,7 +12,6 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import java.time.Duration;
@@ -39,7 +38,7 @@ class MissedSplitTest {
           64 << 10);
 
   @Test
-  void oneForcedRecoveryStartsTheChild() {
+  void oneRebuildStartsTheChild() {
     try (SimulatedCluster cluster =
         ClusterFixture.startCluster(
             1, new SimulationSettings(3, 1, 3, 3, 250_000, 2_000_000, NODE_SETTINGS))) {
@@ -54,7 +53,7 @@ class MissedSplitTest {
       survivors.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(3));
 
-      survivors.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
+      ClusterFixture.rebuildCluster(cluster, survivors.get(0), 3);
       cluster.runFor(Duration.ofSeconds(20));
 
       assertThat(survivors).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
@@ -76,7 +75,7 @@ class MissedSplitTest {
             sender.loop,
             callback ->
                 new ControlClient(sender.loop, sender.network, SimulatedCluster.CLUSTER_ID)
-                    .sendToLeader(map, ClusterMap.CONTROLLER_GROUP_ID, request, callback));
+                    .sendToLeader(map, ClusterMap.FOUNDING_CONTROLLER_ID, request, callback));
     assertThat(reply).isInstanceOf(ControlMessage.Accepted.class);
     cluster.runFor(Duration.ofSeconds(5));
   }

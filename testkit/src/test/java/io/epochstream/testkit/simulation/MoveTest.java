@@ -117,7 +117,7 @@ class MoveTest {
             new ControlClient(sender.loop, sender.network, SimulatedCluster.CLUSTER_ID)
                 .sendRequest(
                     cluster.placement.map.findAddress(nodeA.getId()),
-                    new ControlMessage.ConfirmRemoval(SHARD_ID, NEW_NODE_ID, committed, 0, 0),
+                    new ControlMessage.ConfirmRemoval(SHARD_ID, NEW_NODE_ID, committed, 0),
                     callback));
   }
 }

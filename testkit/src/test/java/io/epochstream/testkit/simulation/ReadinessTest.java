@@ -110,7 +110,10 @@ class ReadinessTest {
                 sender.loop,
                 callback ->
                     client.sendToLeader(
-                        cluster.placement.map, ClusterMap.CONTROLLER_GROUP_ID, request, callback));
+                        cluster.placement.map,
+                        ClusterMap.FOUNDING_CONTROLLER_ID,
+                        request,
+                        callback));
         assertThat(reply).isInstanceOf(ControlMessage.Accepted.class);
       }
 

@@ -26,7 +26,7 @@ class RemovalTest {
       SimulatedNode controller =
           cluster.getNode(
               listLeaderStatuses(cluster).stream()
-                  .filter(status -> status.shardId() == ClusterMap.CONTROLLER_GROUP_ID)
+                  .filter(status -> status.shardId() == ClusterMap.FOUNDING_CONTROLLER_ID)
                   .findFirst()
                   .orElseThrow()
                   .leaderId());

@@ -1,6 +1,7 @@
 package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -10,16 +11,16 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -28,12 +29,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All founding nodes return with a backup from before a move, and later nodes keep their disks. */
+/**
+ * All founding nodes return with volume snapshots that nobody declares, and later nodes keep their
+ * disks.
+ */
 class RestoredVotersTest {
   private static final int SHARD_ID = 1;
   private static final int CHILD_SHARD_ID = 2;
-  private static final String RESTORE_ID_ISSUE =
-      "Later nodes can replace the writes since a restore of volume snapshots";
 
   /** Each restart of the restored nodes raises their term. */
   @ParameterizedTest
@@ -82,8 +84,8 @@ class RestoredVotersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 0", "3, 0", "3, 5", "3, 3000"})
-  void restoreBesideALaterVoterWaitsForAnOperator(int replicationFactor, int commandIntervalMs) {
+  @ValueSource(ints = {1, 3})
+  void restoreBesideALaterVoterWaitsForAnOperator(int replicationFactor) {
     try (SimulatedCluster cluster =
         startCluster(replicationFactor, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
@@ -108,14 +110,11 @@ class RestoredVotersTest {
                   .network
                   .getLink(laterNode.getHost(), node.getHost())
                   .setConditions(0, 30_000_000));
-      for (SimulatedNode node : restoredNodes) {
-        node.runOnReplication(replication -> replication.forceRecovery(SHARD_ID));
-        cluster.runFor(Duration.ofMillis(commandIntervalMs));
-      }
+      ClusterFixture.discardStoppedReplicas(cluster, laterNode);
       cluster.pollCondition(
           "the status", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
       assertThat(client.readTailOffset()).isEqualTo(2);
-      client.commitRecord(3);
+      client.createStream("next", Expiry.UNSET);
     }
   }
 
@@ -134,44 +133,6 @@ class RestoredVotersTest {
 
       assertThat(cluster.nodes).allMatch(SimulatedNode::isReady);
       assertThat(client.readTailOffset()).isOne();
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void restoreFromBeforeAForcedRecoveryStopsOnlyMovedShards(boolean movesShard) {
-    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
-      ScriptedClient client = new ScriptedClient(cluster);
-      client.commitRecord(1);
-      List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
-      List<NodeStorage> backups = takeBackup(cluster);
-      forceRecoveryWithoutLoss(cluster);
-      SimulatedNode laterNode = addNodes(cluster, 1).get(0);
-      if (movesShard) {
-        int nodeId = NodeIdentity.readFrom(laterNode.getStorage().disk()).nodeId();
-        ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(2, 3, nodeId));
-      }
-      client.commitRecord(2);
-      shutDownNodes(cluster, cluster.nodes);
-      restoreBackup(cluster, backups);
-
-      laterNode.start();
-      cluster.runFor(Duration.ofSeconds(15));
-
-      assertThat(client.readTailOffset())
-          .as(cluster.describeReplicas())
-          .isEqualTo(movesShard ? -1 : 1);
-      assertThat(cluster.fetchStatus().controller()).isNotNull();
-      if (movesShard) {
-        restoredNodes.forEach(ClusterFixture::forceRecovery);
-      } else {
-        client.commitRecord(2);
-        restoredNodes.forEach(SimulatedNode::cutPower);
-        restoredNodes.forEach(SimulatedNode::start);
-      }
-      cluster.runFor(Duration.ofSeconds(15));
-      assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
-      client.commitRecord(3);
     }
   }
 
@@ -198,53 +159,29 @@ class RestoredVotersTest {
         assertThat(runningNodes)
             .noneMatch(node -> node.findStatus(SHARD_ID).orElseThrow().lostNodeIds().isEmpty());
       }
-      for (SimulatedNode node : runningNodes) {
-        // A peer's forced recovery must not release this replica.
-        assertThat(node.findStatus(SHARD_ID).orElseThrow().membership().voters()).contains(1);
-        ClusterFixture.forceRecovery(node);
-        cluster.runFor(Duration.ofSeconds(5));
-      }
-      // Node 4 has restarted, so it also awaits a dead node 2.
-      ClusterFixture.forceRecovery(cluster.getNode(4));
-      cluster.runFor(Duration.ofSeconds(10));
+      assertThat(runningNodes).allMatch(RestoredVotersTest::hasRestoredLog);
+      ClusterFixture.rebuildCluster(
+          cluster, cluster.getNode(4), restartsVoter ? new Integer[0] : new Integer[] {2});
       assertThat(client.readTailOffset()).as(cluster.describeReplicas()).isEqualTo(2);
-      client.commitRecord(3);
+      client.createStream("next", Expiry.UNSET);
     }
   }
 
   @Test
-  void oneForcedRecoveryStartsTheChildrenOfARestoredShard() {
+  void oneRebuildStartsTheChildrenOfARestoredShard() {
     try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
       List<NodeStorage> backups = takeBackup(cluster);
       addNodes(cluster, 1);
       cluster.runFor(Duration.ofSeconds(30));
       restoreWithDeadVoter(cluster, backups);
 
-      cluster.nodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
+      ClusterFixture.rebuildCluster(cluster, cluster.getNode(1), 2);
       cluster.runFor(Duration.ofSeconds(15));
 
       assertThat(cluster.nodes)
           .as(cluster.describeReplicas())
           .flatExtracting(SimulatedNode::getGroupStatuses)
           .allMatch(status -> status.leaderId() != 0);
-    }
-  }
-
-  @Test
-  void oneForcedRecoveryVoidsTheGenerationOfALostOne() {
-    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
-      ScriptedClient client = new ScriptedClient(cluster);
-      client.commitRecord(1);
-      List<NodeStorage> backups = takeBackup(cluster);
-      forceRecoveryWithoutLoss(cluster);
-      forceRecoveryWithoutLoss(cluster);
-      addNodes(cluster, 1);
-
-      restoreWithDeadVoter(cluster, backups).forEach(ClusterFixture::forceRecovery);
-      cluster.runFor(Duration.ofSeconds(10));
-
-      assertThat(client.readTailOffset()).as(cluster.describeReplicas()).isOne();
-      client.commitRecord(2);
     }
   }
 
@@ -268,37 +205,9 @@ class RestoredVotersTest {
     }
   }
 
-  @Test
-  void restoreFromBeforeAForcedRecoveryKeepsAShardWhoseMajorityMoved() {
-    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
-      ScriptedClient client = new ScriptedClient(cluster);
-      client.commitRecord(1);
-      List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
-      List<NodeStorage> backups = takeBackup(cluster);
-      forceRecoveryWithoutLoss(cluster);
-      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
-      ClusterFixture.moveGroup(
-          cluster,
-          SHARD_ID,
-          cluster.nodes.subList(2, 5).stream()
-              .map(node -> NodeIdentity.readFrom(node.getStorage().disk()).nodeId())
-              .toList());
-      client.commitRecord(2);
-      shutDownNodes(cluster, cluster.nodes);
-      restoreBackup(cluster, backups);
-      client.commitRecord(2);
-      assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog);
-
-      laterNodes.forEach(SimulatedNode::start);
-      cluster.runFor(Duration.ofSeconds(15));
-
-      assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog);
-    }
-  }
-
   @ParameterizedTest
-  @CsvSource({"false, 0", "true, 0", "true, 9"})
-  void restoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isVolumeSnapshot, int restartCount) {
+  @ValueSource(ints = {0, 9})
+  void restoredReplicaBesideTwoDeadVotersMergesNoLogs(int restartCount) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -308,9 +217,7 @@ class RestoredVotersTest {
         cluster.runFor(Duration.ofSeconds(2));
       }
       List<NodeStorage> backups = takeBackup(cluster);
-      if (!isVolumeSnapshot) {
-        backups.forEach(RestoredVotersTest::recordCopy);
-      }
+
       List<SimulatedNode> laterNodes = addNodes(cluster, 2);
       ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 4, 5));
       client.commitRecord(2);
@@ -325,15 +232,17 @@ class RestoredVotersTest {
 
       // A merged log would apply record 2 twice, which stops the node.
       assertThat(cluster.getNode(1).getProcess().isAlive()).isTrue();
-      assertThat(hasRestoredLog(cluster.getNode(1))).as(cluster.describeReplicas()).isTrue();
+      assertOneHistoryRemains(cluster, client, 2);
     }
   }
 
   /** Both histories split the shard after the backup, so their children have the same id. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void childOfARestoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isPlannedInBackup) {
+  void childOfARestoredReplicaBesideTwoDeadVotersMergesNoLogs(boolean isPlannedInBackup) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
       List<ShardPlan> plans = createSplitPlans(cluster);
       List<NodeStorage> backups = takeBackup(cluster);
       if (isPlannedInBackup) {
@@ -353,13 +262,10 @@ class RestoredVotersTest {
       laterNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
-      GroupStatus child = cluster.getNode(1).findStatus(CHILD_SHARD_ID).orElseThrow();
-      assertThat(child.membership().voters()).containsExactlyInAnyOrder(1, 2, 3);
-      assertThat(child.awaitedNodeIds()).containsExactly(2, 3);
+      assertOneHistoryRemains(cluster, client, 1);
     }
   }
 
-  /** The restart of {@link #takeBackup} logs a restore id, which the child inherits. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void childFollowsAMissedMoveWithoutARestore(boolean missesSplit) {
@@ -385,38 +291,13 @@ class RestoredVotersTest {
     }
   }
 
-  @Test
-  void restoredReplicaKeepsItsLogAfterEightMoreLaterRestoreIds() throws Exception {
-    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
-      ScriptedClient client = new ScriptedClient(cluster);
-      List<NodeStorage> backups = takeBackup(cluster);
-      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
-      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(1, 4, 5));
-      for (int i = 0; i < 8; i++) {
-        cluster.nodes.forEach(SimulatedNode::kill);
-        cluster.nodes.forEach(SimulatedNode::start);
-        cluster.runFor(Duration.ofSeconds(3));
-      }
-      shutDownNodes(cluster, cluster.nodes);
-      restoreBackup(cluster, backups);
-      client.commitRecord(1);
-      cluster.nodes.forEach(SimulatedNode::kill);
-
-      cluster.getNode(1).start();
-      laterNodes.forEach(SimulatedNode::start);
-      cluster.runFor(Duration.ofSeconds(15));
-
-      KnownIssues.expectFailure(
-          RESTORE_ID_ISSUE, () -> assertThat(hasRestoredLog(cluster.getNode(1))).isTrue());
-    }
-  }
-
   /** Node 1 copies the later log if it is a later voter, and otherwise deletes its replica. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void restoredWritesSurviveAVoterThatReceivedNoRestoreId(int laterVoterId) {
+  void restoredVotersBesideOneThatMissedTheirWritesMergeNoLogs(int laterVoterId) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
+      client.createStream(ScriptedClient.STREAM, Expiry.UNSET);
       List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
       List<SimulatedNode> writingNodes = restoredNodes.subList(1, 3);
       List<NodeStorage> backups = takeBackup(cluster);
@@ -438,10 +319,7 @@ class RestoredVotersTest {
       writingNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
-      assertThat(writingNodes).allMatch(RestoredVotersTest::hasRestoredLog);
-      writingNodes.forEach(node -> node.runOnControlPlane(ControlPlane::forceBlockedReplicas));
-      cluster.runFor(Duration.ofSeconds(15));
-      assertThat(cluster.nodes).as(cluster.describeReplicas()).allMatch(SimulatedNode::isReady);
+      assertOneHistoryRemains(cluster, client, 0);
     }
   }
 
@@ -452,7 +330,7 @@ class RestoredVotersTest {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
       List<NodeStorage> backups = takeBackup(cluster);
-      backups.forEach(RestoredVotersTest::recordCopy);
+
       restoreBackup(cluster, backups);
       addNodes(cluster, addedNodeCount);
       cluster.getNode(3).kill();
@@ -468,60 +346,95 @@ class RestoredVotersTest {
   }
 
   @Test
-  void soleVoterStopsAfterARestoredNodeHasRemovedIt() {
-    try (SimulatedCluster cluster = startCluster(1, ControllerSettings.DEFAULTS)) {
+  void copiedMajorityWaitsForADeclaredRestore() {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
-      SimulatedNode restoredNode = cluster.getNode(1);
-      SimulatedNode laterNode = addNodes(cluster, 1).get(0);
-      setNodeState(cluster, restoredNode, 2, NodeRecord.State.DRAINING);
       List<NodeStorage> backups = takeBackup(cluster);
-      setNodeState(cluster, laterNode, 2, NodeRecord.State.ACTIVE);
-      setNodeState(cluster, laterNode, 1, NodeRecord.State.REMOVING);
-      shutDownNodes(cluster, cluster.nodes);
-      restoreBackup(cluster, backups.subList(0, 1));
-      setNodeState(cluster, restoredNode, 2, NodeRecord.State.REMOVING);
+      backups.forEach(RestoredVotersTest::recordCopy);
+      restoreBackup(cluster, backups);
 
-      laterNode.start();
-      cluster.runFor(Duration.ofSeconds(10));
-
-      assertThat(laterNode.getGroupStatuses()).isNotEmpty();
-      ClusterFixture.assertHistoryStopped(cluster, List.of(laterNode));
-      assertThat(restoredNode.isReady()).isTrue();
-      client.commitRecord(2);
+      assertThat(client.readTailOffset()).isEqualTo(-1);
+      RebuildReport report =
+          new SimulatedOperator(cluster)
+              .runRound(cluster.getNode(1), SimulatedOperator.createRequest(List.of(), List.of()));
+      assertThat(report.state()).isEqualTo(RebuildReport.State.REFUSED);
+      assertThat(report.detail()).contains("epochstream cluster restore");
+      assertThat(cluster.nodes).noneMatch(node -> node.hasRole(GroupStatus.Role.SEALED));
     }
   }
 
-  /** The histories differ only in removals, so no forced recovery identifies the other one. */
+  /** Node 3 stops as soon as it has recovered from the snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredNodeRejoinsAfterItsFormerVotersWereRemoved(boolean stopsAtOnce) {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      new ScriptedClient(cluster).commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      cluster.nodes.forEach(node -> node.replaceStorage(backups.get(node.getId() - 1)));
+      cluster.nodes.forEach(SimulatedNode::start);
+      cluster.awaitCondition(
+          "the recovery",
+          () ->
+              cluster.nodes.stream()
+                  .allMatch(
+                      node ->
+                          !node.getGroupStatuses().isEmpty()
+                              && !node.hasRole(GroupStatus.Role.RECOVERING)));
+      cluster.runFor(Duration.ofSeconds(stopsAtOnce ? 0 : 5));
+      SimulatedNode absentNode = cluster.getNode(3);
+      absentNode.kill();
+      SimulatedNode caller = addNodes(cluster, 3).get(0);
+      for (int nodeId : List.of(1, 2)) {
+        cluster.runFor(Duration.ofSeconds(30));
+        caller.runOnControlPlane(
+            control -> control.setNodeState(nodeId, NodeRecord.State.REMOVING, reply -> {}));
+        cluster.runFor(Duration.ofSeconds(60));
+        assertThat(cluster.placement.map.findNode(nodeId).state())
+            .isEqualTo(NodeRecord.State.REMOVED);
+        cluster.getNode(nodeId).kill();
+      }
+      absentNode.start();
+      cluster.runFor(Duration.ofSeconds(60));
+
+      assertThat(absentNode.isReady()).as(cluster.describeReplicas()).isTrue();
+    }
+  }
+
+  /**
+   * The child of a later split ran only on the restored nodes, which have its range in their
+   * parent.
+   */
   @Test
-  void emptiedNodeDoesNotCountAsTheHistoryThatItRanBefore() {
-    try (SimulatedCluster cluster = startCluster(1, ControllerSettings.DEFAULTS)) {
-      addNodes(cluster, 2);
-      SimulatedNode restoredNode = cluster.getNode(3);
-      List<SimulatedNode> laterNodes = List.copyOf(cluster.nodes.subList(0, 2));
-      laterNodes.forEach(
-          node -> setNodeState(cluster, restoredNode, node.getId(), NodeRecord.State.DRAINING));
-      NodeStorage backup = takeBackup(cluster).get(2);
-      laterNodes.forEach(
-          node -> setNodeState(cluster, node, node.getId(), NodeRecord.State.ACTIVE));
-      setNodeState(cluster, restoredNode, 3, NodeRecord.State.REMOVING);
-      shutDownNodes(cluster, cluster.nodes);
-      restoredNode.replaceStorage(backup);
-      restoredNode.start();
-      cluster.runFor(Duration.ofSeconds(3));
-      laterNodes.forEach(
-          node -> setNodeState(cluster, restoredNode, node.getId(), NodeRecord.State.REMOVING));
-      laterNodes.forEach(SimulatedNode::start);
-      cluster.runFor(Duration.ofSeconds(20));
-      ClusterFixture.assertHistoryStopped(cluster, laterNodes);
-      assertThat(hasRunningConflict(cluster, cluster.getNode(2))).isTrue();
+  void rebuildServesAChildThatOnlyTheRestoredNodesHad() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      List<String> names = IntStream.range(0, 60).mapToObj(index -> "stream" + index).toList();
+      names.forEach(name -> client.createStream(name, Expiry.UNSET));
+      List<NodeStorage> backups = takeBackup(cluster);
+      addNodes(cluster, 1);
+      cluster.runFor(Duration.ofSeconds(30));
+      ShardDescriptor child = cluster.placement.map.findShard(7);
+      int parentId =
+          cluster.placement.map.getShards().stream()
+              .filter(shard -> shard.endHash() == child.startHash())
+              .findFirst()
+              .orElseThrow()
+              .id();
+      ClusterFixture.moveGroup(cluster, parentId, List.of(2, 3, 4));
+      ClusterFixture.moveGroup(cluster, child.id(), List.of(1, 2, 3));
+      cluster.runFor(Duration.ofSeconds(6));
+      cluster.nodes.forEach(SimulatedNode::kill);
+      restoreBackup(cluster, backups);
+      cluster.nodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
 
-      restoredNode.replaceStorage(NodeStorage.createEmpty());
-      restoredNode.start();
-      cluster.getNode(1).runOnControlPlane(ControlPlane::forceBlockedReplicas);
-      cluster.pollCondition("the join", () -> restoredNode.findMap() != null);
+      ClusterFixture.discardStoppedReplicas(cluster, cluster.getNode(4));
 
-      assertThat(hasRunningConflict(cluster, cluster.getNode(2))).isFalse();
+      cluster.pollCondition(
+          "the readiness", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+      assertThat(names).anyMatch(name -> child.toRoute().containsHash(StreamHash.hashName(name)));
+      names.forEach(name -> assertThat(client.describeStream(name).name()).isEqualTo(name));
     }
   }
 
@@ -529,6 +442,22 @@ class RestoredVotersTest {
     return node.findStatus(SHARD_ID)
         .filter(status -> status.role() != GroupStatus.Role.RECOVERING)
         .isPresent();
+  }
+
+  /**
+   * Without all its voters, a restored replica stops only if the later log or its terms contradict
+   * it. Otherwise a snapshot replaces it. Either way, all replicas must end with the later data.
+   */
+  private static void assertOneHistoryRemains(
+      SimulatedCluster cluster, ScriptedClient client, long tailOffset) {
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(15));
+    ClusterFixture.discardStoppedReplicas(cluster, cluster.getNode(4));
+    assertThat(client.readTailOffset()).isEqualTo(tailOffset);
+    cluster.observeRunningMaps();
+    assertThatCode(new ReplicaAudit(cluster)::checkReplicas)
+        .as(cluster::describeReplicas)
+        .doesNotThrowAnyException();
   }
 
   private static List<ShardPlan> createSplitPlans(SimulatedCluster cluster) {
@@ -554,20 +483,6 @@ class RestoredVotersTest {
     cluster.pollCondition(
         "the split", () -> cluster.getNode(1).findStatus(CHILD_SHARD_ID).isPresent());
     cluster.runFor(Duration.ofSeconds(3));
-  }
-
-  private static boolean hasRunningConflict(SimulatedCluster cluster, SimulatedNode node) {
-    List<Boolean> results = new ArrayList<>();
-    node.runOnControlPlane(
-        control -> control.findRunningConflict(peer -> results.add(peer != null)));
-    cluster.awaitCondition("the reply", () -> !results.isEmpty());
-    return results.get(0);
-  }
-
-  private static void setNodeState(
-      SimulatedCluster cluster, SimulatedNode caller, int nodeId, NodeRecord.State state) {
-    caller.runOnControlPlane(control -> control.setNodeState(nodeId, state, reply -> {}));
-    cluster.runFor(Duration.ofSeconds(20));
   }
 
   /** Writes the file with which a real node records that it was extracted from an archive. */
@@ -600,16 +515,6 @@ class RestoredVotersTest {
     cluster.nodes.get(3).start();
     cluster.runFor(Duration.ofSeconds(15));
     return List.of(cluster.getNode(1), cluster.getNode(3));
-  }
-
-  private static void forceRecoveryWithoutLoss(SimulatedCluster cluster) {
-    cluster.nodes.forEach(SimulatedNode::kill);
-    cluster.nodes.subList(0, 2).forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(3));
-    cluster.nodes.subList(0, 2).forEach(ClusterFixture::forceRecovery);
-    cluster.runFor(Duration.ofSeconds(5));
-    cluster.nodes.get(2).start();
-    cluster.runFor(Duration.ofSeconds(5));
   }
 
   private static List<SimulatedNode> restoreBesideLaterVoter(

@@ -14,6 +14,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 
 /** Sends one request at a time for one stream, and runs the cluster until the response arrives. */
@@ -70,6 +71,12 @@ final class ScriptedClient {
       return -1;
     }
     return ((Response.Described) response).stream().nextOffset();
+  }
+
+  StreamInfo describeStream(String name) {
+    Response response = sendRequest(new Query.Describe(name));
+    assertThat(response).isInstanceOf(Response.Described.class);
+    return ((Response.Described) response).stream();
   }
 
   Response sendRequest(Request request) {

@@ -449,7 +449,7 @@ class TtlOverloadTest {
 
   private int findShardId(String stream) {
     return cluster.placement.map.getShards().stream()
-        .filter(shard -> shard.id() != ClusterMap.CONTROLLER_GROUP_ID)
+        .filter(shard -> shard.id() != ClusterMap.FOUNDING_CONTROLLER_ID)
         .filter(shard -> shard.toRoute().containsHash(StreamHash.hashName(stream)))
         .findFirst()
         .orElseThrow()

@@ -4,26 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
-import io.epochstream.replication.GroupSalvage.NodeLogs;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.wal.LogEntry;
+import io.epochstream.storage.wal.ReleasedLogWriter;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Salvages logs with a damaged block between two terms of a group. */
-class SalvageTermChangeTest {
+class SalvagedLogTest {
   private static final int GROUP_ID = 1;
   private static final int OTHER_GROUP_ID = 2;
   private static final StorageOwner OWNER = StorageOwner.of("cluster", 1);
@@ -76,9 +76,10 @@ class SalvageTermChangeTest {
     assertThat(findLastPosition(log.scanDamagedCopy("adjacent"))).isEqualTo(new LogPosition(1, 2));
   }
 
-  @Test
-  void entryThatTheNextLeaderReplacedInAGapIsNotContinued() {
-    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
+  @ParameterizedTest
+  @EnumSource
+  void entryThatTheNextLeaderReplacedInAGapIsNotContinued(Format format) {
+    LogBuilder log = new LogBuilder(format).appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
     log.replaceEntry(2, 2, "", "adjacent").appendEntry(3, 2, "record");
     LogBuilder peer = new LogBuilder().appendToOtherGroup(1, "adjacent");
 
@@ -86,33 +87,33 @@ class SalvageTermChangeTest {
         .isEqualTo(new LogPosition(1, 2));
   }
 
-  @Test
-  void entryThatAnIntermediateLeaderReplacedInAGapIsNotContinued() {
-    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
+  @ParameterizedTest
+  @EnumSource
+  void entryThatAnIntermediateLeaderReplacedInAGapIsNotContinued(Format format) {
+    LogBuilder log = new LogBuilder(format).appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
     log.replaceEntry(2, 2, "", "adjacent").appendEntry(3, 3, "");
 
     assertThat(findLastPosition(log.scanDamagedCopy("adjacent"))).isEqualTo(new LogPosition(1, 2));
   }
 
-  @Test
-  void uncommittedTermThatAnOlderEntryReplacedInAGapIsNotContinued() {
-    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 2, "");
+  @ParameterizedTest
+  @EnumSource
+  void uncommittedTermThatAnOlderEntryReplacedInAGapIsNotContinued(Format format) {
+    LogBuilder log = new LogBuilder(format).appendEntry(1, 1, "").appendEntry(2, 2, "");
     log.replaceEntry(2, 1, "record", "adjacent").appendEntry(3, 3, "");
 
     assertThat(findLastPosition(log.scanDamagedCopy("adjacent"))).isEqualTo(new LogPosition(2, 2));
   }
 
-  /** No checksum proves that the gap hides no entry of term 2 at index 2. */
+  /** Only the entry of term 3 proves that the gap hides no entry of term 2 at index 2. */
   @Test
-  void skippedTermIsContinuedAfterAnUnidentifiedGap() throws Exception {
-    LogBuilder log = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "old");
+  void skippedTermIsContinuedAfterAnUnidentifiedGap() {
+    LogBuilder log = new LogBuilder(Format.CURRENT).appendEntry(1, 1, "").appendEntry(2, 1, "old");
     log.appendToOtherGroup(1, "first").appendEntry(3, 3, "").appendEntry(4, 3, "new");
 
     LogPosition last = findLastPosition(log.scanDamagedCopy("first"), log.scanDamagedCopy("first"));
 
-    KnownIssues.expectFailure(
-        "A salvage can omit intact entries after a leader change",
-        () -> assertThat(last).isEqualTo(new LogPosition(3, 4)));
+    assertThat(last).isEqualTo(new LogPosition(3, 4));
   }
 
   /** A salvage of the other nodes lost term 2, and the group continued from a log of term 1. */
@@ -122,24 +123,71 @@ class SalvageTermChangeTest {
     ScannedLog local = log.appendEntry(3, 2, "acknowledged").scanDamagedCopy();
     LogBuilder peer = new LogBuilder().appendEntry(1, 1, "").appendEntry(2, 1, "uncommitted");
     peer.appendEntry(3, 1, "uncommitted").appendEntry(4, 3, "").appendEntry(5, 3, "new");
-    GroupSalvage salvage =
-        new GroupSalvage(
-            GROUP_ID,
-            createNodeLogs(local),
-            Map.of(local, new GroupSalvage.StoredState(3, /* isAlwaysRetained= */ true)),
-            List.of(createNodeLogs(peer.scanDamagedCopy())),
-            new Membership(List.of(1, 2, 3), List.of()),
-            0);
-
-    LogPosition last = salvage.createPlan(local, new MemoryKeyValueStore(), 3).last();
+    SalvagedLog.Start start =
+        SalvagedLog.findStoredStart(GROUP_ID, new MemoryKeyValueStore(), 3, List.of(local));
+    LogPosition last = readToEnd(start, local, peer.scanDamagedCopy());
 
     assertThat(last).isEqualTo(new LogPosition(2, 3));
   }
 
+  @Test
+  void storeSuppliesTheTermAndTheMembershipThatTheLogHasLost() {
+    Configuration initial = new Configuration(new Membership(List.of(1, 2, 3), List.of()));
+    MemoryKeyValueStore store = new MemoryKeyValueStore();
+    ManualLoop loop = new ManualLoop();
+    ReplicaLog log =
+        new ReplicaLog(
+            WriteAheadLog.open(
+                new MemoryDisk(),
+                OWNER,
+                loop,
+                loop.createExecutor(loop),
+                loop.createExecutor(loop),
+                1 << 20),
+            GROUP_ID);
+    log.reset(LogPosition.ORIGIN, initial, GroupMetadata.State.COMPLETE);
+    Configuration changed =
+        initial.createSuccessor(new Membership(List.of(1, 2, 3, 4), List.of()), List.of());
+    log.append(LogBuilder.createEntry(1, 2, ""));
+    log.append(LogBuilder.createEntry(2, 4, ""));
+    log.append(new LogEntry(3, 4, ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(changed)));
+    log.append(LogBuilder.createEntry(4, 4, ""));
+    log.append(LogBuilder.createEntry(5, 7, ""));
+    store.write(List.of(AppliedHistory.createMutation(GROUP_ID, log.listHistory(5))));
+
+    List<ScannedLog> logs = List.of(new ScannedLog(new MemoryDisk(), OWNER));
+    for (int index = 1; index <= 5; index++) {
+      LogSummary start =
+          new SalvagedLog(GROUP_ID, SalvagedLog.findStoredStart(GROUP_ID, store, index, logs), logs)
+              .summarize();
+      assertThat(start.last()).isEqualTo(log.getPosition(index));
+      assertThat(start.latest()).isEqualTo((index < 3 ? initial : changed).membership());
+    }
+  }
+
+  @Test
+  void gapIsFilledFromTheLogThatReplacedDiscardedEntries() {
+    assertThat(findLastPosition(scanTerms(1), scanTerms(1, 1, 1, 1), scanTerms(1, 9, 9)))
+        .isEqualTo(new LogPosition(9, 3));
+  }
+
+  /** An undeclared restore let the group reuse term 2. */
+  @Test
+  void logWithOtherEntriesOfTheSameTermContinuesNoPreferredLog() {
+    ScannedLog other =
+        new LogBuilder()
+            .appendEntry(1, 1, "")
+            .appendEntry(3, 2, "other")
+            .appendEntry(4, 2, "")
+            .scanDamagedCopy();
+
+    assertThat(findLastPosition(scanTerms(1, 2, 2), other)).isEqualTo(new LogPosition(2, 3));
+  }
+
   /** The local log has no intact entry of term 2, and the peer's log ends in that term. */
   @Test
-  void logThatLostAWholeTermContinuesThePeersCopyOfThatTerm() throws Exception {
-    LogBuilder log = new LogBuilder().appendEntry(1, 1, "");
+  void logThatLostAWholeTermContinuesThePeersCopyOfThatTerm() {
+    LogBuilder log = new LogBuilder(Format.CURRENT).appendEntry(1, 1, "");
     ScannedLog peer =
         log.replaceEntry(2, 2, "", "adjacent").appendEntry(3, 2, "old").scanDamagedCopy();
     log.appendEntry(4, 3, "").appendEntry(5, 3, "new");
@@ -147,34 +195,51 @@ class SalvageTermChangeTest {
 
     LogPosition last = findLastPosition(log.scanDamagedCopy("adjacent", "old"), peer);
 
-    KnownIssues.expectFailure(
-        "A salvage can omit intact entries after a leader change",
-        () -> assertThat(last).isEqualTo(new LogPosition(3, 5)));
+    assertThat(last).isEqualTo(new LogPosition(3, 5));
   }
 
-  private static LogPosition findLastPosition(ScannedLog local, ScannedLog... peers) {
-    return new GroupSalvage(
-            GROUP_ID,
-            createNodeLogs(local),
-            Map.of(),
-            Stream.of(peers).map(SalvageTermChangeTest::createNodeLogs).toList(),
-            new Membership(List.of(1, 2, 3), List.of()),
-            0)
-        .createPlan(local, new MemoryKeyValueStore(), 0)
-        .last();
+  private static LogPosition findLastPosition(ScannedLog... logs) {
+    return readToEnd(SalvagedLog.Start.ORIGIN, logs);
   }
 
-  private static NodeLogs createNodeLogs(ScannedLog log) {
-    return new NodeLogs(List.of(log), List.of(), Set.of());
+  private static LogPosition readToEnd(SalvagedLog.Start start, ScannedLog... logs) {
+    SalvagedLog log = new SalvagedLog(GROUP_ID, start, List.of(logs));
+    assertThat(log.readEntries()).hasSizeLessThan(100);
+    assertThat(log.readEntries()).isEmpty();
+    return log.summarize().last();
+  }
+
+  /** Returns a log with one entry per element of {@code terms}, from index 1 on. */
+  private static ScannedLog scanTerms(long... terms) {
+    LogBuilder log = new LogBuilder();
+    IntStream.range(0, terms.length).forEach(i -> log.appendEntry(i + 1, terms[i], ""));
+    return log.scanDamagedCopy();
+  }
+
+  /** Only the current format names the previous term of an entry. */
+  private enum Format {
+    RELEASED,
+    CURRENT
   }
 
   /** Writes one block per call. */
   private static final class LogBuilder {
     private final MemoryDisk disk = new MemoryDisk();
     private final ManualLoop loop = new ManualLoop();
-    private final WriteAheadLog wal =
-        WriteAheadLog.open(
-            disk, OWNER, loop, loop.createExecutor(loop), loop.createExecutor(loop), 1 << 20);
+    private final @Nullable WriteAheadLog wal;
+    private final ReleasedLogWriter releasedLog = new ReleasedLogWriter(disk, OWNER);
+
+    LogBuilder() {
+      this(Format.RELEASED);
+    }
+
+    LogBuilder(Format format) {
+      wal =
+          format == Format.RELEASED
+              ? null
+              : WriteAheadLog.open(
+                  disk, OWNER, loop, loop.createExecutor(loop), loop.createExecutor(loop), 1 << 20);
+    }
 
     LogBuilder appendEntry(long index, long term, String payload) {
       return writeBlock(GROUP_ID, createEntry(index, term, payload));
@@ -191,15 +256,20 @@ class SalvageTermChangeTest {
               new Configuration(new Membership(List.of(1, 2, 3), List.of())),
               commitIndex,
               LogPosition.ORIGIN);
-      wal.saveSnapshotMarker(GROUP_ID, new SnapshotMarker(0, 0, metadata.encode()));
-      loop.runAllTimers();
+      releasedLog.saveSnapshotMarker(GROUP_ID, new SnapshotMarker(0, 0, metadata.encode()));
+      releasedLog.endBlock();
       return this;
     }
 
     /** The block also has the other group's first entry, with {@code otherPayload}. */
     LogBuilder replaceEntry(long index, long term, String payload, String otherPayload) {
-      wal.truncateSuffix(GROUP_ID, index);
-      wal.appendEntry(GROUP_ID, createEntry(index, term, payload));
+      if (wal == null) {
+        releasedLog.truncateSuffix(GROUP_ID, index);
+        releasedLog.appendEntry(GROUP_ID, createEntry(index, term, payload));
+      } else {
+        wal.truncateSuffix(GROUP_ID, index);
+        wal.appendEntry(GROUP_ID, createEntry(index, term, payload));
+      }
       return appendToOtherGroup(1, otherPayload);
     }
 
@@ -220,6 +290,11 @@ class SalvageTermChangeTest {
     }
 
     private LogBuilder writeBlock(int groupId, LogEntry entry) {
+      if (wal == null) {
+        releasedLog.appendEntry(groupId, entry);
+        releasedLog.endBlock();
+        return this;
+      }
       long position = wal.appendEntry(groupId, entry);
       loop.runAllTimers();
       assertThat(wal.getDurablePosition()).isGreaterThanOrEqualTo(position);

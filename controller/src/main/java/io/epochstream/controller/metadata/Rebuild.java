@@ -1,0 +1,116 @@
+package io.epochstream.controller.metadata;
+
+import io.epochstream.replication.LogPosition;
+import io.epochstream.replication.Membership;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Replaces groups that may have lost commits. It never changes, and a map never drops it.
+ *
+ * <p>Group ids only rise, so the id of a rebuilt group is also the <em>epoch</em> of its range: it
+ * replaces every group with a lower id whose start hash it covers.
+ *
+ * @param replacedIds the groups whose replicas were known, also those without a range
+ * @param participantIds the nodes whose replicas were compared. Any other node may hold later
+ *     commits
+ * @param seed with {@code timeMs}, makes all sources of a group record its loss in the same way
+ * @param groups have consecutive ids. A controller is the only group of its record
+ */
+public record Rebuild(
+    List<Integer> replacedIds,
+    List<Integer> participantIds,
+    long seed,
+    long timeMs,
+    List<Group> groups)
+    implements MetadataRecord {
+  /** The log index of a rebuilt shard's first state. */
+  public static final long STATE_INDEX = 1;
+
+  /** Where the first state of a group comes from. */
+  public enum SourceKind {
+    /** A sealed replica, with its whole log. */
+    REPLICA,
+    /** A copy of damaged files, with the entries that any node's logs still have. */
+    SALVAGE,
+    /** Nowhere: the state is empty. */
+    NONE
+  }
+
+  /**
+   * The first state of a group.
+   *
+   * @param groupId the replaced group whose log is applied through {@code last}
+   * @param nodeIds the voters that have this source. The others copy a snapshot
+   */
+  public record Source(SourceKind kind, int groupId, LogPosition last, List<Integer> nodeIds) {}
+
+  /**
+   * One new group.
+   *
+   * @param suspendedIds the voters that are lost nodes, because no other machine was available
+   * @param lossless whether {@code source} provably has every commit of the range
+   */
+  public record Group(
+      int id,
+      long startHash,
+      long endHash,
+      List<Integer> voters,
+      List<Integer> suspendedIds,
+      long generation,
+      Source source,
+      boolean lossless) {
+    /**
+     * A controller without a majority starts with its running voters, so that other nodes can join.
+     */
+    public ShardDescriptor toDescriptor() {
+      Membership membership = new Membership(voters, List.of());
+      if (!membership.hasQuorum(nodeId -> !suspendedIds.contains(nodeId))) {
+        membership =
+            new Membership(
+                voters.stream().filter(nodeId -> !suspendedIds.contains(nodeId)).toList(),
+                List.of());
+      }
+      return new ShardDescriptor(
+          Version.INITIAL,
+          id,
+          startHash,
+          endHash,
+          endHash == 0 ? 0 : STATE_INDEX,
+          membership,
+          generation);
+    }
+
+    ShardPlan toPlan() {
+      return new ShardPlan(Version.INITIAL, id, startHash, endHash, endHash - startHash, voters);
+    }
+  }
+
+  @Override
+  public int id() {
+    return groups.get(0).id();
+  }
+
+  @Override
+  public Version version() {
+    return Version.INITIAL;
+  }
+
+  /** Returns a copy whose groups have the ids from {@code firstId} on. */
+  public Rebuild withFirstId(int firstId) {
+    List<Group> numbered = new ArrayList<>();
+    for (Group group : groups) {
+      numbered.add(
+          new Group(
+              firstId + numbered.size(),
+              group.startHash(),
+              group.endHash(),
+              group.voters(),
+              group.suspendedIds(),
+              group.generation(),
+              group.source(),
+              group.lossless()));
+    }
+    return new Rebuild(replacedIds, participantIds, seed, timeMs, numbered);
+  }
+}

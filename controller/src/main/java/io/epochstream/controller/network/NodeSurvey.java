@@ -1,0 +1,124 @@
+package io.epochstream.controller.network;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.LogPosition;
+import io.epochstream.replication.LogSummary;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What one node can contribute to a rebuild.
+ *
+ * @param intactLogEnds by group id, the last position of each log that has lost no entry
+ * @param rebuildCount the number of rebuilds in the node's map
+ * @param buildingIds the rebuilt groups whose first state this node is writing
+ * @param hasLogsToSalvage whether a log in quarantine, or beside a lost state, can hold commits
+ */
+public record NodeSurvey(
+    List<Replica> replicas,
+    Map<Integer, LogPosition> intactLogEnds,
+    int rebuildCount,
+    List<Integer> buildingIds,
+    boolean hasLogsToSalvage,
+    Salvage salvage) {
+  /** What a node does before it answers. */
+  public enum Action {
+    INSPECT,
+    /** Salvages into temporary files, if there are logs to read. */
+    PREVIEW,
+    /** Also seals the groups, and adds salvaged entries to their logs. */
+    SEAL
+  }
+
+  /**
+   * A request to one node.
+   *
+   * @param groups the ids and ranges of the groups to replace
+   * @param logNodeIds the nodes whose logs a salvage reads, or none if it is not needed
+   * @param firstNewGroupId no group from this id on exists yet, so the node has lost none of them
+   * @param discardedGroupIds the groups whose stopped replicas the node deletes
+   */
+  public record Task(
+      Action action,
+      List<ShardRoute> groups,
+      List<Integer> logNodeIds,
+      int firstNewGroupId,
+      boolean acceptsUnstampedSegments,
+      List<Integer> discardedGroupIds) {
+    public static final Task INSPECT =
+        new Task(Action.INSPECT, List.of(), List.of(), 0, false, List.of());
+  }
+
+  /** The condition of a replica. */
+  public enum Condition {
+    /** It is still reading its log, so the other fields mean nothing. */
+    STARTING,
+    LEADING,
+    /** It follows or campaigns. */
+    RUNNING,
+    /** It needs no operator unless an awaited node is lost. */
+    RECOVERING,
+    /** Its peers may have lost commits, so it waits for an operator. */
+    BLOCKED,
+    SEALED
+  }
+
+  /**
+   * One replica.
+   *
+   * @param diverged whether it has stopped because it and its group have different histories
+   * @param appliedIndex can exceed the log, which an old disk or a crash has shortened
+   * @param retained whether a rebuild has replaced it, and only an operator may delete it
+   */
+  public record Replica(
+      ShardRoute route,
+      Condition condition,
+      boolean diverged,
+      boolean retained,
+      boolean hasState,
+      long appliedIndex,
+      LogLoss.Cause loss,
+      List<Integer> awaitedNodeIds,
+      LogSummary log) {}
+
+  /** The progress of a node's salvage. */
+  public enum SalvageState {
+    RUNNING,
+    FINISHED,
+    FAILED
+  }
+
+  /**
+   * A node's salvage.
+   *
+   * @param notes for the operator: the damage that was found, or the cause of the failure
+   */
+  public record Salvage(SalvageState state, List<SalvagedShard> shards, List<String> notes) {
+    public static final Salvage RUNNING = new Salvage(SalvageState.RUNNING, List.of(), List.of());
+    public static final Salvage NONE = new Salvage(SalvageState.FINISHED, List.of(), List.of());
+  }
+
+  /** Where a salvaged shard's state is from. */
+  public enum Origin {
+    /** The running replica, whose log a seal extends. */
+    REPLICA,
+    /** A store in quarantine, or the first entry of a log. */
+    DAMAGED_FILES,
+    /** Files that the salvage of an earlier release replaced, which may hold another history. */
+    REPLACED_FILES
+  }
+
+  /**
+   * The state that a salvage has reached for one shard.
+   *
+   * @param lastSeenIndex the highest index of the shard in any of the logs
+   * @param damagedStreams the streams that have lost stored records
+   */
+  public record SalvagedShard(
+      ShardRoute route,
+      Origin origin,
+      LogSummary log,
+      long lastSeenIndex,
+      List<String> damagedStreams) {}
+}

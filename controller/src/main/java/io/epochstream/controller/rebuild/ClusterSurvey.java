@@ -1,0 +1,213 @@
+package io.epochstream.controller.rebuild;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.network.NodeSurvey;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.LogSummary;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Decides from the answers of all reachable members which groups cannot continue. */
+final class ClusterSurvey {
+  final ClusterMap map;
+  final SortedMap<Integer, NodeSurvey> nodes;
+
+  private final ListMultimap<Integer, HostedReplica> replicasByGroupId =
+      MultimapBuilder.treeKeys().arrayListValues().build();
+  private final Set<Integer> failedGroupIds = new TreeSet<>();
+
+  /** A replica, and the node that has it. */
+  record HostedReplica(int nodeId, NodeSurvey.Replica replica) {}
+
+  /**
+   * A part of the hash space without a group that can serve it. {@code shardId} is -1 if it has no
+   * descriptor.
+   */
+  record FailedRange(int shardId, long startHash, long endHash) {}
+
+  ClusterSurvey(ClusterMap map, SortedMap<Integer, NodeSurvey> nodes) {
+    this.map = map;
+    this.nodes = nodes;
+
+    nodes.forEach(
+        (nodeId, node) ->
+            node.replicas()
+                .forEach(
+                    replica ->
+                        replicasByGroupId.put(
+                            replica.route().id(), new HostedReplica(nodeId, replica))));
+    map.getShards().stream()
+        .filter(this::hasFailed)
+        .forEach(group -> failedGroupIds.add(group.id()));
+  }
+
+  List<HostedReplica> listReplicas(int groupId) {
+    return replicasByGroupId.get(groupId);
+  }
+
+  Collection<HostedReplica> listReplicas() {
+    return replicasByGroupId.values();
+  }
+
+  boolean hasControllerFailed() {
+    return failedGroupIds.contains(map.getControllerId());
+  }
+
+  /**
+   * A leader whose followers have restarted may not have noticed yet, so a majority must be in
+   * Raft.
+   */
+  boolean hasLeader(int groupId) {
+    List<Integer> runningIds =
+        listReplicas(groupId).stream()
+            .filter(
+                host ->
+                    host.replica().condition() == NodeSurvey.Condition.LEADING
+                        || host.replica().condition() == NodeSurvey.Condition.RUNNING)
+            .map(HostedReplica::nodeId)
+            .toList();
+    return streamReplicas(groupId)
+        .anyMatch(
+            replica ->
+                replica.condition() == NodeSurvey.Condition.LEADING
+                    && replica.log().latest().hasQuorum(runningIds::contains));
+  }
+
+  /** Counts the nodes whose files are copies that no restore has declared. */
+  long countCopiedNodes() {
+    return listReplicas().stream()
+        .filter(host -> host.replica().loss() == LogLoss.Cause.COPIED)
+        .map(HostedReplica::nodeId)
+        .distinct()
+        .count();
+  }
+
+  List<Integer> listLeaderlessGroupIds() {
+    return map.getShards().stream().map(ShardDescriptor::id).filter(id -> !hasLeader(id)).toList();
+  }
+
+  /** Returns whether the group of {@code route} has failed or was replaced. */
+  boolean hasEnded(ShardRoute route) {
+    return failedGroupIds.contains(route.id())
+        || map.isReplaced(route.id(), route.startHash(), route.endHash());
+  }
+
+  /** Returns the ranges to rebuild, in hash order. */
+  List<FailedRange> listFailedRanges() {
+    List<ShardDescriptor> shards =
+        map.getShards().stream()
+            .filter(shard -> !shard.isController())
+            .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
+            .toList();
+    List<FailedRange> ranges = new ArrayList<>();
+    for (int i = 0; i < shards.size(); i++) {
+      ShardDescriptor shard = shards.get(i);
+      long nextHash = i + 1 < shards.size() ? shards.get(i + 1).startHash() : StreamHash.END;
+      // A range only narrows, so the lowest end is the latest.
+      long endHash =
+          streamReplicas(shard.id())
+              .mapToLong(replica -> replica.route().endHash())
+              .reduce(Math.min(shard.endHash(), nextHash), Math::min);
+      if (failedGroupIds.contains(shard.id()) && shard.startHash() < endHash) {
+        ranges.add(new FailedRange(shard.id(), shard.startHash(), endHash));
+      }
+      if (endHash < nextHash) {
+        ranges.add(new FailedRange(-1, endHash, nextHash));
+      }
+    }
+    return ranges.stream().filter(range -> !awaitsSplit(range)).toList();
+  }
+
+  /** Returns the ids and ranges of the groups that have ended and overlap {@code ranges}. */
+  List<ShardRoute> listEndedGroups(List<FailedRange> ranges) {
+    Stream<ShardRoute> failed =
+        ranges.stream()
+            .map(
+                range ->
+                    new ShardRoute(
+                        Math.max(0, range.shardId()),
+                        range.startHash(),
+                        range.endHash(),
+                        List.of()));
+    Stream<ShardRoute> hosted =
+        listReplicas().stream()
+            .map(host -> host.replica().route())
+            .filter(
+                route ->
+                    hasEnded(route)
+                        && ranges.stream()
+                            .anyMatch(
+                                range -> overlaps(route, range.startHash(), range.endHash())));
+    return Stream.concat(failed, hosted).distinct().toList();
+  }
+
+  /** Returns the replicas that need an operator although their groups do not. */
+  List<RebuildReport.StoppedReplica> listStoppedReplicas() {
+    return listReplicas().stream()
+        .filter(
+            host ->
+                host.replica().retained()
+                    || (host.replica().diverged() && !hasEnded(host.replica().route())))
+        .map(host -> new RebuildReport.StoppedReplica(host.nodeId(), host.replica().route().id()))
+        .toList();
+  }
+
+  static boolean overlaps(ShardRoute route, long startHash, long endHash) {
+    return route.startHash() < endHash && startHash < route.endHash();
+  }
+
+  /**
+   * A replica of a running parent that has yet to apply its split holds the child's first state.
+   */
+  private boolean awaitsSplit(FailedRange range) {
+    return listReplicas().stream()
+        .map(HostedReplica::replica)
+        .anyMatch(
+            replica ->
+                replica.hasState()
+                    && !replica.diverged()
+                    && !hasEnded(replica.route())
+                    && replica.route().containsHash(range.startHash()));
+  }
+
+  private boolean hasFailed(ShardDescriptor group) {
+    List<NodeSurvey.Replica> replicas = streamReplicas(group.id()).toList();
+    if (replicas.stream().anyMatch(replica -> replica.condition() == NodeSurvey.Condition.SEALED)) {
+      return true;
+    } else if (hasLeader(group.id())
+        || nodes.values().stream().anyMatch(node -> node.buildingIds().contains(group.id()))) {
+      return false;
+    }
+    LogSummary latest =
+        replicas.stream()
+            .filter(NodeSurvey.Replica::hasState)
+            .map(NodeSurvey.Replica::log)
+            .max(Comparator.comparing(LogSummary::last))
+            .orElse(null);
+    return latest == null
+        || !latest
+            .latest()
+            .hasQuorum(
+                nodeId -> nodes.containsKey(nodeId) && !latest.suspendedIds().contains(nodeId))
+        || replicas.stream()
+            .anyMatch(
+                replica ->
+                    replica.condition() == NodeSurvey.Condition.BLOCKED
+                        || !nodes.keySet().containsAll(replica.awaitedNodeIds()));
+  }
+
+  private Stream<NodeSurvey.Replica> streamReplicas(int groupId) {
+    return listReplicas(groupId).stream().map(HostedReplica::replica);
+  }
+}

@@ -1,0 +1,50 @@
+package io.epochstream.controller.rebuild;
+
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.protocol.StreamHash;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The planned successor for one range, before it has an id. {@code candidate} is null without a
+ * source.
+ */
+record Replacement(
+    ClusterSurvey.FailedRange range,
+    VoterSelector.Voters voters,
+    long generation,
+    Rebuild.Source source,
+    boolean lossless,
+    SourceSelector.@Nullable Candidate candidate) {
+  Rebuild.Group toGroup() {
+    return new Rebuild.Group(
+        0,
+        range.startHash(),
+        range.endHash(),
+        voters.nodeIds(),
+        voters.unavailableIds(),
+        generation,
+        source,
+        lossless);
+  }
+
+  RebuildReport.RangeReport toReport() {
+    return new RebuildReport.RangeReport(
+        range.shardId(),
+        range.endHash() == 0,
+        range.startHash(),
+        range.endHash(),
+        voters.nodeIds(),
+        source,
+        lossless,
+        candidate == null ? 0 : candidate.lastSeenIndex(),
+        candidate == null
+            ? List.of()
+            : candidate.damagedStreams().stream().filter(this::containsStream).toList());
+  }
+
+  private boolean containsStream(String name) {
+    long hash = StreamHash.hashName(name);
+    return range.startHash() <= hash && hash < range.endHash();
+  }
+}

@@ -1,0 +1,37 @@
+# Replace a group that may have lost a commit, instead of continuing it
+
+**Problem.** A forced recovery or a salvage continued a group under its id, so two histories could share ids, terms and indexes. Forced terms, restore ids,
+history checksums, history summaries and superseded logs all tried to tell them apart afterwards. They touched about 50 production files, and still left
+twelve known issues, among them two children of one split that both accepted writes.
+
+**Decision.** `cluster rebuild` seals the group and starts a successor with a new id. [Recovery](../docs/recovery.md#rebuild) has the steps.
+
+| Question | Choice | Rejected, and why |
+| --- | --- | --- |
+| What is a range's epoch? | The id of the rebuilt group, because ids only rise | A separate epoch needs a place in descriptors, plans, markers and splits |
+| Which groups does it replace? | Those with a lower id whose *start hash* it covers | By overlap, a lagging replica of a healthy parent would seal itself, and then its group |
+| Where does a salvage run? | On the running nodes, in temporary stores, with copies of their peers' logs | Offline, it must write a log under the old id. Fetching single entries cannot identify a damaged record by a peer's payload |
+| Who keeps the state of a rebuild? | Nobody. Each round derives its step from a survey | A coordinator's log is one more thing that can be lost |
+| How do two controllers' records compare? | By generation before term. A controller issues all records again in each generation | Ignoring removed nodes' maps made a wrong removal permanent. A gap in the terms does not cover voters that were replaced and then restored |
+| Is a majority of the nodes needed? | By default, but `--without-majority` overrides it | Without that, one survivor of three needs the lost addresses, or a stop |
+
+**Lossless rebuilds.** Closing every open stream because a third voter is dead would be a bad trade. The rule in `LogSummary.hasAllCommits` is an invariant
+of `RecoveryModel`. The model finds counterexamples for two simpler rules: trusting every sealed disk, and checking only the source's latest membership.
+
+**Undeclared restores.** Restore ids also detected some restores of volume snapshots. Without them, equal terms let Raft merge two histories. The first campaign after a start without a leader
+now skips up to 4,095 terms at random, so the ordinary consistency check sees the conflict. Skipping during the recovery instead deposed a leader that faster voters had just elected. The check misses with a probability of about 1 in 4,096 per pair of terms.
+It also misses if the later voters have released the common entries, and not all restored voters run: a snapshot may then replace a restored replica that a restore id
+would have stopped. Holding every such replica would block an ordinary lagging voter whose peers were replaced. `cluster restore` excludes the case.
+
+**What the simulation found.** A replaced replica without any log record was never deleted, so the controller was rebuilt in every round. And a leader whose followers
+had just been erased still reported itself, so the command returned too early. A leader now counts only beside a majority that is in Raft.
+
+**What porting the old tests found.** A store without its log was overwritten, although the offline salvage had read it. It now goes into quarantine.
+A state can be ahead of its own log, so equal log ends do not prove equal sources.
+
+**Costs.**
+
+- A voter whose log differs from the source's copies a whole snapshot, where a forced recovery copied entries. With no spare machine, it first deletes its own replica.
+- Files that an earlier release's salvage replaced no longer fill gaps in later logs. They are only a last resort.
+- Each change of the controller's voters rewrites all plans.
+- Two rebuilds with `--without-majority` on both sides of a partition are not ordered.

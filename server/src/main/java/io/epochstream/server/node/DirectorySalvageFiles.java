@@ -1,0 +1,133 @@
+package io.epochstream.server.node;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.epochstream.server.salvage.SalvageFiles;
+import io.epochstream.storage.CorruptionMarker;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.RocksDbStore;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.segment.SegmentRepair.Acceptance;
+import io.epochstream.storage.segment.SegmentSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link SalvageFiles} of a data directory. Its temporary files are in {@code salvage.tmp/}.
+ */
+final class DirectorySalvageFiles implements SalvageFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(DirectorySalvageFiles.class);
+
+  /** Leaves space for the replayed entries and for the node's own log. */
+  private static final long MIN_FREE_BYTES = 256L << 20;
+
+  private final Quarantine quarantine;
+  private final NodeIdentity identity;
+  private final Path temporaryPath;
+  private final List<KeyValueStore> openStores = new ArrayList<>();
+  private int directoryCount;
+
+  DirectorySalvageFiles(Path dataDirectory, NodeIdentity identity) {
+    this.identity = identity;
+    quarantine = new Quarantine(dataDirectory);
+    temporaryPath = dataDirectory.resolve("salvage.tmp");
+  }
+
+  @Override
+  public List<Entry> listEntries() {
+    List<Path> damagedEntries = quarantine.listEntries(Quarantine.Kind.DAMAGED);
+    return quarantine.listNewestFirst().stream()
+        .map(path -> createEntry(path, !damagedEntries.contains(path)))
+        .toList();
+  }
+
+  @Override
+  public void retainEntries() {
+    quarantine.retainEntries();
+  }
+
+  @Override
+  public KeyValueStore copyStore(Entry entry, boolean acceptsUnstampedSegments) {
+    Path sourcePath = quarantine.getPath().resolve(entry.name()).resolve(DataDirectory.STORE_NAME);
+    Disk source = new FileDisk(sourcePath);
+    Path path = createPath();
+    Disk copy = new FileDisk(path);
+    long sizeBytes =
+        source.listFiles().stream()
+            .mapToLong(name -> sourcePath.resolve(name).toFile().length())
+            .sum();
+    checkState(
+        copy.getFreeBytes() > sizeBytes + MIN_FREE_BYTES,
+        "the disk has no space for a copy of %s, which takes %s bytes",
+        sourcePath,
+        sizeBytes);
+    source.listFiles().stream()
+        .filter(name -> !name.equals(CorruptionMarker.FILE_NAME))
+        .forEach(name -> source.copyFile(name, copy));
+    Acceptance widest =
+        identity.hasRelocatedStamp() ? Acceptance.UNKNOWN_STAMP : Acceptance.NO_STAMP;
+    return openStore(
+        path, entry.owner(), acceptsUnstampedSegments ? widest : Acceptance.KNOWN_STAMP);
+  }
+
+  @Override
+  public KeyValueStore createStore() {
+    return openStore(createPath(), identity.toStorageOwner(), Acceptance.KNOWN_STAMP);
+  }
+
+  @Override
+  public Disk createDisk() {
+    return new FileDisk(createPath());
+  }
+
+  @Override
+  public synchronized void deleteTemporaryFiles() {
+    openStores.forEach(KeyValueStore::close);
+    openStores.clear();
+    try {
+      if (Files.exists(temporaryPath)) {
+        MoreFiles.deleteRecursively(temporaryPath, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete {}: {}", temporaryPath, e.toString());
+    }
+  }
+
+  /** An entry's own identity file has the stamps from when the entry was made. */
+  private Entry createEntry(Path path, boolean replaced) {
+    Disk disk = new FileDisk(path);
+    NodeIdentity owner =
+        Quarantine.hasValidIdentity(disk) ? requireNonNull(NodeIdentity.readFrom(disk)) : identity;
+    return new Entry(path.getFileName().toString(), disk, owner.toStorageOwner(), replaced);
+  }
+
+  private synchronized Path createPath() {
+    return temporaryPath.resolve(String.valueOf(++directoryCount));
+  }
+
+  private KeyValueStore openStore(Path path, StorageOwner owner, Acceptance acceptance) {
+    Disk disk = new FileDisk(path);
+    KeyValueStore index = RocksDbStore.open(path, RocksDbStore.Settings.DEFAULT);
+    try {
+      KeyValueStore store =
+          SalvageFiles.repairStore(index, disk, owner, SegmentSettings.DEFAULT, acceptance);
+      synchronized (this) {
+        openStores.add(store);
+      }
+      return store;
+    } catch (RuntimeException e) {
+      index.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package io.epochstream.server.node;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.GroupReplacer;
+import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.LogPosition;
+import io.epochstream.shard.ShardReplica;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the local replicas follow the rebuilds in the map: it seals the replaced ones, prepares
+ * their successors, and deletes what no longer protects a write. Each pass starts from the current
+ * state. Owned by the shard loop.
+ */
+final class RebuildExecutor {
+  private static final Logger LOG = LoggerFactory.getLogger(RebuildExecutor.class);
+
+  /** The version with which a source announces that a rebuilt shard has its first state. */
+  private static final Version BUILT_VERSION = new Version(0, 1);
+
+  private final ControlContext context;
+  private final ClusterMap map;
+  private final LocalReplicas replicas;
+  private final GroupReplacer replacer;
+  private final ShardBuilder builder;
+  private final Set<Integer> reportedGroupIds = new HashSet<>();
+
+  RebuildExecutor(ControlContext context, LocalReplicas replicas, ShardBuilder builder) {
+    this.context = context;
+    this.replicas = replicas;
+    this.builder = builder;
+    map = context.map();
+    replacer = context.replication().getReplacer();
+  }
+
+  /** Returns whether a rebuilt group of this node has yet to elect a leader. */
+  boolean runPass() {
+    if (map.getRebuilds().isEmpty()) {
+      return false;
+    }
+    List<Integer> replacedIds =
+        Stream.concat(
+                context.replication().getStoredGroupIds().stream(),
+                context.replication().getGroupStatuses().stream().map(GroupStatus::shardId))
+            .distinct()
+            .filter(this::isReplaced)
+            .toList();
+    replacedIds.forEach(replacer::sealGroup);
+    List<Rebuild.Group> newGroups =
+        streamGroups()
+            .filter(
+                group ->
+                    isLeaderless(group.id())
+                        && group.toDescriptor().membership().contains(context.nodeId()))
+            .toList();
+    newGroups.forEach(this::prepareGroup);
+    map.getRebuilds().forEach(builder::buildShards);
+    replacedIds.forEach(this::deleteIfObsolete);
+    return !newGroups.isEmpty();
+  }
+
+  /** Creates the log of a controller whose id the other nodes have stored. */
+  void createController(Rebuild.Group group) {
+    createLog(group, OptionalLong.of(0));
+  }
+
+  /**
+   * Returns whether {@code groupId} must not start as an empty replica, because this node is its
+   * source.
+   */
+  boolean awaitsSource(int groupId) {
+    Rebuild.Group group = map.findRebuiltGroup(groupId);
+    if (group == null || !isSource(group)) {
+      return false;
+    }
+    return builder.isBuilding(group)
+        || (!isBuilt(groupId) && !(map.isControllerId(groupId) && replacer.hasLog(groupId)));
+  }
+
+  List<Integer> listBuildingIds() {
+    return streamGroups().filter(builder::isBuilding).map(Rebuild.Group::id).toList();
+  }
+
+  /**
+   * Returns whether the replaced replica of {@code groupId} may hold commits that no rebuild has
+   * compared.
+   */
+  boolean isRetained(int groupId) {
+    ShardReplica shard = replicas.findShard(groupId);
+    if (shard == null
+        || !isReplaced(groupId)
+        || streamGroups()
+            .anyMatch(group -> group.source().groupId() == groupId && builder.isBuilding(group))) {
+      return false;
+    }
+    LogPosition last = replacer.summarizeLog(groupId).last();
+    for (Rebuild rebuild : map.getRebuilds()) {
+      for (Rebuild.Group group : rebuild.groups()) {
+        if (group.id() > groupId
+            && group.toDescriptor().toRoute().containsHash(shard.getRoute().startHash())) {
+          boolean isCovered =
+              group.source().groupId() == groupId
+                  && !replacer.hasDiverged(groupId)
+                  && (group.lossless() || group.source().last().isAtLeast(last));
+          return !isCovered
+              && last.index() > 0
+              && !rebuild.participantIds().contains(context.nodeId());
+        }
+      }
+    }
+    return false;
+  }
+
+  boolean isReplaced(int groupId) {
+    if (map.getRebuilds().isEmpty()) {
+      return false;
+    }
+    ShardReplica shard = replicas.findShard(groupId);
+    if (shard != null) {
+      return map.isReplaced(groupId, shard.getRoute().startHash(), shard.getRoute().endHash());
+    }
+    return map.isControllerId(groupId)
+        ? groupId < map.getControllerId()
+        : map.getRebuilds().stream().anyMatch(rebuild -> rebuild.replacedIds().contains(groupId));
+  }
+
+  /**
+   * Every voter has the log from the start, so that no answer to a probe voids the first
+   * suspensions.
+   */
+  private void prepareGroup(Rebuild.Group group) {
+    if (!isSource(group)) {
+      createLog(group, OptionalLong.empty());
+    } else if (!map.isControllerId(group.id())) {
+      createLog(group, OptionalLong.of(Rebuild.STATE_INDEX));
+      ShardReplica shard = replicas.findShard(group.id());
+      if (shard != null && shard.getAppliedIndex() > 0) {
+        map.mergeRecord(
+            replicas.createDescriptor(
+                BUILT_VERSION, group.id(), group.toDescriptor().membership(), group.generation()));
+      }
+    }
+  }
+
+  private void createLog(Rebuild.Group group, OptionalLong stateIndex) {
+    replacer.createLog(
+        group.id(),
+        group.toDescriptor().membership().voters(),
+        group.suspendedIds(),
+        group.generation(),
+        stateIndex);
+  }
+
+  private void deleteIfObsolete(int groupId) {
+    ShardReplica shard = replicas.findShard(groupId);
+    if (builder.isBusy(groupId)) {
+      return;
+    } else if (isRetained(groupId)) {
+      if (reportedGroupIds.add(groupId)) {
+        LOG.error(
+            "A rebuild has replaced shard {} without this node, whose replica may hold later writes. It stays stopped and keeps its files. Copy the data directory if you need them, then run 'epochstream cluster rebuild --accept-data-loss --discard-stopped-replicas {}'",
+            groupId,
+            context.nodeId());
+      }
+    } else if (map.isControllerId(groupId)
+        || (shard == null ? isLogObsolete(groupId) : isRangeRebuilt(shard.getRoute()))) {
+      replicas.deleteReplica(groupId);
+    }
+  }
+
+  /** A log without a state can only fill the gaps of a salvage. */
+  private boolean isLogObsolete(int groupId) {
+    return map.getRebuilds().stream()
+        .anyMatch(
+            rebuild ->
+                rebuild.replacedIds().contains(groupId)
+                    && rebuild.participantIds().contains(context.nodeId())
+                    && rebuild.groups().stream()
+                        .allMatch(
+                            group -> map.findShard(group.id()) != null && isBuilt(group.id())));
+  }
+
+  /**
+   * A replaced replica stays until its successors have had leaders. A voter of such a successor
+   * needs the range sooner: once another node has the first state, or to write that state itself.
+   */
+  private boolean isRangeRebuilt(ShardRoute route) {
+    List<Rebuild.Group> successors =
+        streamGroups()
+            .filter(
+                group ->
+                    map.findShard(group.id()) != null
+                        && group.startHash() < route.endHash()
+                        && route.startHash() < group.endHash())
+            .toList();
+    List<Rebuild.Group> building = successors.stream().filter(builder::isBuilding).toList();
+    if (!building.isEmpty()) {
+      return building.stream()
+          .noneMatch(
+              group ->
+                  group.source().kind() == Rebuild.SourceKind.REPLICA
+                      && group.source().groupId() == route.id());
+    }
+    return successors.stream()
+        .allMatch(
+            group ->
+                !isLeaderless(group.id())
+                    || (isBuilt(group.id())
+                        && successors.stream()
+                            .anyMatch(other -> other.voters().contains(context.nodeId()))));
+  }
+
+  private boolean isSource(Rebuild.Group group) {
+    return group.source().nodeIds().contains(context.nodeId());
+  }
+
+  /** Returns whether {@code groupId} is current and has never had a leader. */
+  private boolean isLeaderless(int groupId) {
+    ShardDescriptor group = map.findShard(groupId);
+    return group != null && group.version().term() == 0;
+  }
+
+  private boolean isBuilt(int groupId) {
+    ShardDescriptor group = map.findShard(groupId);
+    return group != null && !group.version().equals(Version.INITIAL);
+  }
+
+  private Stream<Rebuild.Group> streamGroups() {
+    return map.getRebuilds().stream().flatMap(rebuild -> rebuild.groups().stream());
+  }
+}

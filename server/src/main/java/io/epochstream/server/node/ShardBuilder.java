@@ -1,0 +1,236 @@
+package io.epochstream.server.node;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.core.ShardState;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.GroupReplacer;
+import io.epochstream.server.salvage.Salvage;
+import io.epochstream.server.salvage.SalvageRunner;
+import io.epochstream.server.salvage.Steps;
+import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.store.RangeReassignment;
+import io.epochstream.shard.store.ShardRow;
+import io.epochstream.storage.KeyValueStore;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the first state of each rebuilt shard whose source this node has, and starts its replica.
+ * A restart repeats the work from a sealed replica. It abandons that from a salvage, and the next
+ * round of the rebuild replaces the shard again. Owned by the shard loop.
+ */
+final class ShardBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardBuilder.class);
+
+  private final ControlContext context;
+  private final NodeEnvironment environment;
+  private final LocalReplicas replicas;
+  private final GroupReplacer replacer;
+  private final SalvageRunner salvages;
+  private final Runnable progressListener;
+
+  /** The new groups that are being written, and the sealed replicas that become such groups. */
+  private final Set<Integer> busyGroupIds = new HashSet<>();
+
+  ShardBuilder(
+      ControlContext context,
+      NodeEnvironment environment,
+      LocalReplicas replicas,
+      SalvageRunner salvages,
+      Runnable progressListener) {
+    this.context = context;
+    this.environment = environment;
+    this.replicas = replicas;
+    this.salvages = salvages;
+    this.progressListener = progressListener;
+    replacer = context.replication().getReplacer();
+  }
+
+  boolean isBusy(int groupId) {
+    return busyGroupIds.contains(groupId);
+  }
+
+  /**
+   * Returns whether this node is writing the shard {@code group}, or still has its source and will.
+   */
+  boolean isBuilding(Rebuild.Group group) {
+    ShardDescriptor shard = context.map().findShard(group.id());
+    if (isBusy(group.id())) {
+      return true;
+    } else if (shard == null
+        || shard.isController()
+        || !group.source().nodeIds().contains(context.nodeId())
+        || !replacer.hasLog(group.id())
+        || replicas.findGroup(group.id()) != null) {
+      return false;
+    }
+    return switch (group.source().kind()) {
+      case REPLICA -> hasSourceReplica(group);
+      case SALVAGE -> shard.hasProvisionalVersion() && salvages.findRows(group) != null;
+      case NONE -> shard.hasProvisionalVersion();
+    };
+  }
+
+  /** Starts on each group of {@code rebuild} whose source is ready and whose range is free. */
+  void buildShards(Rebuild rebuild) {
+    for (Rebuild.Group group : rebuild.groups()) {
+      if (isBusy(group.id()) || !isBuilding(group)) {
+        continue;
+      }
+      if (group.source().kind() == Rebuild.SourceKind.REPLICA) {
+        convertReplica(rebuild, group.source());
+      } else if (replicas.reserveRange(group.toDescriptor().toRoute())) {
+        copyRows(rebuild, group);
+      }
+    }
+  }
+
+  private boolean hasSourceReplica(Rebuild.Group group) {
+    int sourceId = group.source().groupId();
+    ShardReplica source = replicas.findShard(sourceId);
+    return source != null
+        && (!replacer.isStarted(sourceId) || replacer.hasState(sourceId))
+        && replacer.summarizeLog(sourceId).last().equals(group.source().last())
+        && source.getRoute().containsHash(group.startHash())
+        && source.getRoute().containsHash(group.endHash() - 1);
+  }
+
+  /** Applies the rest of the sealed log, and gives the rows to the new shards as a split does. */
+  private void convertReplica(Rebuild rebuild, Rebuild.Source source) {
+    int sourceId = source.groupId();
+    ShardReplica replica = requireNonNull(replicas.findShard(sourceId));
+    if (replica.isSplitting() || context.replication().isReplaying(sourceId)) {
+      return;
+    }
+    List<Rebuild.Group> groups =
+        rebuild.groups().stream()
+            .filter(
+                group ->
+                    group.source().kind() == source.kind()
+                        && group.source().groupId() == sourceId
+                        && isBuilding(group))
+            .toList();
+    busyGroupIds.add(sourceId);
+    groups.forEach(group -> busyGroupIds.add(group.id()));
+    replacer.detachStateMachine(sourceId);
+    replica.stopFollowerReads();
+    ShardRoute route = replica.getRoute();
+    applyLog(
+        replica,
+        source.last().index(),
+        () ->
+            replica.writeCheckpoint(
+                unused -> {
+                  replica.close();
+                  List<ShardRow> rows = new ArrayList<>();
+                  replacer.whenDurable(
+                      () ->
+                          environment
+                              .storeWriteExecutor()
+                              .submit(
+                                  () -> {
+                                    ShardState state =
+                                        requireNonNull(ShardRow.read(environment.store(), route))
+                                            .state();
+                                    groups.forEach(
+                                        group -> rows.add(createRow(rebuild, group, state)));
+                                    return RangeReassignment.reassignRows(
+                                        environment.store(), route, rows);
+                                  },
+                                  deletions ->
+                                      Steps.forEach(
+                                          deletions,
+                                          (deletion, next) ->
+                                              Steps.repeat(
+                                                  environment.storeWriteExecutor(),
+                                                  deletion::runStep,
+                                                  next),
+                                          () ->
+                                              replicas.removeConvertedReplica(
+                                                  sourceId,
+                                                  () -> {
+                                                    busyGroupIds.remove(sourceId);
+                                                    rows.forEach(this::startShard);
+                                                  }))));
+                }));
+  }
+
+  /** Skips a split, because the rebuild has already assigned the child's range. */
+  private void applyLog(ShardReplica replica, long lastIndex, Runnable callback) {
+    if (replica.getAppliedIndex() >= lastIndex) {
+      callback.run();
+      return;
+    }
+    replacer.readPayloads(
+        replica.getRoute().id(),
+        replica.getAppliedIndex() + 1,
+        payloads -> {
+          for (byte[] payload : payloads) {
+            replica.apply(
+                replica.getAppliedIndex() + 1,
+                ShardReplica.findChildRoute(payload, replica.getRoute()) == null
+                    ? payload
+                    : new byte[0]);
+          }
+          Steps.awaitApplied(context.loop(), replica, () -> applyLog(replica, lastIndex, callback));
+        });
+  }
+
+  private void copyRows(Rebuild rebuild, Rebuild.Group group) {
+    busyGroupIds.add(group.id());
+    Salvage.Rows source =
+        group.source().kind() == Rebuild.SourceKind.SALVAGE ? salvages.findRows(group) : null;
+    Runnable release = salvages.retainRows();
+    KeyValueStore store = environment.store();
+    replacer.whenDurable(
+        () ->
+            environment
+                .storeWriteExecutor()
+                .submit(
+                    () -> {
+                      ShardRow stored =
+                          source == null ? null : ShardRow.read(source.store(), source.route());
+                      return createRow(
+                          rebuild, group, stored == null ? new ShardState() : stored.state());
+                    },
+                    row -> {
+                      // Without a source, the node's own store has no row in the range.
+                      RangeReassignment.Copy copy =
+                          new RangeReassignment.Copy(
+                              source == null ? store : source.store(), store, row);
+                      Steps.repeat(
+                          environment.storeWriteExecutor(),
+                          copy::runStep,
+                          () -> {
+                            release.run();
+                            startShard(row);
+                          });
+                    }));
+  }
+
+  private static ShardRow createRow(Rebuild rebuild, Rebuild.Group group, ShardState sourceState) {
+    ShardState state = sourceState.copy();
+    if (!group.lossless()) {
+      // Random's algorithm is specified, so all sources get the same state on any JDK.
+      state.recordDataLoss(new Random(rebuild.seed() + group.id()), rebuild.timeMs());
+    }
+    return new ShardRow(
+        group.toDescriptor().toRoute(), Rebuild.STATE_INDEX, Rebuild.STATE_INDEX, state);
+  }
+
+  private void startShard(ShardRow row) {
+    LOG.info("Shard {} starts from its rebuilt state", row.route().id());
+    busyGroupIds.remove(row.route().id());
+    replicas.startRebuiltShard(row);
+    progressListener.run();
+  }
+}

@@ -1,0 +1,459 @@
+package io.epochstream.server.salvage;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.network.NodeSurvey;
+import io.epochstream.controller.network.NodeSurvey.Origin;
+import io.epochstream.controller.network.NodeSurvey.SalvageState;
+import io.epochstream.controller.network.NodeSurvey.SalvagedShard;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.GroupReplacer;
+import io.epochstream.replication.LogSummary;
+import io.epochstream.replication.SalvagedLog;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.store.RecordRows;
+import io.epochstream.shard.store.ShardRow;
+import io.epochstream.shard.store.StoredStream;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.StorageOwner;
+import io.epochstream.storage.wal.LogEntry;
+import io.epochstream.storage.wal.ScannedLog;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings each state that one node has of the failed shards as far as the logs of all their nodes
+ * reach. Those states are the node's running replicas, copies of its quarantined stores, and the
+ * empty state before a log's first entry. Owned by the shard loop.
+ */
+public final class Salvage {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
+
+  private final SalvageEnvironment environment;
+  private final NodeSurvey.Task task;
+  private final List<ShardRoute> replicaRoutes;
+  private final OperationScope scope =
+      new OperationScope(e -> fail(String.valueOf(e.getMessage())));
+  private final BlockingExecutor readExecutor;
+  private final BlockingExecutor writeExecutor;
+  private final List<ShardContext> contexts = new ArrayList<>();
+  private final List<StoredShard> storedShards = new ArrayList<>();
+  private final List<SalvagedShard> shards = new ArrayList<>();
+
+  // Only one operation at a time changes these, and the loop reads them between operations.
+  private final List<String> notes = new ArrayList<>();
+  private final Map<SalvageFiles.Entry, ScannedLog> quarantinedLogs = new LinkedHashMap<>();
+  private final List<ScannedLog> localLogs = new ArrayList<>();
+  private final List<ScannedLog> logs = new ArrayList<>();
+
+  private NodeSurvey.Salvage report = NodeSurvey.Salvage.RUNNING;
+
+  private record StoredShard(SalvagedShard shard, KeyValueStore store, ShardRoute storedRoute) {}
+
+  /** The rows of a salvaged shard, whose own row is at the start of {@code route}. */
+  public record Rows(KeyValueStore store, ShardRoute route) {}
+
+  /** {@code replicaRoutes} are those of the node's failed replicas that have a state. */
+  public Salvage(
+      SalvageEnvironment environment, NodeSurvey.Task task, List<ShardRoute> replicaRoutes) {
+    this.environment = environment;
+    this.task = task;
+    this.replicaRoutes = replicaRoutes;
+    readExecutor = scope.wrapExecutor(environment.readExecutor());
+    writeExecutor = scope.wrapExecutor(environment.writeExecutor());
+  }
+
+  public void start() {
+    new LogDownload(environment, readExecutor, this::fail)
+        .copyLogs(
+            task.logNodeIds(),
+            copies ->
+                readExecutor.submit(
+                    () -> scanLogs(copies),
+                    entries ->
+                        Steps.forEach(
+                            entries,
+                            this::replayStore,
+                            () ->
+                                Steps.forEach(
+                                    replicaRoutes,
+                                    this::extendReplica,
+                                    () ->
+                                        Steps.forEach(
+                                            listRootIds(), this::replayRoot, this::finish)))));
+  }
+
+  /** Returns whether this salvage is the one that the constructor's arguments would start. */
+  public boolean matches(NodeSurvey.Task other, List<ShardRoute> otherRoutes) {
+    return task.action() == other.action()
+        && task.groups().equals(other.groups())
+        && task.logNodeIds().equals(other.logNodeIds())
+        && task.acceptsUnstampedSegments() == other.acceptsUnstampedSegments()
+        && replicaRoutes.equals(otherRoutes);
+  }
+
+  public NodeSurvey.Salvage getReport() {
+    return report;
+  }
+
+  /**
+   * Returns the rows of the source of {@code group}, or null if this salvage has not reached it.
+   */
+  public @Nullable Rows findRows(Rebuild.Group group) {
+    return storedShards.stream()
+        .filter(
+            stored ->
+                report.state() == SalvageState.FINISHED
+                    && stored.shard().route().id() == group.source().groupId()
+                    && stored.shard().log().last().equals(group.source().last())
+                    && stored.shard().route().containsHash(group.startHash())
+                    && stored.shard().route().containsHash(group.endHash() - 1))
+        .min(
+            Comparator.<StoredShard, Origin>comparing(stored -> stored.shard().origin())
+                .thenComparingInt(stored -> stored.shard().damagedStreams().size()))
+        .map(stored -> new Rows(stored.store(), stored.storedRoute()))
+        .orElse(null);
+  }
+
+  /** Stops, deletes the temporary files, and then runs {@code callback}. */
+  public void close(Runnable callback) {
+    contexts.forEach(ShardContext::close);
+    scope.close(
+        () ->
+            environment
+                .readExecutor()
+                .submit(
+                    () -> {
+                      logs.forEach(ScannedLog::close);
+                      quarantinedLogs.values().stream()
+                          .filter(log -> !logs.contains(log))
+                          .forEach(ScannedLog::close);
+                      environment.files().deleteTemporaryFiles();
+                      return true;
+                    },
+                    unused -> callback.run()));
+  }
+
+  private void finish() {
+    report = new NodeSurvey.Salvage(SalvageState.FINISHED, List.copyOf(shards), List.copyOf(notes));
+  }
+
+  private void fail(String reason) {
+    if (!scope.isClosed()) {
+      LOG.error("The salvage has failed: {}", reason);
+      report = new NodeSurvey.Salvage(SalvageState.FAILED, List.of(), List.of(reason));
+    }
+  }
+
+  /** Orders {@link #logs} by precedence: the current ones, and then each node's newest first. */
+  private List<SalvageFiles.Entry> scanLogs(List<LogDownload.Copy> copies) {
+    List<ScannedLog> peerLogs = new ArrayList<>();
+    for (LogDownload.Copy copy : copies) {
+      ScannedLog log =
+          scanLog("%s of node %d".formatted(copy.name(), copy.nodeId()), copy.disk(), copy.owner());
+      if (log != null) {
+        (copy.name().equals(LogServer.CURRENT_LOG_NAME) ? logs : peerLogs).add(log);
+        if (copy.nodeId() == environment.context().nodeId()) {
+          localLogs.add(log);
+        }
+      }
+    }
+    for (SalvageFiles.Entry entry : environment.files().listEntries()) {
+      ScannedLog log = scanLog(entry.name(), entry.logDisk(), entry.owner());
+      if (log == null) {
+        continue;
+      }
+      quarantinedLogs.put(entry, log);
+      if (!entry.replaced()) {
+        logs.add(log);
+        localLogs.add(log);
+      }
+      if (log.getGapCount() > 0) {
+        notes.add(
+            "the log in %s has %d damaged or missing ranges, which may have held writes beyond the reported indexes"
+                .formatted(entry.name(), log.getGapCount()));
+      }
+    }
+    logs.addAll(peerLogs);
+    return List.copyOf(quarantinedLogs.keySet());
+  }
+
+  private @Nullable ScannedLog scanLog(String name, Disk disk, StorageOwner owner) {
+    try {
+      return new ScannedLog(disk, owner);
+    } catch (StorageOwner.ForeignStampException e) {
+      notes.add(
+          name
+              + " is ignored, because another node or cluster wrote its files, or it lacks its node.json");
+      return null;
+    }
+  }
+
+  private void replayStore(SalvageFiles.Entry entry, Runnable callback) {
+    ScannedLog ownLog = requireNonNull(quarantinedLogs.get(entry));
+    List<ScannedLog> usableLogs =
+        entry.replaced()
+            ? List.of(ownLog)
+            : Stream.concat(Stream.of(ownLog), logs.stream()).distinct().toList();
+    Origin origin = entry.replaced() ? Origin.REPLACED_FILES : Origin.DAMAGED_FILES;
+    readExecutor.submit(
+        () -> openStore(entry),
+        store -> {
+          if (store.isEmpty()) {
+            callback.run();
+            return;
+          }
+          ShardReplay.Workspace workspace = createWorkspace(store.get(), usableLogs);
+          readExecutor.submit(
+              () ->
+                  ShardRow.readAll(store.get()).stream()
+                      .filter(row -> row.appliedIndex() > 0 && isRequested(row.route()))
+                      .toList(),
+              rows ->
+                  Steps.forEach(
+                      rows, (row, next) -> replayRow(workspace, row, origin, next), callback));
+        });
+  }
+
+  private Optional<KeyValueStore> openStore(SalvageFiles.Entry entry) {
+    try {
+      return Optional.of(environment.files().copyStore(entry, task.acceptsUnstampedSegments()));
+    } catch (CorruptStorageException | StorageOwner.ForeignStampException e) {
+      notes.add(
+          "the store in %s is unusable, so only its log is read: %s"
+              .formatted(entry.name(), e.getMessage()));
+      return Optional.empty();
+    }
+  }
+
+  private void replayRow(
+      ShardReplay.Workspace workspace, ShardRow row, Origin origin, Runnable callback) {
+    int groupId = row.route().id();
+    List<ShardReplay.Result> results = new ArrayList<>();
+    readExecutor.submit(
+        () ->
+            new SalvagedLog(
+                groupId,
+                SalvagedLog.findStoredStart(
+                    groupId, workspace.store(), row.appliedIndex(), workspace.logs()),
+                workspace.logs()),
+        log ->
+            new ShardReplay(workspace, row, log)
+                .run(
+                    results::add,
+                    () ->
+                        readExecutor.submit(
+                            () -> listDamagedStreams(workspace.store()),
+                            names -> {
+                              results.forEach(
+                                  result ->
+                                      addStoredShard(
+                                          workspace, result, result.route(), origin, names));
+                              callback.run();
+                            })));
+  }
+
+  private static List<String> listDamagedStreams(KeyValueStore store) {
+    return RecordRows.listLostRows(store).stream()
+        .flatMap(key -> StoredStream.findOwnerName(store, key).stream())
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Returns the founding shards whose whole log this node has, if some failed shard lacks an
+   * undamaged state here.
+   */
+  private List<Integer> listRootIds() {
+    boolean hasAllStates =
+        task.groups().stream()
+            .allMatch(
+                group ->
+                    shards.stream()
+                        .anyMatch(
+                            shard ->
+                                shard.route().id() == group.id()
+                                    && shard.origin() != Origin.REPLACED_FILES
+                                    && shard.damagedStreams().isEmpty()));
+    ClusterMap map = environment.context().map();
+    return hasAllStates
+        ? List.of()
+        : localLogs.stream()
+            .flatMap(
+                log ->
+                    log.getGroupIds().stream().filter(groupId -> log.getGroup(groupId).hasTerm(1)))
+            .filter(
+                groupId -> !map.isControllerId(groupId) && map.findRebuiltGroup(groupId) == null)
+            .distinct()
+            .toList();
+  }
+
+  /**
+   * No log has a founding shard's range, so the replay uses all hashes and the map narrows the
+   * result.
+   */
+  private void replayRoot(int groupId, Runnable callback) {
+    ShardRow row = ShardRow.createInitial(new ShardRoute(groupId, 0, StreamHash.END, List.of()), 0);
+    SalvagedLog.Start start =
+        requireNonNullElse(SalvagedLog.findFirstStart(groupId, 0, logs), SalvagedLog.Start.ORIGIN);
+    readExecutor.submit(
+        () -> Map.entry(environment.files().createStore(), new SalvagedLog(groupId, start, logs)),
+        opened -> {
+          ShardReplay.Workspace workspace = createWorkspace(opened.getKey(), logs);
+          new ShardReplay(workspace, row, opened.getValue())
+              .run(result -> addRootResult(workspace, result), callback);
+        });
+  }
+
+  private void addRootResult(ShardReplay.Workspace workspace, ShardReplay.Result result) {
+    for (ShardRoute group : task.groups()) {
+      if (result.coveredIds().contains(group.id())
+          && result.log().last().index() > 0
+          && result.route().containsHash(group.startHash())) {
+        ShardRoute route =
+            new ShardRoute(
+                result.route().id(),
+                group.startHash(),
+                Math.min(group.endHash(), result.route().endHash()),
+                List.of());
+        addStoredShard(workspace, result, route, Origin.DAMAGED_FILES, List.of());
+      }
+    }
+  }
+
+  private void addStoredShard(
+      ShardReplay.Workspace workspace,
+      ShardReplay.Result result,
+      ShardRoute route,
+      Origin origin,
+      List<String> damagedStreams) {
+    SalvagedShard shard =
+        new SalvagedShard(
+            route,
+            origin,
+            result.log(),
+            findLastSeenIndex(route.id()),
+            damagedStreams.stream()
+                .filter(name -> route.containsHash(StreamHash.hashName(name)))
+                .toList());
+    shards.add(shard);
+    storedShards.add(new StoredShard(shard, workspace.store(), result.route()));
+  }
+
+  /** Reads the entries twice, because they replace the replica's own only if they reach further. */
+  private void extendReplica(ShardRoute route, Runnable callback) {
+    if (environment.context().replication().getGroupStatus(route.id()) == null) {
+      callback.run();
+      return;
+    }
+    GroupReplacer replacer = environment.context().replication().getReplacer();
+    SalvagedLog.Start start = replacer.getSalvageStart(route.id());
+    LogSummary current = replacer.summarizeLog(route.id());
+    readExecutor.submit(
+        () -> summarizeLog(new SalvagedLog(route.id(), start, logs)),
+        salvaged -> {
+          boolean isLater = !current.last().isAtLeast(salvaged.last());
+          if (isLater && task.action() == NodeSurvey.Action.SEAL) {
+            readExecutor.submit(
+                () -> new SalvagedLog(route.id(), start, logs),
+                log ->
+                    appendEntries(
+                        route,
+                        log,
+                        () -> {
+                          addReplica(route, salvaged);
+                          callback.run();
+                        }));
+          } else {
+            addReplica(route, isLater ? salvaged : current);
+            callback.run();
+          }
+        });
+  }
+
+  private void addReplica(ShardRoute route, LogSummary log) {
+    shards.add(
+        new SalvagedShard(route, Origin.REPLICA, log, findLastSeenIndex(route.id()), List.of()));
+  }
+
+  private static LogSummary summarizeLog(SalvagedLog log) {
+    while (!log.readEntries().isEmpty()) {
+      // Only the end matters.
+    }
+    return log.summarize();
+  }
+
+  /**
+   * The log of a child proves that its split has committed. The next salvage extends that child.
+   */
+  private void appendEntries(ShardRoute route, SalvagedLog log, Runnable callback) {
+    readExecutor.submit(
+        log::readEntries,
+        entries -> {
+          if (entries.isEmpty()) {
+            callback.run();
+            return;
+          }
+          long splitIndex = 0;
+          for (LogEntry entry : entries) {
+            ShardRoute child =
+                ShardReplica.findChildRoute(SalvagedLog.getStateMachinePayload(entry), route);
+            if (child != null
+                && SalvagedLog.findFirstStart(child.id(), entry.index(), logs) != null) {
+              splitIndex = entry.index();
+            }
+          }
+          GroupReplacer replacer = environment.context().replication().getReplacer();
+          if (replacer.extendSealedLog(route.id(), entries, splitIndex)) {
+            replacer.whenDurable(() -> appendEntries(route, log, callback));
+          } else {
+            fail("the damaged logs contradict the replica of shard " + route.id());
+          }
+        });
+  }
+
+  private ShardReplay.Workspace createWorkspace(KeyValueStore store, List<ScannedLog> usableLogs) {
+    EventLoop loop = environment.context().loop();
+    ShardContext context =
+        new ShardContext(
+            loop,
+            store,
+            writeExecutor,
+            readExecutor,
+            readExecutor,
+            environment.replicaSettings(),
+            () -> Long.MAX_VALUE);
+    context.startTimer();
+    contexts.add(context);
+    return new ShardReplay.Workspace(loop, context, store, writeExecutor, readExecutor, usableLogs);
+  }
+
+  private boolean isRequested(ShardRoute route) {
+    return task.groups().stream()
+        .anyMatch(
+            group -> route.startHash() < group.endHash() && group.startHash() < route.endHash());
+  }
+
+  private long findLastSeenIndex(int groupId) {
+    return logs.stream()
+        .mapToLong(log -> log.getGroup(groupId).getLastIndex())
+        .reduce(0, Math::max);
+  }
+}

@@ -1,0 +1,18 @@
+package io.epochstream.server.salvage;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.ReplicaSettings;
+
+/**
+ * What a {@link Salvage} uses of its node.
+ *
+ * @param writeExecutor serial; writes to the temporary stores
+ * @param readExecutor reads and copies files
+ */
+public record SalvageEnvironment(
+    ControlContext context,
+    SalvageFiles files,
+    BlockingExecutor writeExecutor,
+    BlockingExecutor readExecutor,
+    ReplicaSettings replicaSettings) {}

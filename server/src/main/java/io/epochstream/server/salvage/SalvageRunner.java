@@ -1,0 +1,75 @@
+package io.epochstream.server.salvage;
+
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.network.NodeSurvey;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.runtime.Cancellable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs at most one {@link Salvage}, and keeps it while a rebuild asks for it or reads it. Owned by
+ * the shard loop.
+ */
+public final class SalvageRunner {
+  private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
+
+  private final SalvageEnvironment environment;
+  private @Nullable Salvage salvage;
+  private boolean closing;
+  private int readerCount;
+  private Cancellable idleTimer = () -> {};
+
+  public SalvageRunner(SalvageEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /**
+   * Starts the salvage for these arguments unless it exists, and returns its progress. A failure is
+   * returned once.
+   */
+  public NodeSurvey.Salvage pollSalvage(NodeSurvey.Task task, List<ShardRoute> replicaRoutes) {
+    restartIdleTimer();
+    if (salvage != null && salvage.matches(task, replicaRoutes)) {
+      NodeSurvey.Salvage report = salvage.getReport();
+      if (report.state() == NodeSurvey.SalvageState.FAILED) {
+        closeSalvage();
+      }
+      return report;
+    }
+    closeSalvage();
+    if (salvage == null && !closing) {
+      salvage = new Salvage(environment, task, replicaRoutes);
+      salvage.start();
+    }
+    return NodeSurvey.Salvage.RUNNING;
+  }
+
+  /** See {@link Salvage#findRows}. */
+  public Salvage.@Nullable Rows findRows(Rebuild.Group group) {
+    return salvage == null ? null : salvage.findRows(group);
+  }
+
+  /** Keeps the results of {@link #findRows} open until the returned task runs. */
+  public Runnable retainRows() {
+    readerCount++;
+    return () -> {
+      readerCount--;
+      restartIdleTimer();
+    };
+  }
+
+  private void restartIdleTimer() {
+    idleTimer.cancel();
+    idleTimer = environment.context().loop().schedule(IDLE_TIMEOUT_NANOS, this::closeSalvage);
+  }
+
+  private void closeSalvage() {
+    Salvage closed = salvage;
+    if (closed != null && readerCount == 0) {
+      salvage = null;
+      closing = true;
+      closed.close(() -> closing = false);
+    }
+  }
+}
