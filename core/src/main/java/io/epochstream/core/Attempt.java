@@ -39,9 +39,6 @@ public final class Attempt {
   /** The shard's last attempt number at the prepare. It is not stored, and is 0 if unknown. */
   long lastNumberAtPrepare;
 
-  /** The {@link Utf8Suffix} at the end of the staged records of a text stream. */
-  int textSuffix = Utf8Suffix.UNKNOWN;
-
   Attempt(
       String producer,
       Epoch epoch,
@@ -68,7 +65,6 @@ public final class Attempt {
     copy.closesStream = closesStream;
     copy.recordCount = recordCount;
     copy.stagedBytes = stagedBytes;
-    copy.textSuffix = textSuffix;
     return copy;
   }
 

@@ -2,7 +2,6 @@ package io.epochstream.core;
 
 import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.AttemptId;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import java.util.Comparator;
 import java.util.function.Predicate;
@@ -100,9 +99,6 @@ final class AttemptTransitions {
     }
     long offset = stream.header.nextOffset;
     stream.header.nextOffset += attempt.recordCount;
-    if (stream.getContentKind() == ContentKind.TEXT && attempt.recordCount > 0) {
-      stream.header.textSuffix = Utf8Suffix.UNKNOWN;
-    }
     producer.setFences(producer.getFences().withFinishedTask(epoch));
     removeAttempt(stream, producer, attempt, offset);
     effects.onAttemptCommitted(stream, attempt, offset);

@@ -7,7 +7,6 @@ import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
@@ -186,9 +185,6 @@ final class AttemptWrites {
         stream, attempt, nextSequence, records.getRecordCount(), records.getSizeBytes())) {
       return Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
     }
-    if (stream.getContentKind() == ContentKind.TEXT) {
-      recordStagedText(attempt, records);
-    }
     effects.onRecordsStaged(stream, attempt, nextSequence, records);
     return new Response.Appended(attempt.recordCount);
   }
@@ -208,13 +204,6 @@ final class AttemptWrites {
     attempt.lastWriteMs = shard.getTimeMs();
     transitions.recordWrite(stream);
     return true;
-  }
-
-  void recordStagedText(Attempt attempt, RecordBatch records) {
-    // The text of a legacy entry was not validated, so its suffix stays unknown.
-    if (!shard.isLegacyEntry()) {
-      attempt.textSuffix = Utf8Suffix.appendRecords(attempt.textSuffix, records);
-    }
   }
 
   private long getMaxStagedBytes() {

@@ -6,7 +6,6 @@ import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.CommitInfo;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.PlainProducer;
@@ -36,7 +35,7 @@ final class PlainWrites {
   }
 
   /** Returns whether a create only compares its configuration with that of {@code stream}. */
-  static boolean isConfigured(StreamState stream) {
+  private static boolean isConfigured(StreamState stream) {
     return stream.header.writeMode != WriteMode.UNCONFIGURED || stream.isClosed();
   }
 
@@ -130,27 +129,6 @@ final class PlainWrites {
     return buildReply(stream, /* duplicate= */ false, position);
   }
 
-  /**
-   * Returns whether {@code command} addresses the tail of {@code stream}: it has that incarnation,
-   * and is neither a resend nor out of order.
-   */
-  static boolean isNextAppend(Command.PlainAppend command, StreamState stream) {
-    if ((command.incarnation() != IncarnationCommand.ANY
-            && command.incarnation() != stream.getIncarnation())
-        || isSequenceStale(stream.header, command.streamSequence())) {
-      return false;
-    }
-    PlainProducer position = command.producer();
-    if (position == null) {
-      return true;
-    }
-    PlainProducer accepted = stream.producers.get(position.id()).plainPosition;
-    if (accepted == null || position.epoch() > accepted.epoch()) {
-      return position.sequence() == 0;
-    }
-    return position.epoch() == accepted.epoch() && position.sequence() == accepted.sequence() + 1;
-  }
-
   private static boolean isSequenceStale(StreamHeader header, @Nullable String sequence) {
     return sequence != null
         && header.streamSequence != null
@@ -227,13 +205,6 @@ final class PlainWrites {
     if (records.getRecordCount() > 0) {
       long offset = stream.header.nextOffset;
       stream.header.nextOffset += records.getRecordCount();
-      if (stream.getContentKind() == ContentKind.TEXT) {
-        // The text of a legacy entry was not validated, so its last bytes may not be UTF-8.
-        stream.header.textSuffix =
-            shard.isLegacyEntry()
-                ? Utf8Suffix.UNKNOWN
-                : Utf8Suffix.appendRecords(stream.header.textSuffix, records);
-      }
       CommitInfo commit =
           new CommitInfo(
               offset,

@@ -57,8 +57,6 @@ final class ProducerRowFormat {
     output.writeByte(PHASES.indexOf(attempt.phase)).writeBoolean(attempt.closesStream);
     writeVarLong(output, attempt.recordCount);
     writeVarLong(output, attempt.stagedBytes);
-    // The XOR leaves one byte for an attempt without text.
-    writeVarLong(output, Integer.toUnsignedLong(attempt.textSuffix ^ Utf8Suffix.UNKNOWN));
   }
 
   private static Attempt readAttempt(ByteBuf input, int version, String producer) {
@@ -76,8 +74,8 @@ final class ProducerRowFormat {
     attempt.closesStream = readBoolean(input);
     attempt.recordCount = readVarLong(input);
     attempt.stagedBytes = readVarLong(input);
-    if (version >= RowCodec.TEXT_SUFFIX_VERSION) {
-      attempt.textSuffix = (int) readVarLong(input) ^ Utf8Suffix.UNKNOWN;
+    if (version == RowCodec.TEXT_SUFFIX_VERSION) {
+      long unusedTextSuffix = readVarLong(input);
     }
     return attempt;
   }

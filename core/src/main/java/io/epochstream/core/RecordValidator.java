@@ -28,7 +28,7 @@ public final class RecordValidator {
         return validateJson(append.records());
       }
       TextValidator text = findTextValidator(stream);
-      return text == null ? null : text.validateAppend(append, findWritableAttempt(append, stream));
+      return text == null ? null : text.validateRecords(append.records());
     }
     if (command instanceof Command.PlainAppend append) {
       return validatePlainAppend(append, stream);
@@ -37,67 +37,43 @@ public final class RecordValidator {
   }
 
   private static @Nullable Refused validateCreate(Command.Create create, StreamState stream) {
-    // A repeated create stores nothing, and may repeat unvalidated text.
-    return PlainWrites.isConfigured(stream)
-            && ContentKind.of(create.contentType()) == ContentKind.TEXT
+    return stream.exists() && stream.header.acceptsAnyText
         ? null
-        : validateRecords(create.contentType(), Utf8Suffix.EMPTY, create.records(), create.close());
-  }
-
-  private static @Nullable Attempt findWritableAttempt(
-      Command.AttemptCommand command, StreamState stream) {
-    Attempt attempt = stream.findAttempt(command.attempt());
-    return attempt != null
-            && !attempt.isPrepared()
-            && attempt.getWriter().equals(command.attempt().writer())
-        ? attempt
-        : null;
+        : validateRecords(create.contentType(), create.records());
   }
 
   private static @Nullable Refused validatePlainAppend(
       Command.PlainAppend append, StreamState stream) {
-    boolean hasRecords = append.records().getRecordCount() > 0;
     // The state machine refuses another content type, and that refusal takes precedence.
     if (!stream.exists()
         || stream.isClosed()
-        || (hasRecords && !stream.header.matchesContentType(append.contentType()))) {
+        || stream.header.acceptsAnyText
+        || !stream.header.matchesContentType(append.contentType())) {
       return null;
     }
-    boolean isText = stream.getContentKind() == ContentKind.TEXT;
-    // A resend stores nothing, may repeat unvalidated text, and must get the state machine's
-    // response.
-    if (isText && !PlainWrites.isNextAppend(append, stream)) {
-      return null;
-    }
-    // In a stream of attempts, the state machine refuses the records, and a close must succeed.
-    int suffix =
-        stream.header.writeMode == StreamHeader.WriteMode.ATTEMPTS
-            ? Utf8Suffix.UNKNOWN
-            : stream.header.textSuffix;
-    Refused refusal =
-        validateRecords(stream.header.contentType, suffix, append.records(), append.close());
+    Refused refusal = validateRecords(stream.header.contentType, append.records());
     // The media types are equal, but the request may declare another charset.
     return refusal != null
-            || !isText
-            || !hasRecords
+            || stream.getContentKind() != ContentKind.TEXT
             || append.contentType().equals(stream.header.contentType)
         ? refusal
-        : validateRecords(
-            append.contentType(), Utf8Suffix.UNKNOWN, append.records(), append.close());
+        : validateRecords(append.contentType(), append.records());
   }
 
-  private static @Nullable Refused validateRecords(
-      String contentType, int textSuffix, RecordBatch records, boolean endsStream) {
+  private static @Nullable Refused validateRecords(String contentType, RecordBatch records) {
     return switch (ContentKind.of(contentType)) {
       case JSON -> validateJson(records);
-      case TEXT -> TextValidator.of(contentType).validateRecords(textSuffix, records, endsStream);
+      case TEXT -> TextValidator.of(contentType).validateRecords(records);
       case BINARY -> null;
     };
   }
 
-  /** Returns the check of the records appended to {@code stream}, or null if they are not text. */
+  /** Returns the check of the records appended to {@code stream}, or null if there is none. */
   public static @Nullable TextValidator findTextValidator(StreamState stream) {
-    return stream.exists() && !stream.isClosed() && stream.getContentKind() == ContentKind.TEXT
+    return stream.exists()
+            && !stream.isClosed()
+            && stream.getContentKind() == ContentKind.TEXT
+            && !stream.header.acceptsAnyText
         ? TextValidator.of(stream.header.contentType)
         : null;
   }

@@ -29,7 +29,7 @@ public final class RowCodec {
   /** The first version in which a live stream's row has the incarnation that it replaced. */
   static final int PREDECESSOR_VERSION = 6;
 
-  /** The first version in which a text stream and its attempts have their {@link Utf8Suffix}. */
+  /** The only version in which a text stream and its attempts have their last bytes. */
   static final int TEXT_SUFFIX_VERSION = 6;
 
   /** The first version that has {@link StartThreshold#fencedStartsMs}. */

@@ -56,8 +56,11 @@ final class StreamHeader {
   long firstOffset;
   long nextOffset;
 
-  /** For a text stream, the {@link Utf8Suffix} of its records, if all are plain. */
-  int textSuffix = Utf8Suffix.EMPTY;
+  /**
+   * Whether this is a text stream that was created before records had to be whole characters. Its
+   * running writers may split them.
+   */
+  boolean acceptsAnyText;
 
   long highestStartedAtMs;
   int undecidedAttemptCount;
@@ -147,7 +150,7 @@ final class StreamHeader {
     copy.streamSequence = streamSequence;
     copy.firstOffset = firstOffset;
     copy.nextOffset = nextOffset;
-    copy.textSuffix = textSuffix;
+    copy.acceptsAnyText = acceptsAnyText;
     copy.highestStartedAtMs = highestStartedAtMs;
     copy.undecidedAttemptCount = undecidedAttemptCount;
     copy.attemptDeadlineMs = attemptDeadlineMs;

@@ -7,6 +7,7 @@ import com.google.common.math.LongMath;
 import io.epochstream.core.StreamHeader.WriteMode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
@@ -188,6 +189,8 @@ final class StreamLifecycle {
     stream.header.nextOffset = firstOffset;
     stream.header.writeMode = writeMode;
     stream.header.setContentType(contentType);
+    stream.header.acceptsAnyText =
+        stream.getContentKind() == ContentKind.TEXT && shard.precedesGenerations();
     stream.header.expiry = expiry;
     if (expiry.expiresAtMs() != Expiry.UNSET) {
       stream.header.fixedExpiryDeadlineMs = toEarliestShardTimeMs(expiry.expiresAtMs());

@@ -136,7 +136,7 @@ final class StreamRowFormat {
     writeVarLong(output, header.firstOffset);
     writeVarLong(output, header.nextOffset);
     if (header.contentKind == ContentKind.TEXT) {
-      output.writeInt(header.textSuffix);
+      output.writeBoolean(header.acceptsAnyText);
     }
     writeVarLong(output, header.highestStartedAtMs);
     writeVarLong(output, stream.lastWriteMs);
@@ -199,11 +199,8 @@ final class StreamRowFormat {
     header.firstOffset = readVarLong(input);
     header.nextOffset = readVarLong(input);
     if (header.contentKind == ContentKind.TEXT) {
-      if (version >= RowCodec.TEXT_SUFFIX_VERSION) {
-        header.textSuffix = input.readInt();
-      } else if (header.nextOffset > 0) {
-        header.textSuffix = Utf8Suffix.UNKNOWN;
-      }
+      input.skipBytes(version == RowCodec.TEXT_SUFFIX_VERSION ? Integer.BYTES : 0);
+      header.acceptsAnyText = version <= RowCodec.TEXT_SUFFIX_VERSION || readBoolean(input);
     }
     header.highestStartedAtMs = readVarLong(input);
     stream.lastWriteMs = readVarLong(input);

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 
 /**
@@ -117,8 +116,7 @@ public final class StreamStateMachine {
    * Stages {@code recordCount} records of {@code sizeBytes} in an attempt that {@code stream}
    * returned earlier, without a lookup by name. Returns false, and changes no stream, unless {@link
    * #execute} would stage all of them. The caller has the records, so {@link
-   * StreamEffects#onRecordsStaged} is not called, and a text stream needs {@link
-   * #recordStagedText}.
+   * StreamEffects#onRecordsStaged} is not called.
    */
   public boolean tryAppend(
       StreamState stream,
@@ -129,11 +127,6 @@ public final class StreamStateMachine {
       long nowMs) {
     shard.advanceTime(nowMs);
     return attemptWrites.tryStageRecords(stream, attempt, sequence, recordCount, sizeBytes);
-  }
-
-  /** Keeps the last bytes of {@code records}, which {@link #tryAppend} has just staged. */
-  public void recordStagedText(Attempt attempt, RecordBatch records) {
-    attemptWrites.recordStagedText(attempt, records);
   }
 
   /** See {@link ShardState#mayLackCommits}. */

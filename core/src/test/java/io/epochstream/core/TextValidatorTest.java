@@ -5,12 +5,10 @@ import static io.epochstream.core.Commands.assertRefused;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Utf8;
 import com.google.common.primitives.Bytes;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import java.util.Arrays;
@@ -21,6 +19,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TextValidatorTest {
   private final TestReplica replica = new TestReplica();
@@ -34,6 +33,8 @@ class TextValidatorTest {
     "text/plain, 61e080, false",
     "text/plain, 61e9 61, false",
     "text/plain, 61e9, true",
+    "text/plain, 61c3, false",
+    "text/plain, c3 a9, true",
     "text/plain; charset=iso-8859-1, e9, false",
     "text/plain; charset=iso-8859-1, c3a9, false",
     "text/plain;CHARSET=\"UTF-16LE\", 6100, false"
@@ -54,20 +55,6 @@ class TextValidatorTest {
     assertThat(validateCreate(contentType, parseHex(hex), /* close= */ true)).isNull();
   }
 
-  @Test
-  void acceptsEverySubstringOfUtf8Bytes() {
-    byte[] text = "aé€😀😀€é".getBytes(UTF_8);
-    for (int from = 0; from <= text.length; from++) {
-      for (int to = from; to <= text.length; to++) {
-        RecordBatch records = RecordBatch.of(List.of(Arrays.copyOfRange(text, from, to)));
-        assertThat(
-                TextValidator.of("text/plain")
-                    .validateRecords(Utf8Suffix.UNKNOWN, records, /* endsStream= */ false))
-            .isNull();
-      }
-    }
-  }
-
   @ParameterizedTest
   @CsvSource({
     "text/plain, text/plain; charset=iso-8859-1",
@@ -79,50 +66,6 @@ class TextValidatorTest {
         new Command.PlainAppend(STREAM, appendType, parseHex("c3a9"), false, null, null);
 
     assertRefused(RecordValidator.validate(append, replica.stream), ErrorCode.INVALID_REQUEST);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "61e9, 20, false",
-    "61e9, '', true",
-    "61, a9, false",
-    "c3, a9a9, false",
-    "e0, 80, false",
-    "f09f 98, 61, false"
-  })
-  void refusesAPlainAppendThatDoesNotContinueTheText(String storedHex, String hex, boolean close) {
-    replica.execute(
-        new Command.Create(STREAM, "text/plain", Expiry.NEVER, parseHex(storedHex), false));
-    Command append =
-        new Command.PlainAppend(STREAM, "text/plain", parseHex(hex), close, null, null);
-    StreamState reloaded = RowCodec.decodeStream(STREAM, RowCodec.encodeStream(replica.stream));
-
-    assertRefused(RecordValidator.validate(append, replica.stream), ErrorCode.INVALID_REQUEST);
-    assertRefused(RecordValidator.validate(append, reloaded), ErrorCode.INVALID_REQUEST);
-    assertThat(replica.execute(append)).as("a logged append").isInstanceOf(Response.Written.class);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, true", "2, true", "3, true", "5, true", "1, false", "3, false"})
-  void acceptsSplitCharactersAndTheirResends(int recordBytes, boolean hasProducer) {
-    replica.execute(
-        new Command.Create(STREAM, "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false));
-    byte[] text = "aé€😀😀€é".getBytes(UTF_8);
-    for (int from = 0; from < text.length; from += recordBytes) {
-      int to = Math.min(text.length, from + recordBytes);
-      RecordBatch records = RecordBatch.of(List.of(Arrays.copyOfRange(text, from, to)));
-      Command append =
-          new Command.PlainAppend(
-              STREAM,
-              "text/plain",
-              records,
-              to == text.length,
-              hasProducer ? null : "%02d".formatted(from),
-              hasProducer ? new PlainProducer("p", 0, from / recordBytes) : null);
-      assertThat(RecordValidator.validate(append, replica.stream)).isNull();
-      assertThat(replica.execute(append)).isInstanceOf(Response.Written.class);
-      assertThat(RecordValidator.validate(append, replica.stream)).as("the resend").isNull();
-    }
   }
 
   @Test
@@ -162,8 +105,35 @@ class TextValidatorTest {
 
       assertThat(validateCreate("text/plain", records, /* close= */ true) == null)
           .as("%s split at %d", HexFormat.of().formatHex(text), splitIndex)
-          .isEqualTo(Utf8.isWellFormed(text));
+          .isEqualTo(records.toList().stream().allMatch(TextValidatorTest::survivesDecoding));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"61e9", "a9", "e0", "f09f 9880", "ff"})
+  void onlyAStreamOfAnEarlierReleaseAcceptsPartialCharacters(String hex) {
+    Command create =
+        new Command.Create(STREAM, "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false);
+    Command append = new Command.PlainAppend(STREAM, "text/plain", parseHex(hex), true, null, null);
+    TestReplica upgraded = new TestReplica();
+    upgraded.shard.setPrecedesGenerations(true);
+    upgraded.execute(create);
+    replica.execute(create);
+
+    for (StreamState stream : List.of(replica.stream, reloadStream(replica))) {
+      assertRefused(RecordValidator.validate(append, stream), ErrorCode.INVALID_REQUEST);
+    }
+    for (StreamState stream : List.of(upgraded.stream, reloadStream(upgraded))) {
+      assertThat(RecordValidator.validate(append, stream)).isNull();
+    }
+  }
+
+  private static StreamState reloadStream(TestReplica source) {
+    return RowCodec.decodeStream(STREAM, RowCodec.encodeStream(source.stream));
+  }
+
+  private static boolean survivesDecoding(byte[] record) {
+    return Arrays.equals(new String(record, UTF_8).getBytes(UTF_8), record);
   }
 
   private Response validateCreate(String contentType, RecordBatch records, boolean close) {

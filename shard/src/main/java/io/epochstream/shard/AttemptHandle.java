@@ -61,23 +61,18 @@ public final class AttemptHandle {
    */
   boolean tryAppend(
       StreamStateMachine machine, Command.Append append, boolean isValidatedJson, long nowMs) {
-    boolean isStaged =
-        nowMs < deadlineMs
-            && (!requiresJson
-                || isValidatedJson
-                || RecordValidator.validateJson(append.records()) == null)
-            && (textValidator == null || textValidator.validateAppend(append, attempt) == null)
-            && machine.tryAppend(
-                getView(),
-                getAttempt(),
-                append.sequence(),
-                append.records().getRecordCount(),
-                append.records().getSizeBytes(),
-                nowMs);
-    if (isStaged && textValidator != null) {
-      machine.recordStagedText(getAttempt(), append.records());
-    }
-    return isStaged;
+    return nowMs < deadlineMs
+        && (!requiresJson
+            || isValidatedJson
+            || RecordValidator.validateJson(append.records()) == null)
+        && (textValidator == null || textValidator.validateRecords(append.records()) == null)
+        && machine.tryAppend(
+            getView(),
+            getAttempt(),
+            append.sequence(),
+            append.records().getRecordCount(),
+            append.records().getSizeBytes(),
+            nowMs);
   }
 
   Attempt getAttempt() {

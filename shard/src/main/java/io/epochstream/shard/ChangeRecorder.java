@@ -11,7 +11,6 @@ import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -87,9 +86,6 @@ final class ChangeRecorder implements StreamEffects {
         "attempt %s differs from the leader's: it refused the logged sequence %s",
         append.attemptNumber,
         append.sequence);
-    if (active.streamState.getContentKind() == ContentKind.TEXT) {
-      machine.recordStagedText(attempt, append.records.unpack());
-    }
     active.addRecords(append.records);
     if (append.callback != null) {
       append.response = new Response.Appended(attempt.getRecordCount());
