@@ -324,9 +324,10 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <!-- One test JVM per eight cores, and at least one. -->
           <forkCount>0.125C</forkCount>
+          <!-- jqwik gets no database of earlier failures, because the forks would race on its file. -->
           <properties>
             <configurationParameters>
-              jqwik.database = target/jqwik-database
+              jqwik.database =
               jqwik.reporting.onlyfailures = true
               junit.jupiter.execution.timeout.default = 5 m
             </configurationParameters>

@@ -50,7 +50,7 @@ async function startAllReaders(stream) {
   return { provisional, assertText };
 }
 
-test("text that is appended byte by byte and read byte by byte is intact in every read mode", async () => {
+test("text that is appended by code point and read byte by byte is intact in every read mode", async () => {
   const sendRequest = async (method, body, headers) => {
     const response = await fetch(`${writerUrl}/v1/stream/text/bytes`, {
       method,
@@ -61,9 +61,10 @@ test("text that is appended byte by byte and read byte by byte is intact in ever
   };
   await sendRequest("PUT");
   const { assertText } = await startAllReaders("text/bytes");
-  for (const byte of Buffer.from(TEXT)) {
-    await sendRequest("POST", Buffer.of(byte));
+  for (const character of TEXT) {
+    await sendRequest("POST", character);
   }
+  await expect(sendRequest("POST", Buffer.from("答").subarray(0, 1))).rejects.toThrow("inside a character");
   await sendRequest("POST", undefined, { "Stream-Closed": "true" });
   await assertText();
 });
