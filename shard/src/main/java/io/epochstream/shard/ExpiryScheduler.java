@@ -18,6 +18,9 @@ import java.util.function.BiConsumer;
 final class ExpiryScheduler {
   static final long UNOBSERVED_EXPIRY_DELAY_MS = 60_000;
 
+  /** A longer interval between two ticks is a pause, in which no tail could renew its lease. */
+  private static final long MAX_TICK_INTERVAL_MS = Command.RenewTtl.MAX_LEASE_MS / 2;
+
   /** The context of the leader's own visit to a stream, for which no client waits. */
   static final RequestContext BACKGROUND = nowNanos -> 0;
 
@@ -30,6 +33,8 @@ final class ExpiryScheduler {
   /** The tails that an outage kept from their leader have until this shard time to return. */
   private long earliestUnobservedExpiryMs;
 
+  private long lastTickMs;
+
   /** {@code maintainer} visits a stream with {@link #BACKGROUND}, and calls back afterwards. */
   ExpiryScheduler(
       AppliedState state, BlockingExecutor readExecutor, BiConsumer<String, Runnable> maintainer) {
@@ -40,13 +45,23 @@ final class ExpiryScheduler {
   }
 
   void start() {
-    earliestUnobservedExpiryMs = state.clock.getTimeMs() + Command.RenewTtl.MAX_LEASE_MS;
+    lastTickMs = state.clock.getTimeMs();
+    earliestUnobservedExpiryMs = lastTickMs + Command.RenewTtl.MAX_LEASE_MS;
   }
 
   void runTick() {
+    detectPause();
+    lastTickMs = state.clock.getTimeMs();
     dueScanner.runTick();
     if (state.clock.getTimeMs() >= earliestUnobservedExpiryMs) {
       overdueScanner.runTick();
+    }
+  }
+
+  /** A leader keeps its term through a pause if a majority was paused with it. */
+  private void detectPause() {
+    if (state.clock.getTimeMs() - lastTickMs > MAX_TICK_INTERVAL_MS) {
+      start();
     }
   }
 
@@ -64,6 +79,7 @@ final class ExpiryScheduler {
       long ageNanos = context.getAgeNanos(state.context.loop.nanoTime());
       return stream.getTtlDeadlineMs() <= nowMs - TimeUnit.NANOSECONDS.toMillis(ageNanos);
     }
+    detectPause();
     // Resolvers wait for the end of each other's leases, and an early end only repeats work.
     if (stream.getName().startsWith(ReservedNames.PREFIX)
         || nowMs >= Math.max(deadlineMs + UNOBSERVED_EXPIRY_DELAY_MS, earliestUnobservedExpiryMs)) {
