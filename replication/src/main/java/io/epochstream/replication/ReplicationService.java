@@ -26,15 +26,13 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs all Raft groups of one node over one write-ahead log and one connection per peer. It is
  * constructed on the shard loop, and all calls and callbacks are on that loop.
  */
 public final class ReplicationService {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplicationService.class);
+
   private static final int TICKS_PER_MAINTENANCE = 10;
 
   /** What a forced recovery of release 0.3.0 added to a term. */

@@ -13,15 +13,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Decides from the answers of all reachable members which groups cannot continue. */
 final class ClusterSurvey {
   final ClusterMap map;
-  final SortedMap<Integer, NodeSurvey> nodes;
+  final NavigableMap<Integer, NodeSurvey> nodes;
 
   private final ListMultimap<Integer, HostedReplica> replicasByGroupId =
       MultimapBuilder.treeKeys().arrayListValues().build();
@@ -36,7 +36,7 @@ final class ClusterSurvey {
    */
   record FailedRange(int shardId, long startHash, long endHash) {}
 
-  ClusterSurvey(ClusterMap map, SortedMap<Integer, NodeSurvey> nodes) {
+  ClusterSurvey(ClusterMap map, NavigableMap<Integer, NodeSurvey> nodes) {
     this.map = map;
     this.nodes = nodes;
 

@@ -21,8 +21,8 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -396,7 +396,7 @@ public final class RebuildRound {
         nodes,
         node -> new ControlMessage.SurveyNode(node.id(), checksum, tasks.apply(node.id())),
         replies -> {
-          SortedMap<Integer, NodeSurvey> surveys = new TreeMap<>();
+          NavigableMap<Integer, NodeSurvey> surveys = new TreeMap<>();
           replies.forEach(
               (nodeId, reply) -> {
                 if (reply instanceof ControlMessage.Surveyed surveyed) {

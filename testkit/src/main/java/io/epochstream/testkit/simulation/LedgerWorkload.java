@@ -18,7 +18,7 @@ import io.epochstream.protocol.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ final class LedgerWorkload {
   private final ClusterChannel channel;
 
   /** The acknowledged records of each stream whose creation was acknowledged, by offset. */
-  private final SortedMap<String, SortedMap<Long, String>> ledgers = new TreeMap<>();
+  private final NavigableMap<String, NavigableMap<Long, String>> ledgers = new TreeMap<>();
 
   private int streamCount;
   private int recordCount;
@@ -56,7 +56,7 @@ final class LedgerWorkload {
   }
 
   /** Returns the number of records through the last acknowledged one, by stream. */
-  SortedMap<String, Long> getAcknowledgedCounts() {
+  NavigableMap<String, Long> getAcknowledgedCounts() {
     return new TreeMap<>(
         Maps.transformValues(ledgers, ledger -> ledger.isEmpty() ? 0 : ledger.lastKey() + 1));
   }

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -67,7 +67,7 @@ final class RebuildSimulation {
         "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     LedgerWorkload ledger = new LedgerWorkload(cluster);
     cluster.runFor(Duration.ofMillis(500));
-    SortedMap<String, Long> earlyCounts = ledger.getAcknowledgedCounts();
+    NavigableMap<String, Long> earlyCounts = ledger.getAcknowledgedCounts();
     cluster.runFor(Duration.ofSeconds(1));
     FaultScheduler faults = new FaultScheduler(cluster, null, FAULT_KINDS);
     faults.scheduleFaults();
