@@ -1,6 +1,6 @@
 import { spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { existsSync } from "node:fs";
+import { statSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -36,25 +36,32 @@ export async function restartGracefully(cluster, node) {
   await waitUntil(isReady, `${node.httpUrl} is ready`);
 }
 
-/** Runs `epochstream dev` on free ports and a temporary directory. `nodes` is that of cluster.json. */
+/**
+ * Runs `epochstream dev` on free ports. `nodes` is that of cluster.json. Without `directory`, the data is in a
+ * temporary one, which `stop` removes.
+ */
 export async function startLocalCluster({
   nodeCount = 3,
   serverOptions = [],
   launcherPath = LAUNCHER,
   stdio,
+  directory,
 } = {}) {
-  const dataDirectory = await mkdtemp(join(tmpdir(), "epochstream-npm-"));
+  const dataDirectory = directory ?? (await mkdtemp(join(tmpdir(), "epochstream-npm-")));
   const clusterFile = join(dataDirectory, "cluster.json");
+  const previousWriteMs = statSync(clusterFile, { throwIfNoEntry: false })?.mtimeMs;
   const options = ["--nodes", String(nodeCount), "--port", "0", "--data-dir", dataDirectory];
   const launcher = startProcess(launcherPath, ["dev", ...options, "--", ...serverOptions], stdio);
   const processes = [launcher];
   const stop = async () => {
     await Promise.all(processes.map((child) => child.stop()));
-    await rm(dataDirectory, { recursive: true, force: true });
+    if (directory === undefined) {
+      await rm(dataDirectory, { recursive: true, force: true });
+    }
   };
 
   const deadlineMs = Date.now() + START_TIMEOUT_MS;
-  while (!existsSync(clusterFile)) {
+  while ([undefined, previousWriteMs].includes(statSync(clusterFile, { throwIfNoEntry: false })?.mtimeMs)) {
     if (launcher.exitCode !== null || Date.now() > deadlineMs) {
       await stop();
       throw new Error(`epochstream dev did not write ${clusterFile} (exit code ${launcher.exitCode})`);

@@ -12,15 +12,17 @@ export class ProgramRun {
   violations = [];
   counts = { resets: 0, deletedHistories: 0, deletedStreams: 0, streams: 0, attempts: 0 };
   #system;
+  #upgrade;
   #workflowId;
   #histories;
   #handle;
   #reads = [];
   #readers = new AbortController();
 
-  /** `system` is the result of `startSystem`. */
-  constructor(system, workflowId) {
+  /** With `upgrade`, the program starts under a release, and the driver's actions follow the upgrade. */
+  constructor(system, workflowId, upgrade) {
     this.#system = system;
+    this.#upgrade = upgrade;
     this.#workflowId = workflowId;
     this.#histories = new HistoryCache(system.temporalClient);
     this.#handle = system.temporalClient.workflow.getHandle(workflowId);
@@ -51,7 +53,9 @@ export class ProgramRun {
   }
 
   async #runExecution(execution, previous) {
-    const { temporalClient, getStreamName, streamPrefix } = this.#system;
+    const { temporalClient, streamPrefix } = this.#system;
+    const getStreamName = (run) => this.#system.getStreamName(run);
+    await setTimeout(execution.startDelayMs);
     const workflowId = this.#workflowId;
     const { taskQueue, steps, maximumAttempts } = execution;
     const { firstExecutionRunId } = await temporalClient.workflow.start("runSteps", {
@@ -62,7 +66,8 @@ export class ProgramRun {
       retry: maximumAttempts > 1 ? { initialInterval: 50, maximumAttempts } : undefined,
     });
     const firstRun = { workflowId, runId: firstExecutionRunId };
-    const liveRead = this.#readStream(await getStreamName(firstRun), "provisional");
+    const lookup = getStreamName(firstRun).then((name) => this.#readStream(name, "provisional"));
+    const liveRead = await lookup.finally(() => this.#upgrade?.waitForUpgrade());
     if (previous?.deletesStream) {
       await this.#deleteStream(previous);
     }

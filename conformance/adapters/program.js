@@ -5,6 +5,8 @@ export const ACTIVITY_TIMEOUT_MS = 3_000;
 const MAX_DEPTH = 2;
 /** Lets an abandoned child write after Temporal has deleted its root's history. */
 const ABANDONED_CHILD_DELAY_MS = 6_000;
+/** Spreads the upgrade over all stages of the programs. */
+const MAX_UPGRADE_START_DELAY_MS = 6_000;
 
 /** The faults of an activity's first completion, with their weights. A signal also hits the other programs. */
 const FAULT_WEIGHTS = {
@@ -50,9 +52,11 @@ class Random {
 /**
  * Returns the executions that use one workflow id in turn, and the completion faults by step id.
  *
+ * With `isUpgrade` it omits what a release handles differently: reused ids, retries and children that outlive their root.
+ *
  * @param {{taskQueue: string, optionalOperations: string[]}[]} languages
  */
-export function generateProgram(seed, languages) {
+export function generateProgram(seed, languages, isUpgrade) {
   const random = new Random(seed);
   const faults = new Map();
   const drawLanguage = () => languages[random.drawInteger(0, languages.length - 1)];
@@ -74,8 +78,8 @@ export function generateProgram(seed, languages) {
 
   function drawChild(depth) {
     const language = drawLanguage();
-    const isAbandoned = random.drawFraction() < 0.2;
-    const hasRetries = random.drawFraction() < 0.15;
+    const isAbandoned = random.drawFraction() < 0.2 && !isUpgrade;
+    const hasRetries = random.drawFraction() < 0.15 && !isUpgrade;
     const steps = drawRun(language, depth + 1, hasRetries, random.drawInteger(1, 3));
     if (isAbandoned && random.drawFraction() < 0.5) {
       steps.unshift({ operation: "sleep", durationMs: ABANDONED_CHILD_DELAY_MS });
@@ -137,7 +141,7 @@ export function generateProgram(seed, languages) {
 
   function drawExecution() {
     const language = drawLanguage();
-    const hasRetries = random.drawFraction() < 0.5;
+    const hasRetries = random.drawFraction() < 0.5 && !isUpgrade;
     const actions = random.drawFraction() < 0.35 ? [] : random.drawArray(1, 3, drawAction);
     return {
       taskQueue: language.taskQueue,
@@ -146,9 +150,10 @@ export function generateProgram(seed, languages) {
       actions,
       deletesHistories: actions.length === 0 && random.drawFraction() < 0.7,
       deletesStream: random.drawFraction() < 0.4,
+      startDelayMs: isUpgrade ? random.drawInteger(0, MAX_UPGRADE_START_DELAY_MS) : 0,
     };
   }
 
-  const executionCount = random.drawFraction() < 0.25 ? 2 : 1;
+  const executionCount = random.drawFraction() < 0.25 && !isUpgrade ? 2 : 1;
   return { executions: Array.from({ length: executionCount }, drawExecution), faults };
 }

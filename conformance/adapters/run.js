@@ -5,8 +5,9 @@ import { join, resolve } from "node:path";
 import { parseArgs } from "node:util";
 import { ProgramRun } from "./program-run.js";
 import { generateProgram } from "./program.js";
-import { startSystem } from "./system.js";
+import { System } from "./system.js";
 import { hasProductionServer } from "./temporal-server.js";
+import { Upgrade } from "./upgrade.js";
 import { WORKERS_DIRECTORY } from "./worker-process.js";
 
 const MAX_PRINTED_VIOLATIONS = 5;
@@ -20,6 +21,7 @@ function parseOptions() {
     concurrency: "12",
     server: hasProductionServer() || process.env.CI ? "production" : "development",
     product: join(import.meta.dirname, "../.."),
+    "upgrade-from": "",
   };
   const definitions = Object.entries(defaults).map(([name, value]) => [
     name,
@@ -50,20 +52,22 @@ function parseOptions() {
     concurrency: parseCount("concurrency"),
     server: checkChoice("server", values.server, ["development", "production"]),
     productDirectory: resolve(values.product),
+    releaseDirectory: values["upgrade-from"] ? resolve(values["upgrade-from"]) : undefined,
   };
 }
 
 /** Returns the number of programs with each kind of violation, and the totals of the runs' counts. */
-async function runPrograms(system, { firstSeed, programCount, concurrency }, directory) {
+async function runPrograms(system, { firstSeed, programCount, concurrency, releaseDirectory }, directory) {
+  const upgrade = releaseDirectory && new Upgrade(system, programCount);
   const totals = { exact: 0 };
   const addCount = (name, count = 1) => (totals[name] = (totals[name] ?? 0) + count);
   let nextSeed = firstSeed;
   async function runRemainingPrograms() {
     while (nextSeed < firstSeed + programCount) {
       const seed = nextSeed++;
-      const program = generateProgram(seed, system.languages);
+      const program = generateProgram(seed, system.languages, !!upgrade);
       program.faults.forEach((fault, stepId) => system.pendingFaults.set(stepId, fault));
-      const run = new ProgramRun(system, `seed-${seed}.`);
+      const run = new ProgramRun(system, `seed-${seed}.`, upgrade);
       await run.runProgram(program);
       Object.entries(run.counts).forEach(([name, count]) => addCount(name, count));
       const kinds = run.violations.map(({ kind, subject }) => (subject ? `${subject}: ${kind}` : kind));
@@ -76,7 +80,7 @@ async function runPrograms(system, { firstSeed, programCount, concurrency }, dir
       }
     }
   }
-  await Promise.all(Array.from({ length: concurrency }, runRemainingPrograms));
+  await Promise.all(Array.from({ length: upgrade ? programCount : concurrency }, runRemainingPrograms));
   return totals;
 }
 
@@ -85,12 +89,9 @@ if (!hasProductionServer()) {
   console.error("SKIPPED: the production Temporal server; run conformance/adapters/install-temporal-server");
 }
 const directory = mkdtempSync(join(tmpdir(), "epochstream-adapters-"));
-const resources = [];
-const addResource = (resource) => (resources.push(resource), resource);
+const system = new System(options, directory);
 async function stopAndExit(exitCode) {
-  while (resources.length > 0) {
-    await resources.pop().stop();
-  }
+  await system.stopSystem();
   if (exitCode === 0) {
     rmSync(directory, { recursive: true });
   } else {
@@ -101,7 +102,7 @@ async function stopAndExit(exitCode) {
 ["SIGINT", "SIGTERM"].forEach((signal) => process.once(signal, () => stopAndExit(1)));
 
 try {
-  const system = await startSystem(options, directory, addResource);
+  await system.startSystem();
   const totals = await runPrograms(system, options, directory);
   const crashes = system.listCrashes();
   console.log({ ...options, ...totals, faults: system.faultCounts, crashes });

@@ -22,19 +22,21 @@ export class WorkerProcess {
   #isStopped = false;
   /** Set if the process exits by itself. */
   crash;
+  optionalOperations;
+
+  constructor(language, logDescriptor) {
+    this.#language = language;
+    this.#logDescriptor = logDescriptor;
+  }
 
   /** `takeFault(stepId)` returns the fault of that step's completion. */
-  static async start(language, config, logDescriptor, takeFault) {
-    const worker = new WorkerProcess();
-    worker.#proxy = await startCompletionProxy(config.temporalAddress, (request, sendRequest) =>
-      worker.#injectFault(takeFault(parsePayload(request.result.payloads[0]).stepId), sendRequest),
+  async startWorker(config, takeFault) {
+    this.#proxy = await startCompletionProxy(config.temporalAddress, (request, sendRequest) =>
+      this.#injectFault(takeFault(parsePayload(request.result.payloads[0]).stepId), sendRequest),
     );
-    worker.#language = language;
-    worker.#config = { ...config, temporalAddress: worker.#proxy.address };
-    worker.#logDescriptor = logDescriptor;
-    worker.#spawnProcess();
-    worker.optionalOperations = (await worker.#readReply()).optionalOperations;
-    return worker;
+    this.#config = { ...config, temporalAddress: this.#proxy.address };
+    this.#spawnProcess();
+    this.optionalOperations = (await this.#readReply()).optionalOperations;
   }
 
   /** Only a worker without faults may be asked. */
@@ -47,10 +49,10 @@ export class WorkerProcess {
     return stream;
   }
 
-  async stop() {
+  async stopWorker() {
     this.#isStopped = true;
-    this.#proxy.stop();
-    if (this.#child.kill("SIGKILL")) {
+    this.#proxy?.stop();
+    if (this.#child?.kill("SIGKILL")) {
       await once(this.#child, "exit");
     }
   }

@@ -11,7 +11,7 @@ or if `streamNamer` throws for that id. Release 0.2.0 has both cases. In 0.1.0 s
 
 **Cost.** One more call of `streamNamer` per lookup.
 
-**Open.** The token case remains, in Java and TypeScript. Ignoring `FORBIDDEN` was rejected by reading the code: a worker with a wider token can claim the child's stream
-while the root's is closed. If the root then gets an open stream again, after a delete, the child's output would split. The token must cover the names of children.
+**The token case** remained at first, in Java and TypeScript. Ignoring `FORBIDDEN` was rejected by reading the code: a worker with a wider token can claim the child's stream
+while the root's is closed. If the root then gets an open stream again, after a delete, the child's output would split. Stream generations fixed it: a child that shares its root's stream never names its own id.
 
-**Test.** `ChildLookupTest`, for `streamNamer`.
+**Test.** `ChildLookupTest`, for `streamNamer`, and `temporal-children.test.js` for the token.

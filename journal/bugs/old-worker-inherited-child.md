@@ -1,6 +1,6 @@
 # A worker of 0.2.0 does not write to an inherited child's stream
 
-An independent model-run test of the Temporal plugins found this in both. It is open, and a regression from [child-of-reset-run](child-of-reset-run.md) during an upgrade.
+An independent model-run test of the Temporal plugins found this in both. It was a regression from [child-of-reset-run](child-of-reset-run.md) during an upgrade.
 
 **Symptom.** An upgraded process looks up a running child that a reset run inherited, and gets the reset run's stream. The child's worker has release 0.2.0,
 and writes to the child's own. Lookups after that write return the child's stream.
@@ -12,3 +12,6 @@ claim of the child's own stream, and with that, each lookup would take the child
 Upgrade workers before other processes that call `getStreamName`.
 
 **Test.** `temporal-ownership.test.js` expects the failure. Its worker uses `separateChildStreams` to make the claim that release 0.2.0 makes.
+
+**Fixed** by stream generations: a child's stream is decided at its start, and a lookup computes it from the same header. Workers of earlier releases
+stop before the upgrade, so no two rules run together. `temporal-children.test.js` checks inherited children, and `temporal-upgrade.test.js` running workflows.

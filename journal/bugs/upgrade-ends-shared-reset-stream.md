@@ -1,6 +1,6 @@
 # An upgrade ends the stream that a reset run shared under release 0.2.0
 
-An independent model-run test of the Temporal plugins found this with Java workers. It is partly fixed in both.
+An independent model-run test of the Temporal plugins found this with Java workers.
 
 **Symptom.** Under release 0.2.0, a root is terminated and reset before its stream closes. The reset run is looked up or its child writes, but it does not write itself. After the
 upgrade, that stream ends with `terminated`, and the run gets a new one without the child's record.
@@ -23,3 +23,6 @@ so the cluster and Temporal look as they do when a [delayed close](close-and-res
 
 **Tests.** `StreamOwnershipTest.resetRunKeepsAStreamThatItsChildSharedBeforeAnUpgrade` and the test after it. `temporal-ownership.test.js` tests the child, and expects the
 failure after a lookup.
+
+**Fixed** by stream generations. No lookup closes a stream. The resolver gives a reset run the surviving records of the released stream, so none is lost.
+`temporal-upgrade.test.js` resets a running and a terminated workflow of a release.

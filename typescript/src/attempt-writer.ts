@@ -188,7 +188,8 @@ export class AttemptWriter<T = unknown> {
   /** Withdraws the records. Call it only if the attempt certainly did not complete. */
   async abort(): Promise<void> {
     this.#state = "sealed";
-    await this.#sendOperation("abort", { startedAtMs: this.#options.startedAtMs });
+    const { startedAtMs, contentType } = this.#options;
+    await this.#sendOperation("abort", { startedAtMs, contentType });
   }
 
   #scheduleBatch() {

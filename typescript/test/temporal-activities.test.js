@@ -1,10 +1,10 @@
 import { EventEmitter } from "node:events";
 import { activityInfo, CompleteAsyncError, heartbeat, sleep } from "@temporalio/activity";
+import { ExternalStorage } from "@temporalio/common";
+import { NativeConnection } from "@temporalio/worker";
 import { test } from "vitest";
+import { startCompletionProxy } from "../../conformance/adapters/completion-proxy.js";
 import { getWriter, write } from "../dist/temporal/index.js";
-import { decodeHeader, encodeHeader } from "../src/temporal/header.js";
-import { HistoryReader } from "../src/temporal/history-reader.js";
-import { PendingActivityReader } from "../src/temporal/pending-activity-reader.js";
 import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
 import { bundleWorkflows, WORKFLOWS_PATH } from "./support/temporal-server.js";
 
@@ -29,11 +29,9 @@ test.concurrent.for([
   await reader.waitForCommit("before");
   latch.release();
   await reader.expectTranscript("before", ...retryRecords, "after", "end:completed");
-  expect(reader.log.filter((entry) => entry !== "commit" && entry !== "before").slice(0, 3)).toEqual([
-    "attempt 1",
-    "withdraw",
-    retryRecords[0] ?? "after",
-  ]);
+  expect(
+    reader.log.filter((entry) => !["generation", "commit", "before"].includes(entry)).slice(0, 3),
+  ).toEqual(["attempt 1", "withdraw", retryRecords[0] ?? "after"]);
 });
 
 test.concurrent("writes that are not awaited keep their order and their values", async (context) => {
@@ -106,27 +104,64 @@ test.concurrent("each activity of a wide fan-out commits once, before their succ
   expect(transcript.sort()).toEqual(names.sort());
 });
 
-test.concurrent(
-  "a completion that Temporal buffers commits only after the workflow task",
-  async (context) => {
-    const { expect, scripts, startWorkflow, createLatch, listAttemptStates } = await createFixture(context);
-    const [localStarted, localLatch] = [createLatch(), createLatch()];
-    scripts.model = () => localStarted.then(() => write("buffered"));
-    scripts.local = () => {
-      localStarted.release();
-      return localLatch;
-    };
-    const steps = [["parallel", ["model"], ["first", ["localActivity", "local"]]], "last"];
-    const { handle, reader } = await startWorkflow(steps, { workflowTaskTimeout: "2m" });
-    await reader.waitForCommit("first");
-    await expect.poll(async () => (await handle.describe()).raw.pendingActivities).toEqual([]);
-    // Longer than the delay before the worker's first complete search of the history.
-    await new Promise((resolve) => setTimeout(resolve, 2_000));
-    expect(await listAttemptStates()).toEqual(["prepared"]);
-    localLatch.release();
-    await reader.expectTranscript("first", "buffered", "last", "end:completed");
-  },
-);
+test.concurrent("a completion that Temporal buffers commits during the workflow task", async (context) => {
+  const { scripts, startWorkflow, createLatch } = await createFixture(context, "unresolved");
+  const [localStarted, localLatch] = [createLatch(), createLatch()];
+  scripts.model = () => localStarted.then(() => write("buffered"));
+  scripts.local = () => {
+    localStarted.release();
+    return localLatch;
+  };
+  const steps = [["parallel", ["model"], ["first", ["localActivity", "local"]]], "last"];
+  const { reader } = await startWorkflow(steps, { workflowTaskTimeout: "2m" });
+  await reader.waitForCommit("buffered");
+  localLatch.release();
+  await reader.expectTranscript("first", "buffered", "last", "end:completed");
+});
+
+test.concurrent("the plugin calls Temporal once per execution, apart from completions", async (context) => {
+  const { expect, server, testId, startWorkflow } = await createFixture(context, "unresolved");
+  const proxy = await startCompletionProxy(server.address);
+  const connection = await NativeConnection.connect({ address: proxy.address });
+  const stopWorker = await server.startWorker({
+    connection,
+    namespace: "unresolved",
+    taskQueue: testId,
+    workflowsPath: WORKFLOWS_PATH,
+    activities: { runScript: write },
+    plugins: [plugin],
+  });
+  context.onTestFinished(() =>
+    stopWorker()
+      .then(() => connection.close())
+      .finally(proxy.stop),
+  );
+  const names = Array.from({ length: 10 }, (_, index) => `activity ${index}`);
+  const { DescribeNamespace: sdkDescribeCount } = proxy.callCounts;
+
+  const { reader } = await startWorkflow([...names, ["child", names], ["continueAsNew", names]], {
+    taskQueue: testId,
+  });
+
+  await reader.expectTranscript(...names, ...names, ...names, "end:completed");
+  const reads = Object.entries(proxy.callCounts).filter(([method]) =>
+    /^(Describe|GetWorkflow|List)/.test(method),
+  );
+  expect(Object.fromEntries(reads)).toEqual({
+    DescribeNamespace: expect.any(Number),
+    GetWorkflowExecutionHistory: 1,
+  });
+  expect(proxy.callCounts.DescribeNamespace - (sdkDescribeCount ?? 0)).toBeLessThanOrEqual(2);
+  expect(proxy.callCounts.RespondActivityTaskCompleted).toBe(3 * names.length);
+});
+
+test.concurrent("a result above 64 KiB commits through the resolver", async (context) => {
+  const { expect, scripts, startWorkflow } = await createFixture(context);
+  scripts.model = () => write("record").then(() => "x".repeat(100_000));
+  const { handle, reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript("record", "end:completed");
+  expect(await handle.result()).toHaveLength(100_000);
+});
 
 test.concurrent("a canceled activity that returns keeps its partial answer", async (context) => {
   const { scripts, startWorkflow } = await createFixture(context);
@@ -189,20 +224,19 @@ test.concurrent.for([
   await reader.expectTranscript("end:failed");
 });
 
-test.concurrent("a refused write fails the activity even if its rejection is ignored", async (context) => {
-  const { expect, testId, scripts, startWorkflow } = await createFixture(context);
-  scripts.model = () => void write("refused");
-  const { handle, reader } = await startWorkflow([
-    "start",
-    ["waitForSignal"],
-    ["activity", "model", SINGLE_ATTEMPT],
-  ]);
-  await reader.waitForCommit("start");
-  const { admin } = plugin.client;
-  await admin.closeStream(await admin.describeStream(STREAM_PREFIX + testId), "closed");
-  await handle.signal("resume");
-  expect(await getRootFailure(handle)).toContain("STREAM_CLOSED");
-});
+test.concurrent(
+  "a closed stream fails the activity without retries, even if the rejection is ignored",
+  async (context) => {
+    const { expect, testId, scripts, startWorkflow } = await createFixture(context);
+    scripts.model = () => void write("refused");
+    const { handle, reader } = await startWorkflow(["start", ["waitForSignal"], "model"]);
+    await reader.waitForCommit("start");
+    const { admin } = plugin.client;
+    await admin.closeStream(await admin.describeStream(STREAM_PREFIX + testId), "closed");
+    await handle.signal("resume");
+    expect(await getRootFailure(handle)).toContain("STREAM_CLOSED");
+  },
+);
 
 test.concurrent("a completion by id from outside withdraws the attempt", async (context) => {
   const { testId, temporalClient, scripts, startWorkflow, createLatch } = await createFixture(context);
@@ -223,7 +257,7 @@ test.concurrent("a completion by id from outside withdraws the attempt", async (
   await reader.expectTranscript("first", "end:completed");
 });
 
-test.concurrent("the stamp is outside a codec's envelope, and the codec never sees it", async (context) => {
+test.concurrent("the result passes through the worker's codec", async (context) => {
   const { expect, server, testId, scripts, startWorker, followExecution } = await createFixture(context);
   const envelopes = [];
   const codec = {
@@ -258,8 +292,8 @@ test.concurrent(
     scripts.pending = async (attempt) => {
       await write(`attempt ${attempt}`);
       await latch;
-      // The first attempt fails after its prepare, so only the history can decide it.
-      return attempt === 1 ? 1n : undefined;
+      // The first attempt's result cannot be encoded. Only the history can decide the second's large one.
+      return attempt === 1 ? 1n : "x".repeat(100_000);
     };
     const { reader } = await startWorkflow([["activity", "pending", { taskQueue: "shared" }], "after"], {
       taskQueue: testId,
@@ -300,31 +334,53 @@ test.concurrent("a write from workflow code fails the workflow task", async (con
 test("unsupported uses are refused with their remedy", ({ expect }) => {
   expect(() => write("record")).toThrow("must be called in an activity");
   expect(() => plugin.configureWorker({ codecHeaders: true })).toThrow("codecHeaders hides");
-  expect(() => plugin.configureWorker({ dataConverter: { externalStorage: {} } })).toThrow("payload codec");
+  const dataConverter = { externalStorage: { payloadSizeThreshold: 0 } };
+  expect(() => plugin.configureWorker({ dataConverter })).toThrow("raise it to 16384");
 });
 
-test("a worker does not start if a later plugin hides the stamp", async ({ expect }) => {
-  for (const change of [{ identity: "other" }, { dataConverter: { payloadCodecs: [{}] } }]) {
-    const worker = { options: { ...plugin.configureWorker({}), ...change } };
-    await expect(plugin.runWorker(worker, async () => {})).rejects.toThrow("put EpochStreamPlugin last");
-  }
+test.concurrent("a result in external storage commits", async (context) => {
+  const { expect, server, testId, scripts, startWorker, followExecution } = await createFixture(context);
+  const storedPayloads = [];
+  const driver = {
+    name: "memory",
+    type: "memory",
+    store: async (_, payloads) =>
+      payloads.map((payload) => ({ claimData: { index: `${storedPayloads.push(payload) - 1}` } })),
+    retrieve: async (_, claims) => claims.map(({ claimData }) => storedPayloads[claimData.index]),
+  };
+  const dataConverter = { externalStorage: new ExternalStorage({ drivers: [driver] }) };
+  await startWorker({ workflowsPath: WORKFLOWS_PATH, dataConverter });
+  scripts.model = () => write("record").then(() => "x".repeat(3 << 20));
+  const handle = await server
+    .createClient({ dataConverter })
+    .workflow.start("runSteps", { workflowId: testId, taskQueue: testId, args: [["model"]] });
+  expect(await handle.result()).toHaveLength(3 << 20);
+  await (await followExecution(handle)).expectTranscript("record", "end:completed");
 });
 
-test("the header has the specified text, and version 2 is still read", ({ expect }) => {
-  const position = { task: 7 * 2 ** 27, concurrentTasks: [2, 3, 6].map((number) => number * 2 ** 27) };
-  const header = encodeHeader(7, [2, 3, 6]);
-  expect(Buffer.from(header.data).toString()).toBe('"3:7:2-4,6-7"');
-  expect(decodeHeader(header)).toEqual(position);
-  const integers = [position.task, 2, 4, 6, 7].map((value) => value.toString(16).padStart(16, "0"));
-  expect(decodeHeader({ data: Buffer.from(`02${integers.join("")}`, "hex") })).toEqual(position);
-  expect(() => decodeHeader({ data: Buffer.from('"6:1:"') })).toThrow("expected version 2 to 5");
+test.concurrent("a later plugin's interceptor and identity take effect", async (context) => {
+  const { expect, testId, scripts, startWorker, startWorkflow } = await createFixture(context);
+  const wrapResult = () => ({ inbound: { execute: async (input, next) => `wrapped ${await next(input)}` } });
+  const configureWorker = (options) => ({
+    ...options,
+    identity: "later",
+    interceptors: { activity: [wrapResult] },
+  });
+  await startWorker({ plugins: [plugin, { name: "later", configureWorker }] });
+  scripts.model = () => write("record").then(() => "result");
+  const { handle, reader } = await startWorkflow([["activity", "model", { taskQueue: testId }]]);
+  await reader.expectTranscript("record", "end:completed");
+  expect(await handle.result()).toBe("wrapped result");
+  const completed = (await handle.fetchHistory()).events.find(
+    (event) => event.activityTaskCompletedEventAttributes,
+  );
+  expect(completed.activityTaskCompletedEventAttributes.identity).toMatch(/^later epochstream1:[\d-]+$/);
 });
 
 test.concurrent(
   "a run writes after more abandoned activities than the limit on concurrent tasks",
   async (context) => {
-    const { expect, scripts, startWorkflow, createLatch, temporalClient, testId } =
-      await createFixture(context);
+    const { expect, scripts, startWorkflow, createLatch } = await createFixture(context);
     const resumed = createLatch();
     scripts.pending = () => resumed.then(() => write("pending"));
     scripts.closed = () => {};
@@ -342,14 +398,8 @@ test.concurrent(
       await Promise.race([getRootFailure(handle), reader.waitForCommit("activity").then(() => "committed")]),
     ).toBe("committed");
 
-    const pendingActivities = new PendingActivityReader(
-      new HistoryReader(() => temporalClient.workflowService),
-    );
-    const run = { namespace: "default", workflowId: testId, runId: handle.firstExecutionRunId };
-    const tasks = Array.from({ length: 5000 }, (_, index) => (index + 1) * 2 ** 27);
-    await expect.poll(() => pendingActivities.removeClosedActivities(run, tasks)).toEqual([2 ** 27]);
     resumed.release();
-    await expect.poll(() => pendingActivities.removeClosedActivities(run, tasks)).toEqual([]);
+    await reader.waitForCommit("pending");
     await handle.signal("resume");
     await reader.expectTranscript("activity", "pending", "end:completed");
   },
@@ -362,10 +412,14 @@ test.concurrent("the header does not grow with abandoned activities", async (con
   scripts.canceled = () => write("canceled").then(() => finished);
   scripts.closed = () => {};
   scripts.last = () => finished;
+  const detachedResumed = createLatch();
+  scripts.detached = () => write("detached").then(() => detachedResumed);
   const { handle, reader } = await startWorkflow([
     ["abandonActivities", "pending", 1, true],
     ["cancelOnSignal", [["activity", "canceled", { cancellationType: "TRY_CANCEL" }]]],
+    ["abandonActivities", "closed", 127, false],
     ...Array.from({ length: 30 }, () => [["abandonActivities", "closed", 1, false], "closed"]).flat(),
+    ["abandonActivities", "detached", 1, true],
     "activity",
     "last",
   ]);
@@ -375,9 +429,11 @@ test.concurrent("the header does not grow with abandoned activities", async (con
   await reader.waitForRecord("withdraw");
   resumed.release();
   await reader.waitForCommit("pending");
+  detachedResumed.release();
+  await reader.waitForCommit("detached");
   finished.release();
 
-  await reader.expectTranscript("activity", "pending", "end:completed");
+  await reader.expectTranscript("activity", "pending", "detached", "end:completed");
   const byteCounts = (await handle.fetchHistory()).events.map(
     (event) => event.activityTaskScheduledEventAttributes?.header.fields.epochstream.data.length ?? 0,
   );

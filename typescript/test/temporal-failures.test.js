@@ -1,14 +1,10 @@
-// Kills and pauses real worker processes. The namespace `resolved` also has a real `epochstream resolver`.
+// Kills and pauses real worker processes, beside a real `epochstream resolver`.
 import { Context } from "@temporalio/activity";
 import { join } from "node:path";
 import { test } from "vitest";
 import { createUnavailableError } from "../dist/error.js";
 import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
-import { OutcomeDelivery } from "../dist/temporal/outcome-delivery.js";
-import { HistoryReader } from "../src/temporal/history-reader.js";
-import { getListedOutcome } from "../src/temporal/outcome-reader.js";
-import { stageRecords } from "./support/streams.js";
-import { createFixture, getRootFailure, plugin, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
+import { createFixture, getRootFailure, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
 /** Long enough for a loaded worker to reach its fault, since the retry waits for this timeout. */
 const FAULTY_ACTIVITY_TIMEOUT = "8s";
@@ -40,16 +36,32 @@ test.concurrent.for([
 });
 
 test.concurrent(
-  "the successor commits an activity whose worker is killed after completion",
+  "an activity whose worker is killed after completion precedes the next run",
   async (context) => {
     const fixture = await createFixture(context);
     const { handle, reader } = await startOnFaultyWorker(fixture, "kill after completion", [
       ["waitForSignal"],
       ["continueAsNew", ["successor"]],
     ]);
-    fixture.expect(await fixture.listAttemptStates()).toEqual(["prepared"]);
     await handle.signal("resume");
     await reader.expectTranscript("faulty", "successor", "end:completed");
+  },
+);
+
+test.concurrent(
+  "without a resolver, the successor of a lost commit fails with an error that names it",
+  async (context) => {
+    const fixture = await createFixture(context, "unresolved");
+    const { expect, testId, startWorker } = fixture;
+    const taskQueue = `${testId} successor`;
+    await startWorker({
+      taskQueue,
+      plugins: [new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX, writeTimeoutMs: 3_000 })],
+    });
+    const successor = ["activity", "successor", { taskQueue, retry: { maximumAttempts: 1 } }];
+    const { handle, reader } = await startOnFaultyWorker(fixture, "kill after completion", [successor]);
+    expect(await getRootFailure(handle)).toMatch(/IN_DOUBT.*resolver/);
+    expect(reader.state.committed).toEqual([]);
   },
 );
 
@@ -79,7 +91,7 @@ test.concurrent("a paused worker adds nothing when it resumes", async (context) 
   await fixture.startWorker();
   await reader.waitForCommit("healthy");
   worker.kill("SIGCONT");
-  await worker.waitForMessage("failed");
+  await worker.waitForMessage("answered");
   await handle.cancel();
   await reader.expectTranscript("healthy", "end:canceled");
 });
@@ -112,14 +124,14 @@ test.concurrent("a zombie that writes beside its retry in one process is fenced"
 test.concurrent(
   "the resolver commits an activity whose worker is killed after completion",
   async (context) => {
-    const fixture = await createFixture(context, "resolved");
+    const fixture = await createFixture(context);
     const { reader } = await startOnFaultyWorker(fixture, "kill after completion", []);
     await reader.expectTranscript("faulty", "end:completed");
   },
 );
 
 test.concurrent("the resolver withdraws a killed worker's attempt after a silent retry", async (context) => {
-  const fixture = await createFixture(context, "resolved");
+  const fixture = await createFixture(context);
   fixture.scripts.healthy = () => {};
   const { reader } = await startOnFaultyWorker(fixture, "kill before completion", []);
   await fixture.startWorker();
@@ -127,7 +139,7 @@ test.concurrent("the resolver withdraws a killed worker's attempt after a silent
 });
 
 test.concurrent("termination withdraws the running activity and closes the stream", async (context) => {
-  const { scripts, startWorkflow, createLatch } = await createFixture(context, "resolved");
+  const { scripts, startWorkflow, createLatch } = await createFixture(context);
   const latch = createLatch();
   scripts.model = () => write("unfinished").then(() => latch);
   const { handle, reader } = await startWorkflow(["start", "model"]);
@@ -137,96 +149,9 @@ test.concurrent("termination withdraws the running activity and closes the strea
 });
 
 test.concurrent("an execution timeout closes an idle stream", async (context) => {
-  const { startWorkflow } = await createFixture(context, "resolved");
+  const { startWorkflow } = await createFixture(context);
   const { reader } = await startWorkflow(["start", ["waitForSignal"]], { workflowExecutionTimeout: "12s" });
   await reader.expectTranscript("start", "end:timed-out");
-});
-
-/**
- * Sends the requests of a Java worker of release 0.1.0 that dies before its commit: the header of version 2,
- * a `temporal1` reference, and a completion whose identity is the result of `getIdentity(writer)`.
- */
-async function completeWithoutCommit({ temporalClient, testId, startWorkflow }, getIdentity) {
-  const service = temporalClient.workflowService;
-  const { namespace } = temporalClient.options;
-  const pollTask = (method) =>
-    temporalClient.withDeadline(Date.now() + 60_000, () =>
-      service[method]({ namespace, taskQueue: { name: testId } }),
-    );
-  const scheduleActivity = async (number, name) => {
-    const { taskToken } = await pollTask("pollWorkflowTaskQueue");
-    const data = Buffer.from(`02${(number * 2 ** 27).toString(16).padStart(16, "0")}`, "hex");
-    const scheduleActivityTaskCommandAttributes = {
-      activityId: String(number),
-      activityType: { name: "runScript" },
-      input: {
-        payloads: [temporalClient.options.loadedDataConverter.payloadConverter.toPayload("successor")],
-      },
-      taskQueue: { name },
-      header: { fields: { epochstream: { metadata: { encoding: Buffer.from("binary/plain") }, data } } },
-      startToCloseTimeout: { seconds: 120 },
-    };
-    await service.respondWorkflowTaskCompleted({
-      namespace,
-      taskToken,
-      commands: [{ commandType: 1, scheduleActivityTaskCommandAttributes }],
-    });
-  };
-
-  const { handle, reader } = await startWorkflow([], { taskQueue: testId, workflowTaskTimeout: "2m" });
-  await scheduleActivity(1, testId);
-  const { taskToken } = await pollTask("pollActivityTaskQueue");
-  const epoch = [Number((await handle.fetchHistory()).events[0].taskId), 2 ** 27, Date.now() * 1000 + 1];
-  const reference = `temporal1/${namespace}/${handle.firstExecutionRunId}/${testId}`;
-  const writer = await stageRecords(plugin.client, STREAM_PREFIX + testId, epoch, ["released"], {
-    reference,
-  });
-  await writer.prepare();
-  await service.respondActivityTaskCompleted({
-    namespace,
-    taskToken,
-    identity: getIdentity(writer.id.writer),
-  });
-  return { handle, reader, attempt: { ...writer.id, reference }, scheduleActivity };
-}
-
-test.concurrent.for(["default", "resolved"])(
-  "an attempt in the formats of release 0.1.0 commits (namespace %s)",
-  async (namespace, context) => {
-    const fixture = await createFixture(context, namespace);
-    const { reader, scheduleActivity } = await completeWithoutCommit(
-      fixture,
-      (writer) => `1@host epochstream1:${writer}`,
-    );
-    if (namespace === "resolved") {
-      await reader.waitForCommit("released");
-    }
-    await scheduleActivity(2, "shared");
-    await fixture.expect.poll(() => reader.state.committed).toEqual(["released", "successor"]);
-  },
-);
-
-test.concurrent("neither language decides a completion whose result has lost its stamp", async (context) => {
-  const fixture = await createFixture(context, "resolved");
-  const { handle, reader, attempt } = await completeWithoutCommit(
-    fixture,
-    () => "1@host epochstream1:result",
-  );
-  await handle.terminate();
-  const history = new HistoryReader(() => fixture.temporalClient.workflowService);
-  fixture.expect(await getListedOutcome(history, attempt)).toBe("unknown");
-
-  // The resolver has asked about this attempt by the time it has committed two later ones in turn.
-  for (let index = 0; index < 2; index++) {
-    const later = await completeWithoutCommit(
-      await createFixture(context, "resolved"),
-      (writer) => ` epochstream1:${writer}`,
-    );
-    await later.reader.waitForCommit("released");
-  }
-  fixture.expect(await fixture.listAttemptStates()).toEqual(["prepared"]);
-  await plugin.client.admin.deliverOutcome(attempt, "completed");
-  await reader.expectTranscript("released", "end:terminated");
 });
 
 test.concurrent.for([
@@ -242,13 +167,14 @@ test.concurrent.for([
     if (failureConverterPath) {
       await startWorker({ dataConverter: { failureConverterPath } });
     }
-    const [retryStarted, withdrawn] = [createLatch(), createLatch()];
+    const [staged, retryStarted, withdrawn] = [createLatch(), createLatch(), createLatch()];
     scripts.model = async (attempt) => {
       if (attempt === 1) {
         throw new Error("injected failure");
       }
       if (attempt === 2) {
         await write("not completed");
+        await staged;
         return getResult(retryStarted);
       }
       retryStarted.release();
@@ -262,6 +188,7 @@ test.concurrent.for([
       ],
     ]);
     await reader.waitForRecord("not completed");
+    staged.release();
     await expect.poll(listAttemptStates, { timeout: 30_000 }).toEqual([]);
     withdrawn.release();
     await reader.expectTranscript("end:completed");
@@ -324,89 +251,29 @@ test.concurrent.for(["original", "extended"])(
   },
 );
 
-test.for([2, 33, 600])(
-  "a reset can still complete attempt 1 of an activity whose pending attempt is %i",
-  async (pendingAttempt, { expect }) => {
-    const events = [{ eventId: 5, activityTaskScheduledEventAttributes: { activityId: "1" } }];
-    const history = {
-      readEventsInReverse: () => events,
-      describeRun: () => ({ pendingActivities: [{ activityId: "1", attempt: pendingAttempt }] }),
+test.concurrent(
+  "an attempt that outlasts its timeout adds nothing while its retry waits",
+  async (context) => {
+    const { expect, scripts, startWorkflow, createLatch, listAttemptStates } = await createFixture(context);
+    const withdrawn = createLatch();
+    let writeResult;
+    scripts.model = async () => {
+      await write("before");
+      await withdrawn;
+      while (writeResult === undefined) {
+        await write("after").catch((error) => (writeResult = error.code));
+        await new Promise((resolve) => setTimeout(resolve, 10));
+      }
     };
-    const attempt = {
-      producer: "activity/run/5",
-      epoch: [1, 5, 7001],
-      writer: "writer",
-      reference: "temporal1/default/run/workflow",
-    };
-    expect(await getListedOutcome(history, attempt)).toBe("running");
+    const options = { startToCloseTimeout: "3s", retry: { initialInterval: "10m" } };
+    const { reader } = await startWorkflow([["activity", "model", options]]);
+    await reader.waitForRecord("withdraw");
+    withdrawn.release();
+    await expect.poll(() => writeResult).toBe("FENCED");
+    expect(await listAttemptStates()).toEqual([]);
+    expect(reader.log).not.toContain("after");
   },
 );
-
-test.concurrent("a write after the timeout is fenced although the worker's abort failed", async (context) => {
-  const { expect, scripts, startWorker, startWorkflow, createLatch, testId } = await createFixture(context);
-  const abortFailed = createLatch();
-  const workerPlugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX });
-  const workerAdmin = workerPlugin.client.admin;
-  workerAdmin.deliverOutcome = () => {
-    delete workerAdmin.deliverOutcome;
-    abortFailed.release();
-    return Promise.reject(new Error("injected outage that exceeds writeTimeoutMs"));
-  };
-  await startWorker({ plugins: [workerPlugin] });
-  let writeResult;
-  scripts.model = async () => {
-    await write("before");
-    await abortFailed;
-    writeResult = await write("after").then(
-      () => "accepted",
-      (error) => error.code,
-    );
-  };
-  await startWorkflow([
-    [
-      "activity",
-      "model",
-      { taskQueue: testId, startToCloseTimeout: "3s", retry: { initialInterval: "10m" } },
-    ],
-  ]);
-  await expect.poll(() => writeResult).toBeDefined();
-
-  expect(writeResult).toBe("FENCED");
-});
-
-test.concurrent("a worker applies a timeout while Temporal does not answer", async ({ expect }) => {
-  const outcomes = [];
-  const delivery = new OutcomeDelivery(
-    { deliverOutcome: async (attempt, outcome) => void outcomes.push(outcome) },
-    new HistoryReader(() => ({ describeWorkflowExecution: () => new Promise(() => {}) })),
-    undefined,
-    console,
-  );
-  const run = { namespace: "default", workflowId: "workflow", runId: "run" };
-
-  delivery.scheduleTimeout(run, { activityId: "1", attempt: 1, startToCloseTimeoutMs: 100 }, {}, () => {});
-
-  await expect.poll(() => outcomes).toEqual(["failed"]);
-});
-
-test.concurrent("a worker repeats the abort of a timed-out attempt after an outage", async ({ expect }) => {
-  const outcomes = [];
-  const deliverOutcome = async (attempt, outcome) => {
-    if (outcomes.push(outcome) === 1) {
-      throw createUnavailableError("injected outage that exceeds writeTimeoutMs");
-    }
-  };
-  const delivery = new OutcomeDelivery(
-    { deliverOutcome },
-    { readActivityTimeoutMs: async () => 0 },
-    undefined,
-    console,
-  );
-
-  delivery.scheduleTimeout({}, { startToCloseTimeoutMs: 100 }, {}, () => {});
-
-  await expect.poll(() => outcomes).toEqual(["failed", "failed"]);
-});
 
 test.concurrent("an attempt that fails during an outage is withdrawn by its timeout", async (context) => {
   const { expect, scripts, startWorker, startWorkflow, createLatch, listAttemptStates, testId } =

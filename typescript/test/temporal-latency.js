@@ -1,60 +1,66 @@
-// Measures the time from each activity's Completed event to its records at a committed reader, and the
-// plugin's calls to Temporal. It starts its own servers: npm run build && node test/temporal-latency.js
+// Measures the time from each activity's return to its records at a committed reader, and the plugin's calls
+// to Temporal. It starts its own servers: npm run build && node test/temporal-latency.js
 import assert from "node:assert/strict";
 import { setTimeout } from "node:timers/promises";
 import { EpochStreamPlugin, write } from "epochstream/temporal";
 import { startLocalCluster } from "../../conformance/local-cluster.js";
-import { toMilliseconds } from "../dist/temporal/history-reader.js";
 import { startTemporalServer, WORKFLOWS_PATH } from "./support/temporal-server.js";
 
 const RECORDS_PER_ACTIVITY = 10;
+const LOCAL_ACTIVITY_MS = 7_000;
 const WORKLOADS = [
   { name: "warm-up", workflowCount: 10, activityCount: 20, meanDurationMs: 100 },
+  { name: "one activity", workflowCount: 40, activityCount: 1, meanDurationMs: 800 },
   { name: "serial", workflowCount: 40, activityCount: 25, meanDurationMs: 800 },
-  { name: "long history", workflowCount: 1, activityCount: 200, meanDurationMs: 50, signalCount: 3000 },
   { name: "fan-out", workflowCount: 1, activityCount: 500, meanDurationMs: 2000, isParallel: true },
+  {
+    name: "beside a local activity",
+    workflowCount: 20,
+    activityCount: 1,
+    meanDurationMs: 1500,
+    hasLocalActivity: true,
+  },
 ];
 
+const returnTimesMs = new Map();
+
 async function runScript(name) {
+  if (name === "local") {
+    return setTimeout(LOCAL_ACTIVITY_MS);
+  } else if (name === "silent") {
+    return;
+  }
   const intervalMs = (Number(name.split("/")[1]) * (0.5 + Math.random())) / RECORDS_PER_ACTIVITY;
   for (let index = 0; index < RECORDS_PER_ACTIVITY; index++) {
     await write(name);
     await setTimeout(intervalMs);
   }
-  return name;
+  returnTimesMs.set(name, performance.now());
 }
 
-/** Returns the latency of each activity, after checking the stream against the history. */
-async function runWorkflow({ activityCount, meanDurationMs, signalCount = 0, isParallel }) {
-  const names = Array.from({ length: activityCount }, (_, index) => `${index}/${meanDurationMs}`);
+/** Returns the latency of each activity, after checking the stream's records. */
+async function runWorkflow({ activityCount, meanDurationMs, isParallel, hasLocalActivity }) {
+  const names = Array.from({ length: activityCount }, () => `${crypto.randomUUID()}/${meanDurationMs}`);
   const steps = isParallel ? [["parallel", ...names.map((name) => [name])]] : names;
   const workflowId = crypto.randomUUID();
-  const handle = await temporalClient.workflow.start("runSteps", {
+  await temporalClient.workflow.start("runSteps", {
     workflowId,
     taskQueue: "latency",
-    args: [[["waitForSignal"], ...steps]],
+    // The silent activity lets Temporal start the writing one before the local activity holds the workflow task.
+    args: [hasLocalActivity ? [["parallel", steps, ["silent", ["localActivity", "local"]]]] : steps],
   });
-  for (let index = 0; index < signalCount; index++) {
-    await handle.signal("padding");
-  }
-  await handle.signal("resume");
   const records = [];
-  const receiveTimes = new Map();
+  const receiveTimesMs = new Map();
   for await (const event of plugin.client.readEvents(workflowId)) {
     records.push(...(event.records ?? []));
-    receiveTimes.set(event.records?.[0], Date.now());
+    receiveTimesMs.set(event.records?.[0], performance.now());
   }
   const expectedRecords = names.flatMap((name) => Array(RECORDS_PER_ACTIVITY).fill(name));
   assert.deepEqual(
     isParallel ? records.sort() : records,
     isParallel ? expectedRecords.sort() : expectedRecords,
   );
-  return (await handle.fetchHistory()).events.flatMap(
-    ({ eventTime, activityTaskCompletedEventAttributes: completed }) =>
-      completed
-        ? receiveTimes.get(JSON.parse(completed.result.payloads[0].data)) - toMilliseconds(eventTime)
-        : [],
-  );
+  return names.map((name) => Math.round(receiveTimesMs.get(name) - returnTimesMs.get(name)));
 }
 
 const [cluster, server] = await Promise.all([startLocalCluster(), startTemporalServer("temporal")]);
@@ -66,13 +72,13 @@ const stopWorker = await server.startWorker({
   activities: { runScript },
   plugins: [plugin],
 });
-// The SDK's own calls do not pass through this object.
+// The SDK's own calls do not pass through this object. A completion replaces one of those.
 const service = server.workerConnection.workflowService;
 const sendCall = service.rpcImpl;
 let callCount;
-service.rpcImpl = (...args) => {
-  callCount++;
-  return sendCall(...args);
+service.rpcImpl = (method, ...args) => {
+  callCount += method.name === "RespondActivityTaskCompleted" ? 0 : 1;
+  return sendCall(method, ...args);
 };
 
 try {
@@ -86,7 +92,7 @@ try {
       (quantile) => latencies[Math.ceil(quantile * latencies.length) - 1],
     );
     console.log(
-      `${workload.name}: ${latencies.length} attempts, ${(callCount / latencies.length).toFixed(2)} calls each, p50 ${p50} ms, p99 ${p99} ms, max ${max} ms`,
+      `${workload.name}: ${callCount} calls for ${workload.workflowCount} executions and ${latencies.length} attempts, p50 ${p50} ms, p99 ${p99} ms, max ${max} ms`,
     );
   }
 } finally {

@@ -1,4 +1,4 @@
-// Workflows that mix Java and TypeScript. No resolver runs, so each language decides the other's attempts.
+// Workflows that mix Java and TypeScript.
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
@@ -22,7 +22,15 @@ beforeAll(async () => {
     "support/JavaWorker.java",
     "../../temporal/src/test/java/io/epochstream/temporal/TestInterceptors.java",
   ];
-  const options = ["-proc:none", "-cp", classPath, "-d", classDirectory];
+  const options = [
+    "-proc:none",
+    "-cp",
+    classPath,
+    "-sourcepath",
+    "../../temporal/src/main/java",
+    "-d",
+    classDirectory,
+  ];
   await promisify(execFile)(getJdkProgram("javac"), [...options, ...sources], { cwd: import.meta.dirname });
 });
 afterAll(() => rmSync(classDirectory, { recursive: true }));
@@ -40,7 +48,7 @@ function startJavaWorker(context, { server, testId }, haltingResponse = "none") 
   return { taskQueue, exitCode };
 }
 
-test.concurrent("a Java workflow commits a TypeScript activity whose worker is killed", async (context) => {
+test.concurrent("a Java workflow follows a TypeScript activity whose worker is killed", async (context) => {
   const fixture = await createFixture(context);
   const { taskQueue } = startJavaWorker(context, fixture);
   const worker = fixture.startFaultyWorker("kill after completion");
@@ -54,7 +62,7 @@ test.concurrent("a Java workflow commits a TypeScript activity whose worker is k
   fixture.expect(await handle.result()).toBe("result");
 });
 
-test.concurrent("a TypeScript activity commits a Java activity whose worker is killed", async (context) => {
+test.concurrent("a TypeScript activity follows a Java activity whose worker is killed", async (context) => {
   const fixture = await createFixture(context);
   const { taskQueue, exitCode } = startJavaWorker(context, fixture, "RespondActivityTaskCompletedResponse");
   const latch = fixture.createLatch();
@@ -69,7 +77,7 @@ test.concurrent("a TypeScript activity commits a Java activity whose worker is k
 });
 
 test.concurrent(
-  "a TypeScript activity commits a Java workflow task whose worker is killed",
+  "a TypeScript activity follows a Java workflow task whose worker is killed",
   async (context) => {
     const fixture = await createFixture(context);
     const { taskQueue, exitCode } = startJavaWorker(context, fixture, "RespondWorkflowTaskCompletedResponse");

@@ -4,7 +4,7 @@ import { pipeline } from "node:stream";
 import { setTimeout } from "node:timers/promises";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
-import { HistoryReader } from "../src/temporal/history-reader.js";
+import { TemporalCalls } from "../dist/temporal/temporal-calls.js";
 import { expectFailure } from "./support/known-issues.js";
 import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
@@ -82,18 +82,27 @@ test.concurrent.for([
   );
 });
 
-test("a run of a recreated namespace gets its new id, and an earlier run needs no request", async () => {
+test("the namespace's id is read again after a minute, and stays in use while Temporal fails", async () => {
   vi.useFakeTimers();
   onTestFinished(() => vi.useRealTimers());
-  let id = "deleted";
-  const history = new HistoryReader(() => ({ describeNamespace: async () => ({ namespaceInfo: { id } }) }));
-  history.getRunInfo = async ({ runId }) => ({ firstRunId: runId });
-  const getReference = (runId) => history.getReference({ namespace: "agents", workflowId: "chat", runId });
-  const earlierReference = await getReference("earlier");
+  const describeNamespace = vi.fn();
+  const connection = {
+    workflowService: { describeNamespace },
+    withAbortSignal: (_, sendCall) => sendCall(),
+    withDeadline: (_, sendCall) => sendCall(),
+  };
+  const calls = new TemporalCalls({ connection, options: { namespace: "agents" } });
+  const getIdAfter = (delayMs) =>
+    vi.advanceTimersByTimeAsync(delayMs).then(async () => (await calls.describeNamespace()).id);
 
-  id = "recreated";
-  await vi.advanceTimersByTimeAsync(1_100);
-
-  expect(await getReference("later")).toBe("temporal2/recreated/agents/later/later/chat");
-  expect(await getReference("earlier")).toBe(earlierReference);
+  describeNamespace.mockRejectedValue(new Error("outage"));
+  await expect(getIdAfter(0)).rejects.toThrow("outage");
+  describeNamespace.mockResolvedValue({ namespaceInfo: { id: "deleted" } });
+  expect(await getIdAfter(0)).toBe("deleted");
+  describeNamespace.mockRejectedValue(new Error("outage"));
+  expect(await getIdAfter(61_000)).toBe("deleted");
+  describeNamespace.mockResolvedValue({ namespaceInfo: { id: "recreated" } });
+  expect(await getIdAfter(0)).toBe("recreated");
+  expect(await getIdAfter(59_000)).toBe("recreated");
+  expect(describeNamespace).toHaveBeenCalledTimes(4);
 });

@@ -1,23 +1,24 @@
 /// <reference types="node" />
-import { AsyncResource } from "node:async_hooks";
-import { hostname } from "node:os";
 import { fileURLToPath } from "node:url";
-import type { Client, WorkflowService } from "@temporalio/client";
+import type { Client } from "@temporalio/client";
 import type {
   BundleOptions,
   BundlerPlugin,
   InjectedSinks,
+  ReplayWorkerOptions,
   Worker,
   WorkerOptions,
   WorkerPlugin,
 } from "@temporalio/worker";
 import { EpochStreamClient } from "../client.js";
 import type { ClientOptions } from "../node-pool.js";
-import { ActivityOutput, findStamp } from "./activity-output.js";
-import { HistoryReader } from "./history-reader.js";
-import { type Logger, OutcomeDelivery } from "./outcome-delivery.js";
-import { IDENTITY_SUFFIX, StampCodec, wrapFailureConverter } from "./stamp.js";
-import { type NamingOptions, WorkflowStreams } from "./workflow-streams.js";
+import { createOutputInterceptor } from "./activity-output.js";
+import { ClusterAttempt } from "./cluster-attempt.js";
+import { addStampCodec } from "./migration/result-stamp-codec.js";
+import { computeRunScope, SCOPE_HEADER } from "./scope.js";
+import { computeAddress, type NamingOptions } from "./stream-address.js";
+import { TemporalCalls } from "./temporal-calls.js";
+import { type Logger, WorkerSession } from "./worker-session.js";
 import type { EpochStreamSinks } from "./workflow.js";
 
 export interface PluginOptions extends ClientOptions, NamingOptions {
@@ -25,7 +26,7 @@ export interface PluginOptions extends ClientOptions, NamingOptions {
   logger?: Logger;
 }
 
-/** A workflow handle, or the ids of an execution. Without a run id, it selects the latest execution. */
+/** A workflow handle, or the ids of an execution. Without a run id, it selects the latest run. */
 export interface Execution {
   workflowId: string;
   runId?: string;
@@ -33,21 +34,19 @@ export interface Execution {
   signaledRunId?: string;
 }
 
-interface WorkerState {
-  delivery: OutcomeDelivery;
-  service?: WorkflowService;
-}
+/** Exceeds the size of the plugin's largest header. */
+const MIN_EXTERNAL_STORAGE_THRESHOLD_BYTES = 16 * 1024;
 
-const WORKFLOW_MODULE = fileURLToPath(new URL("workflow.js", import.meta.url));
+const getModulePath = (name: string) => fileURLToPath(new URL(name, import.meta.url));
 
 /** Gives each workflow a stream that its activities write to. Several workers can share one plugin. */
 export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
   readonly name = "io.epochstream";
   readonly client: EpochStreamClient;
   readonly #options: PluginOptions;
-  /** By the worker's `StampCodec`, which is the only object that both worker hooks see. */
-  readonly #workers = new WeakMap<object, WorkerState>();
-  readonly #readers = new WeakMap<Client, WorkflowStreams>();
+  /** By the worker's sink, which is the only object that both worker hooks see. */
+  readonly #sessions = new WeakMap<object, WorkerSession>();
+  readonly #callsByClient = new WeakMap<Client, TemporalCalls>();
 
   constructor(options: PluginOptions) {
     this.client = new EpochStreamClient(options);
@@ -55,32 +54,38 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
   }
 
   /**
-   * Returns the name of the stream that `execution` writes to, and creates the stream if necessary.
-   * It needs write access and no worker. Rejects with `FENCED` if an ended workflow's stream is deleted.
+   * Returns the name of the stream generation that `execution` writes to. It needs write access and no worker.
+   * Rejects with `FENCED` if that stream has ended and been deleted.
    */
-  getStreamName(temporalClient: Client, execution: Execution): Promise<string> {
-    let streams = this.#readers.get(temporalClient);
-    if (streams === undefined) {
-      streams = new WorkflowStreams(
-        this.client,
-        new HistoryReader(() => temporalClient.workflowService),
-        this.#options,
-      );
-      this.#readers.set(temporalClient, streams);
-    }
-    return streams.getStreamName({
-      namespace: temporalClient.options.namespace,
-      workflowId: execution.workflowId,
-      runId: execution.runId ?? execution.firstExecutionRunId ?? execution.signaledRunId ?? "",
-    });
+  async getStreamName(temporalClient: Client, execution: Execution): Promise<string> {
+    const calls = this.#callsByClient.get(temporalClient) ?? new TemporalCalls(temporalClient);
+    this.#callsByClient.set(temporalClient, calls);
+    const { workflowId } = execution;
+    const runId = execution.runId ?? execution.firstExecutionRunId ?? execution.signaledRunId;
+    const run = { workflowId, runId: runId || (await calls.findLatestRunId(workflowId)) };
+    const [event, namespace] = await Promise.all([calls.readFirstEvent(run), calls.describeNamespace()]);
+    const started = event.workflowExecutionStartedEventAttributes!;
+    const start = {
+      ...run,
+      originalRunId: started.originalExecutionRunId,
+      continuedFromRunId: started.continuedExecutionRunId,
+      hasParent: !!started.parentWorkflowExecution,
+      startedAtMs: Number(event.eventTime!.seconds) * 1000,
+      header: started.header?.fields?.[SCOPE_HEADER],
+    };
+    const scope = computeRunScope(start, !!this.#options.separateChildStreams);
+    return this.client.admin.locateStream(computeAddress(this.#options, namespace, run, scope));
   }
 
   configureBundler(options: BundleOptions): BundleOptions {
+    const moduleName = this.#options.separateChildStreams
+      ? "workflow-with-separate-children.js"
+      : "workflow.js";
     return {
       ...options,
-      workflowInterceptorModules: [...(options.workflowInterceptorModules ?? []), WORKFLOW_MODULE],
+      workflowInterceptorModules: [...(options.workflowInterceptorModules ?? []), getModulePath(moduleName)],
       webpackConfigHook(config) {
-        const alias = { ...config.resolve?.alias, "epochstream/temporal$": WORKFLOW_MODULE };
+        const alias = { ...config.resolve?.alias, "epochstream/temporal$": getModulePath("workflow.js") };
         config.resolve = { ...config.resolve, alias };
         return options.webpackConfigHook?.(config) ?? config;
       },
@@ -89,97 +94,49 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
 
   configureWorker(options: WorkerOptions): WorkerOptions {
     checkWorkerOptions(options);
-    const history = new HistoryReader(() => state.service!);
-    const streams = new WorkflowStreams(this.client, history, this.#options);
-    const delivery = new OutcomeDelivery(
-      this.client.admin,
-      history,
-      streams,
-      this.#options.logger ?? console,
-    );
-    const state: WorkerState = { delivery };
-    const codec = new StampCodec(findStamp);
-    this.#workers.set(codec, state);
-    const sinks: InjectedSinks<EpochStreamSinks> = {
-      epochstream: {
-        closeStream: {
-          fn: ({ namespace, workflowId, runId }) => delivery.closeStream({ namespace, workflowId, runId }),
-        },
+    const epochstream: InjectedSinks<EpochStreamSinks>["epochstream"] = {
+      closeStream: {
+        fn: ({ workflowId, runId }, scope) =>
+          this.#sessions.get(epochstream)?.closeStream({ workflowId, runId }, scope),
       },
     };
     return {
-      ...options,
-      identity: (options.identity ?? `${process.pid}@${hostname()}`) + IDENTITY_SUFFIX,
-      dataConverter: {
-        ...options.dataConverter,
-        payloadCodecs: [...(options.dataConverter?.payloadCodecs ?? []), codec],
-      },
-      interceptors: {
-        ...options.interceptors,
-        activity: [
-          (context) => {
-            removeIdentitySuffix(context.client);
-            return { inbound: new ActivityOutput(context, streams, delivery) };
-          },
-          ...(options.interceptors?.activity ?? []),
-        ],
-      },
-      sinks: { ...options.sinks, ...sinks },
+      ...addStampCodec(options),
+      sinks: { ...options.sinks, epochstream } as InjectedSinks<EpochStreamSinks>,
     };
+  }
+
+  configureReplayWorker(options: ReplayWorkerOptions): ReplayWorkerOptions {
+    return addStampCodec(options);
   }
 
   async runWorker(worker: Worker, next: (worker: Worker) => Promise<void>): Promise<void> {
     checkWorkerOptions(worker.options);
-    const state = this.#workers.get(worker.options.dataConverter?.payloadCodecs?.at(-1) ?? {});
-    if (state === undefined || !worker.options.identity.endsWith(IDENTITY_SUFFIX)) {
-      throw new TypeError(
-        "a later plugin changed identity or payloadCodecs; put EpochStreamPlugin last in plugins",
-      );
-    }
-    state.service = worker.connection && bindAsyncContext(worker.connection.workflowService);
-    const converter = worker.options.loadedDataConverter;
-    converter.failureConverter = wrapFailureConverter(converter.failureConverter, findStamp);
+    const session = new WorkerSession(worker, this.client, this.#options);
+    this.#sessions.set(worker.options.sinks?.epochstream ?? session, session);
+    // Added last, it is outside every other plugin's interceptor, so that it completes with their final result.
+    worker.options.interceptors.activity.unshift(
+      createOutputInterceptor(({ info }, headers) => new ClusterAttempt(session, info, headers)),
+    );
     try {
       await next(worker);
     } finally {
-      await state.delivery.drainTasks();
+      await session.drainTasks();
     }
   }
 }
 
-/**
- * Makes each call of `service` in the current asynchronous context. An activity's context has its cancellation
- * signal, which from SDK 1.29.0 on fails every call on the worker's connection.
- */
-function bindAsyncContext(service: WorkflowService): WorkflowService {
-  const context = new AsyncResource("epochstream");
-  return new Proxy(service, {
-    get: (target, methodName) => (request: unknown) =>
-      context.runInAsyncScope(
-        Reflect.get(target, methodName) as (request: unknown) => unknown,
-        target,
-        request,
-      ),
-  });
-}
-
-/**
- * The SDK gives activities a client with the worker's identity. Its completions carry no stamp, so with the
- * suffix they would look like ones whose stamp a proxy has removed.
- */
-function removeIdentitySuffix({ activity: { options } }: Client): void {
-  if (options.identity.endsWith(IDENTITY_SUFFIX)) {
-    options.identity = options.identity.slice(0, -IDENTITY_SUFFIX.length);
+function checkWorkerOptions({
+  codecHeaders,
+  dataConverter,
+}: Pick<WorkerOptions, "codecHeaders" | "dataConverter">): void {
+  if (codecHeaders) {
+    throw new TypeError("codecHeaders hides the epochstream headers from the resolver; turn it off");
   }
-}
-
-function checkWorkerOptions(options: Pick<WorkerOptions, "codecHeaders" | "dataConverter">): void {
-  if (options.codecHeaders) {
-    throw new TypeError("codecHeaders hides the epochstream header from the resolver; turn it off");
-  }
-  if (options.dataConverter?.externalStorage) {
+  const thresholdBytes = dataConverter?.externalStorage?.payloadSizeThreshold ?? Infinity;
+  if (thresholdBytes < MIN_EXTERNAL_STORAGE_THRESHOLD_BYTES) {
     throw new TypeError(
-      "dataConverter.externalStorage removes the epochstream stamp from results; store large payloads with a payload codec",
+      `externalStorage.payloadSizeThreshold is ${thresholdBytes}, which hides the epochstream headers from the resolver; raise it to ${MIN_EXTERNAL_STORAGE_THRESHOLD_BYTES}`,
     );
   }
 }

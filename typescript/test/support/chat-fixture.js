@@ -74,7 +74,10 @@ export function defineChatFixture(importModules, workerOptions = {}) {
 async function startSystem(program, modules, workerOptions) {
   const { sdk, page, worker, temporal } = modules;
   const server = await startTemporalServer(program);
-  const plugin = new temporal.EpochStreamPlugin({ urls: inject("nodeUrls") });
+  // The test files share a cluster, and each has its own Temporal server.
+  const naming = { urls: inject("nodeUrls"), streamPrefix: `chat-${crypto.randomUUID().slice(0, 8)}/` };
+  const plugin = new temporal.EpochStreamPlugin(naming);
+  const resolver = server.startResolver(naming);
   const fixtures = new Map();
   const sendHeartbeats = async (run) => {
     const activity = Context.current();
@@ -112,7 +115,7 @@ async function startSystem(program, modules, workerOptions) {
   const temporalClient = server.createClient();
   return {
     ...{ modules, sdk, server, plugin, temporalClient, fixtures },
-    stop: () => stopWorker().finally(server.stop),
+    stop: () => stopWorker().finally(resolver.stop).finally(server.stop),
   };
 }
 

@@ -1,15 +1,17 @@
 import { Context } from "@temporalio/activity";
 import { afterAll, inject } from "vitest";
-import { LAUNCHER, startProcess } from "../../../conformance/local-cluster.js";
 import { EpochStreamPlugin, write } from "../../dist/temporal/index.js";
 import { requireProgram } from "./programs.js";
 import { startTemporalServer, WORKFLOWS_PATH } from "./temporal-server.js";
 import { followStream } from "./transcript.js";
 import { startWorkerProcess } from "./worker-process.js";
 
-export const STREAM_PREFIX = "temporal/";
+/** Each test file has its own Temporal server and resolver, on the shared cluster. */
+export const STREAM_PREFIX = `temporal-${crypto.randomUUID().slice(0, 8)}/`;
 export const urls = inject("nodeUrls");
 export const plugin = new EpochStreamPlugin({ urls, streamPrefix: STREAM_PREFIX });
+
+const RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL = 1;
 
 /** By the UUID with which each workflow id of a test starts. */
 const scriptsByTest = new Map();
@@ -33,7 +35,7 @@ afterAll(async () => {
   await (await server)?.stop();
 });
 
-/** Only the namespace `resolved` has a resolver, so the other tests show what workers do alone. */
+/** The namespace `unresolved` has no resolver, so its tests show what workers do alone. */
 export async function createFixture(context, namespace = "default") {
   const program = requireProgram(context, "temporal");
   const server = await getSharedResource("server", () => startTemporalServer(program));
@@ -41,18 +43,8 @@ export async function createFixture(context, namespace = "default") {
   await getSharedResource(`worker ${namespace}`, async () => ({
     stop: await server.startWorker({ ...workerOptions, taskQueue: "shared", workflowsPath: WORKFLOWS_PATH }),
   }));
-  if (namespace === "resolved") {
-    const options = [
-      "--url",
-      urls.join(),
-      "--temporal-address",
-      server.address,
-      "--namespace",
-      namespace,
-      "--stream-prefix",
-      STREAM_PREFIX,
-    ];
-    getSharedResource("resolver", () => startProcess(LAUNCHER, ["resolver", ...options]));
+  if (namespace === "default") {
+    getSharedResource("resolver", () => server.startResolver({ urls, streamPrefix: STREAM_PREFIX }));
   }
   const temporalClient = server.createClient({ namespace });
   const testId = crypto.randomUUID();
@@ -71,7 +63,7 @@ export async function createFixture(context, namespace = "default") {
     testId,
     scripts,
     followExecution,
-    /** The reader uses the plain name, so the workers have to claim the stream themselves. */
+    /** The reader uses the plain name. */
     async startWorkflow(steps, options) {
       const handle = await temporalClient.workflow.start("runSteps", {
         workflowId: testId,
@@ -95,6 +87,23 @@ export async function createFixture(context, namespace = "default") {
         streamPrefix: STREAM_PREFIX,
         fault,
       }),
+    /** Resets `run` to its first task, or with `findLast` to its last, without its signals. Returns the new run. */
+    async resetRun({ workflowId, runId, firstExecutionRunId }, findMethod = "find") {
+      const workflowExecution = { workflowId, runId: runId ?? firstExecutionRunId };
+      const findTask = async () =>
+        (await temporalClient.workflow.getHandle(workflowId, workflowExecution.runId).fetchHistory()).events[
+          findMethod
+        ]((event) => event.workflowTaskCompletedEventAttributes);
+      await context.expect.poll(findTask).toBeDefined();
+      const reply = await temporalClient.workflowService.resetWorkflowExecution({
+        namespace,
+        workflowExecution,
+        workflowTaskFinishEventId: (await findTask()).eventId,
+        resetReapplyExcludeTypes: [RESET_REAPPLY_EXCLUDE_TYPE_SIGNAL],
+        requestId: crypto.randomUUID(),
+      });
+      return { workflowId, runId: reply.runId };
+    },
     /** Returns a promise that its `release` method or the end of the test resolves. */
     createLatch() {
       let release;

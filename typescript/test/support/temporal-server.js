@@ -1,14 +1,14 @@
 import { join } from "node:path";
 import { Client, Connection } from "@temporalio/client";
 import { bundleWorkflowCode, DefaultLogger, NativeConnection, Runtime, Worker } from "@temporalio/worker";
-import { startProcess } from "../../../conformance/local-cluster.js";
+import { LAUNCHER, startProcess } from "../../../conformance/local-cluster.js";
 import { findFreePort } from "./proxy.js";
 
 export const WORKFLOWS_PATH = join(import.meta.dirname, "temporal-workflows.js");
 const logger = new DefaultLogger("ERROR");
 Runtime.install({ logger, shutdownSignals: [], telemetryOptions: { logging: { filter: "error" } } });
 
-/** Runs Temporal's development server on a free port. It has the namespaces `default` and `resolved`. */
+/** Runs Temporal's development server on a free port. It has the namespaces `default` and `unresolved`. */
 export async function startTemporalServer(program) {
   const port = await findFreePort();
   process.env.TEMPORAL_VERSION_CHECK_DISABLED = "1";
@@ -16,7 +16,7 @@ export async function startTemporalServer(program) {
     "--headless",
     "--ip=127.0.0.1",
     `--port=${port}`,
-    "--namespace=resolved",
+    "--namespace=unresolved",
     "--log-level=never",
     "--dynamic-config-value=frontend.enableServerVersionCheck=false",
   ];
@@ -34,6 +34,15 @@ export async function startTemporalServer(program) {
     address,
     workerConnection,
     createClient: (options) => new Client({ connection, ...options }),
+    /** Runs `epochstream resolver`, and returns its process. */
+    startResolver: ({ urls, streamPrefix = "", namespace = "default" }) =>
+      startProcess(LAUNCHER, [
+        "resolver",
+        `--url=${urls.join()}`,
+        `--temporal-address=${address}`,
+        `--namespace=${namespace}`,
+        `--stream-prefix=${streamPrefix}`,
+      ]),
     /** Returns a function that stops the worker. */
     async startWorker(options) {
       const worker = await Worker.create({ connection: workerConnection, ...options });

@@ -18,7 +18,9 @@ export async function runSteps(steps) {
     localActivity: (name) => workflow.proxyLocalActivities(ACTIVITY_OPTIONS).runScript(name),
     parallel: (...branches) => Promise.all(branches.map(runSequence)),
     race: (...branches) => Promise.race(branches.map(runSequence)),
-    child: (steps) => workflow.executeChild(runSteps, getChildOptions(steps)),
+    child: (steps, options) => workflow.executeChild(runSteps, { ...getChildOptions(steps), ...options }),
+    /** The child shares its root's stream, and the parent does not wait for its result. */
+    backgroundChild: async (steps) => void (await workflow.startChild(runSteps, getChildOptions(steps))),
     abandonedChild: async (steps) =>
       void (await workflow.startChild(runSteps, { ...getChildOptions(steps), parentClosePolicy: "ABANDON" })),
     javaChild: (taskQueue) => workflow.executeChild("mixed", { ...getChildOptions("shared"), taskQueue }),
@@ -45,6 +47,7 @@ export async function runSteps(steps) {
       await results;
     },
     fail: () => Promise.reject(workflow.ApplicationFailure.retryable("injected failure")),
+    failOnce: () => workflow.workflowInfo().attempt === 1 && operations.fail(),
     write,
   };
   async function runSequence(steps) {

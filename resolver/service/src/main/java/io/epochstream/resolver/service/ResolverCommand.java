@@ -10,7 +10,7 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.server.node.CommandLines;
-import io.epochstream.temporal.TemporalResolverSource;
+import io.epochstream.resolver.temporal.TemporalResolverSource;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;

@@ -1,0 +1,58 @@
+import { expect, test } from "vitest";
+import {
+  ACCEPTED,
+  createCall,
+  createText,
+  defineChatFixture,
+  importDefaultModules,
+} from "./support/chat-fixture.js";
+import { describeParts } from "./support/chat.js";
+
+const createFixture = defineChatFixture(importDefaultModules);
+const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
+
+/** Resets the answer's workflow to the workflow task that scheduled its last model call. */
+async function resetLastModelCall(fixture) {
+  const handle = fixture.getHandle();
+  const { events } = await handle.fetchHistory();
+  const { workflowTaskCompletedEventId } = events
+    .map((event) => event.activityTaskScheduledEventAttributes)
+    .findLast((scheduled) => scheduled?.activityType.name === "epochstreamCallModel");
+  await fixture.temporalClient.workflowService.resetWorkflowExecution({
+    ...{ namespace: "default", workflowExecution: { workflowId: handle.workflowId } },
+    ...{ workflowTaskFinishEventId: workflowTaskCompletedEventId, requestId: crypto.randomUUID() },
+  });
+}
+
+test.for(["provisional", "committed"])(
+  "after a reset, pages in the %s view show the answer once",
+  async (view, context) => {
+    const responses = ["Kept", "Discarded", "Final"].map((text, index) => [
+      ...createText(text),
+      createCall(index === 0 ? "locate" : "transfer", text),
+    ]);
+    const fixture = await createFixture(context, { responses, transportOptions: { view } });
+    const pages = [fixture.askQuestion(), await fixture.reloadPage()];
+    await Promise.all(pages.map((page) => page.waitForStates("output-available", "approval-requested")));
+    await resetLastModelCall(fixture);
+    await expect.poll(() => describeParts(pages[0])).toContain("Final");
+    await pages[0].waitForStates("output-available", "approval-requested");
+    expect(await pages[0].respond("Final")).toEqual(ACCEPTED);
+    await fixture.expectAgreement(...pages);
+    const expectedParts = ["Kept", "tool-locate", "Final", "tool-transfer", "Done"];
+    for (const page of pages) {
+      expect(describeParts(page).filter((part) => part !== "step-start")).toEqual(expectedParts);
+    }
+    expect(fixture.toolRuns).toEqual(["Kept", "Final"]);
+  },
+);
+
+test("after a retry of the workflow, pages show only the new run", async (context) => {
+  const fixture = await createFixture(context, {
+    responses: [[...createText("Discarded"), createCall("archive")], MODEL_ERROR, MODEL_ERROR],
+    startOptions: { retry: { maximumAttempts: 2, initialInterval: 10 } },
+  });
+  const pages = [fixture.askQuestion(), await fixture.reloadPage()];
+  await fixture.expectAgreement(...pages);
+  expect(pages.map(describeParts)).toEqual(Array(2).fill(["step-start", "Done"]));
+});

@@ -1,0 +1,156 @@
+// The client's side of stream generations. The tests fork through the HTTP API, as a resolver does.
+import { expect, inject, test } from "vitest";
+import { EpochStreamClient, StreamState } from "../src/index.js";
+import { commitRecords } from "./support/streams.js";
+
+const urls = inject("nodeUrls");
+const client = new EpochStreamClient({ urls });
+const pinName = (name, generation) => `${name}\u001f${generation}`;
+
+async function sendRequest(operation, fields) {
+  const body = JSON.stringify(fields);
+  const headers = { "Content-Type": "application/json" };
+  const response = await fetch(`${urls[0]}/v1/streams/${operation}`, { method: "POST", headers, body });
+  expect(response.status, await response.text()).toBe(200);
+}
+
+/** Supersedes `stream` with `next`, which keeps its first `keptCount` records. */
+async function forkStream(stream, next, keptCount) {
+  await sendRequest("supersede", { stream, next });
+  const { incarnation } = await client.admin.describeStream(stream);
+  await sendRequest("seed", {
+    stream: next,
+    predecessor: stream,
+    ranges: keptCount === 0 ? [] : [{ stream, incarnation, fromOffset: 0, toOffset: keptCount }],
+    producerPrefixes: [],
+    contentType: "application/json",
+    reference: "",
+    startedAtMs: Date.now(),
+  });
+}
+
+async function closeStream(stream) {
+  await client.admin.closeStream(await client.admin.describeStream(stream), "completed");
+}
+
+/** Returns the generations of a new name: the second keeps "kept" of the first, and the third all of the second. */
+async function createForkedName() {
+  const name = crypto.randomUUID();
+  const [first, second, third] = ["1", "2", "3"].map((generation) => pinName(name, generation));
+  await commitRecords(client, first, [0, 1, 1], ["kept"]);
+  await commitRecords(client, first, [0, 2, 1], ["discarded"]);
+  await forkStream(first, second, 1);
+  await commitRecords(client, second, [0, 2, 2], ["second"]);
+  await forkStream(second, third, 2);
+  await commitRecords(client, third, [0, 3, 3], ["third"]);
+  await closeStream(third);
+  return { name, first, second, third };
+}
+
+async function collectEvents(streams, options) {
+  const events = [];
+  for await (const event of client.readEvents(streams, options)) {
+    events.push(event);
+  }
+  return events;
+}
+
+function applyEvents(events, stream) {
+  const state = new StreamState();
+  events.filter((event) => event.stream === stream).forEach((event) => state.applyEvent(event));
+  return [...state.committed, state.endReason];
+}
+
+test.for(["committed", "provisional"])("a reader of the %s view follows each fork", async (view) => {
+  const { first, second, third } = await createForkedName();
+  const events = await collectEvents(first, { view });
+  expect(applyEvents(events, first)).toEqual(["kept", "second", "third", "completed"]);
+  expect(events.filter(({ type }) => type === "superseded").map(({ next }) => next)).toEqual([second, third]);
+  expect(events.filter(({ type }) => type === "end")).toHaveLength(1);
+});
+
+test("a read of several forked streams resumes from each of its events", async () => {
+  const [left, right] = [await createForkedName(), await createForkedName()];
+  const streams = [left.first, right.second, right.third];
+  const events = await collectEvents(streams);
+  for (const [index, { id }] of events.entries()) {
+    const resumedEvents = [
+      ...events.slice(0, index + 1),
+      ...(await collectEvents(streams, { lastEventId: id })),
+    ];
+    for (const stream of streams) {
+      expect(applyEvents(resumedEvents, stream), id).toEqual(["kept", "second", "third", "completed"]);
+    }
+  }
+});
+
+test("a malformed lastEventId is refused", async () => {
+  await expect(collectEvents("stream", { lastEventId: "2abc~1.0|%" })).rejects.toThrow(
+    "is not an event's id",
+  );
+});
+
+test("a page of a superseded generation names its successor", async () => {
+  const { first, second } = await createForkedName();
+  expect(await client.readRecords(first)).toMatchObject({ isLast: true, next: second });
+});
+
+test("deleteGenerations deletes every generation of a name", async () => {
+  const { name, ...generations } = await createForkedName();
+  await client.admin.deleteGenerations(name);
+  for (const stream of Object.values(generations)) {
+    expect(await client.admin.describeStream(stream)).toBeUndefined();
+  }
+});
+
+test("an open waits for its seed, and names the resolver if none comes", async () => {
+  const name = crypto.randomUUID();
+  const [first, second] = [pinName(name, "1"), pinName(name, "2")];
+  const options = { stream: second, epoch: [0, 2, 1], startedAtMs: Date.now(), seed: "required" };
+  await commitRecords(client, first, [0, 1, 1], ["kept"]);
+  const refused = new EpochStreamClient({ urls, writeTimeoutMs: 200 }).openAttempt(options);
+  await expect(refused).rejects.toMatchObject({
+    code: "NOT_SEEDED",
+    message: expect.stringContaining("resolver"),
+  });
+
+  const opened = client.openAttempt(options);
+  await forkStream(first, second, 1);
+
+  expect((await opened).id.stream).toBe(second);
+});
+
+test("an open follows a redirect with its producer and run", async () => {
+  const next = crypto.randomUUID();
+  const stream = pinName(crypto.randomUUID(), "1");
+  await sendRequest("redirect", {
+    stream,
+    next,
+    ownerProducer: "child/a",
+    producerPrefix: "",
+    runOffset: 40,
+  });
+
+  await commitRecords(client, stream, [2, 1, 1], ["record"], { seed: "required" });
+
+  await closeStream(next);
+  expect((await collectEvents(stream)).find(({ type }) => type === "records")).toMatchObject({
+    stream,
+    producer: "child/a",
+    epoch: [42, 1, 1],
+    records: ["record"],
+  });
+});
+
+test("the state of a conversation drops only the discarded records", async () => {
+  const { name } = await createForkedName();
+  await commitRecords(client, pinName(name, "later execution"), [0, 1, 1], ["last"]);
+  const state = new StreamState();
+  for await (const event of client.readEvents(name, { conversation: true })) {
+    state.applyEvent(event);
+    if (state.committed.includes("last")) {
+      break;
+    }
+  }
+  expect(state.committed).toEqual(["kept", "second", "third", "last"]);
+});
