@@ -105,7 +105,8 @@ that a later one has replaced in whole or in part.
 | [activity-resets](activity-resets.md) | Keep an activity's prepared attempts until it closes, unless their own worker withdraws them |
 | [temporal-stream-names](temporal-stream-names.md) | Give the first execution the workflow id as its stream name, and add a run id for later ones. **Partly replaced** by [stream-name-claims](stream-name-claims.md), which claims in two steps |
 | [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search. **Partly replaced** by [stream-ownership](bugs/stream-ownership.md), which caches no name |
-| [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it |
+| [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it. **Replaced** by [typescript-thin-adapter](typescript-thin-adapter.md) |
+| [typescript-thin-adapter](typescript-thin-adapter.md) | Send each completion from the TypeScript plugin, commit on its reply, and read no history |
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |
 | [mass-terminations](mass-terminations.md) | Exclude running workflows from the list, and let ended ones use ten times the rate of polling |
@@ -151,6 +152,7 @@ that a later one has replaced in whole or in part.
 | Entry | Decision |
 | --- | --- |
 | [history-checker](history-checker.md) | Use one simulated engine and one incremental checker, with records that verify themselves |
+| [adapter-conformance](adapter-conformance.md) | Check the plugins of all languages with one driver, against Temporal's histories |
 | [simulation](simulation.md) | Simulate whole clusters under random subsets of faults, and plant bugs by patching bytecode |
 | [engine-edge-cases](engine-edge-cases.md) | Assign each of 33 edge cases of workflow engines to the protocol, to the adapter, or to neither |
 | [wait-bound](wait-bound.md) | Fail a seed in which a request or tail waits 3.5 s beside a reachable quorum |

@@ -6,7 +6,7 @@ Each plugin had scripted tests of its own naming rules, which passed while reade
 
 ## Decision
 
-One driver runs random programs, and each language supplies only an interpreter of about 150 lines. [The suite's page](../conformance/adapters/README.md) has the interface.
+One driver runs random programs, and each language supplies only an interpreter of 130 to 260 lines. [The suite's page](../conformance/adapters/README.md) has the interface.
 
 | Question | Choice | Rejected |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The plugin had 2,390 lines, most of which searched histories for a stream's name and polled them for an attempt's stamp. Only 30 of 100
+The plugin had 2,743 lines, most of which searched histories for a stream's name and polled them for an attempt's stamp. Only 30 of 100
 [random programs](adapter-conformance.md) were exact. Temporal keeps a completion out of the history while a workflow task runs, so a
 local activity delayed commits by its whole duration.
 
@@ -32,7 +32,7 @@ The workflow interceptor computes the stream generation and passes it in headers
 | A fan-out of 500 | 18 ms, 62 ms | 477 | 12 ms, 26 ms | 1 |
 | 20 executions, beside a local activity of 7 s | 5,828 ms, 6,537 ms | 675 | 11 ms, 16 ms | 20 |
 
-The plugin now has about 1,050 lines, of which 830 are code. The aim of 600 was missed: the position header with its old versions takes 110, and the
+The plugin now has 1,071 lines, of which 872 are code. The aim of 600 was missed: the position header with its old versions takes 110, and the
 in-memory output, the usage errors and the naming rules 200.
 
 ## Wrong guesses
