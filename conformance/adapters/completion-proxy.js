@@ -21,23 +21,23 @@ const GRPC_UNAVAILABLE = {
 export async function startCompletionProxy(temporalAddress, handleCompletion = (_, send) => send()) {
   const callCounts = {};
   const sessions = new Set();
-  const server = createServer();
-  server.on("session", (session) => {
-    const upstream = connect(`http://${temporalAddress}`);
-    for (const side of [session, upstream]) {
-      sessions.add(side);
-      side.on("error", () => {}).on("close", () => sessions.delete(side));
-    }
-    // A completion may be sent after its worker has died.
-    session.on("close", () => setTimeout(() => upstream.destroy(), 10_000).unref());
-    upstream.on("close", () => session.destroy());
-    session.on("stream", (stream, headers) => {
-      stream.on("error", () => {});
-      forwardCall(upstream, stream, headers).catch(() => stream.close(constants.NGHTTP2_INTERNAL_ERROR));
-    });
+  const trackSession = (session) => {
+    sessions.add(session);
+    return session.on("error", () => {}).on("close", () => sessions.delete(session));
+  };
+  let upstream;
+  /** Temporal closes each connection after five minutes. */
+  const getUpstream = () =>
+    upstream && !upstream.closed && !upstream.destroyed
+      ? upstream
+      : (upstream = trackSession(connect(`http://${temporalAddress}`)));
+  const server = createServer().on("session", trackSession);
+  server.on("stream", (stream, headers) => {
+    stream.on("error", () => {});
+    forwardCall(stream, headers).catch(() => stream.close(constants.NGHTTP2_INTERNAL_ERROR));
   });
 
-  async function forwardCall(upstream, stream, headers) {
+  async function forwardCall(stream, headers) {
     const method = headers[":path"].split("/").at(-1);
     callCounts[method] = (callCounts[method] ?? 0) + 1;
     const body = await buffer(stream.iterator({ destroyOnReturn: false }));
@@ -45,12 +45,12 @@ export async function startCompletionProxy(temporalAddress, handleCompletion = (
     if (method === "RespondActivityTaskCompleted") {
       const message = body.subarray(GRPC_FRAME_HEADER_BYTES);
       const request = RespondActivityTaskCompletedRequest.decode(body[0] ? gunzipSync(message) : message);
-      reply = await handleCompletion(request, () => sendCall(upstream, headers, body));
+      reply = await handleCompletion(request, () => sendCall(getUpstream(), headers, body));
     } else {
       // Temporal must learn that a long poll's worker has died.
       const controller = new AbortController();
       stream.on("close", () => controller.abort());
-      reply = await sendCall(upstream, headers, body, controller.signal);
+      reply = await sendCall(getUpstream(), headers, body, controller.signal);
     }
     if (reply?.trailers) {
       stream.respond(reply.headers, { waitForTrailers: true });
