@@ -10,7 +10,15 @@ const GRPC_NOT_FOUND = 5;
 export class ProgramRun {
   /** Each has a `kind` and a `detail`. */
   violations = [];
-  counts = { resets: 0, deletedHistories: 0, deletedStreams: 0, streams: 0, attempts: 0 };
+  counts = {
+    resets: 0,
+    deletedHistories: 0,
+    deletedStreams: 0,
+    streams: 0,
+    attempts: 0,
+    liveReads: 0,
+    liveReadsBeforeReset: 0,
+  };
   #system;
   #upgrade;
   #workflowId;
@@ -83,9 +91,13 @@ export class ProgramRun {
     const expected = await computeExpectedStream(this.#histories, lastRun);
     const stream = await getStreamName(lastRun);
     await this.#checkStream("stream", stream, expected);
-    this.#checkLiveRead(await this.#waitForEndMarker(liveRead), stream, expected, execution);
-    // The plain name selects the execution that wrote last.
-    if (expected.attempts.size > 0) {
+    const isResetAfterEnd = hasEndedBeforeReset(await this.#waitForEndMarker(liveRead), stream, execution);
+    this.counts[isResetAfterEnd ? "liveReadsBeforeReset" : "liveReads"]++;
+    if (!isResetAfterEnd) {
+      this.#addViolations("live reader", liveRead.stream, findViolations(expected, liveRead));
+    }
+    // The plain name selects the execution that wrote last, unless it names an ended stream that a release stored.
+    if (expected.attempts.size > 0 && !(this.#upgrade && isResetAfterEnd)) {
       await this.#checkStream("plain name", streamPrefix + workflowId, expected);
     }
     if (execution.deletesHistories) {
@@ -189,17 +201,6 @@ export class ProgramRun {
     this.counts.attempts += subject === "stream" || subject === "child" ? expected.attempts.size : 0;
   }
 
-  /** The reader that started with the execution must follow every fork, unless a reset came after its end marker. */
-  #checkLiveRead(read, lastStream, expected, { actions }) {
-    const hasEnded =
-      ["completed", "failed"].includes(read.endReason) ||
-      (read.endReason === "terminated" && actions.some(({ type }) => type !== "reset"));
-    const isResetAfterEnd = hasEnded && read.stream !== lastStream && actions.length > 0;
-    if (!isResetAfterEnd) {
-      this.#addViolations("live reader", read.stream, findViolations(expected, read));
-    }
-  }
-
   #addViolations(subject, stream, violations) {
     for (const { kind, detail } of violations) {
       this.violations.push({ kind, subject, detail: `${JSON.stringify(stream)}: ${detail}` });
@@ -215,7 +216,11 @@ export class ProgramRun {
     read.finished = (async () => {
       for await (const event of client.readEvents(stream, { view, signal: this.#readers.signal })) {
         state.applyEvent(event);
-        Object.assign(read, { stream: event.stream, records: state.committed, endReason: state.endReason });
+        Object.assign(read, {
+          stream: event.next ?? read.stream,
+          records: state.committed,
+          endReason: state.endReason,
+        });
       }
     })().catch((error) => (read.endReason = String(error)));
     return read;
@@ -225,6 +230,14 @@ export class ProgramRun {
     await Promise.race([read.finished, setTimeout(END_MARKER_TIMEOUT_MS, undefined, { ref: false })]);
     return read;
   }
+}
+
+/** The reader that started with the execution must follow every fork, unless a reset came after its end marker. */
+function hasEndedBeforeReset({ stream, endReason }, lastStream, { actions }) {
+  const isWorkflowEnd =
+    ["completed", "failed"].includes(endReason) ||
+    (endReason === "terminated" && actions.some(({ type }) => type !== "reset"));
+  return isWorkflowEnd && stream !== lastStream && actions.length > 0;
 }
 
 function selectItem(items, fraction) {
