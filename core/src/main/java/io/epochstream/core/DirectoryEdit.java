@@ -70,7 +70,8 @@ final class DirectoryEdit {
       }
       return;
     }
-    if (fork != null) {
+    // Every generation may have been deleted since the seed was planned.
+    if (fork != null && fork.conversationIncarnation() == conversation.getStorageIncarnation()) {
       closeSegment();
       notice = fork;
     }

@@ -1,7 +1,9 @@
 package io.epochstream.core;
 
 import static io.epochstream.protocol.Fields.readString;
+import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeString;
+import static io.epochstream.protocol.Fields.writeVarLong;
 import static io.epochstream.protocol.wire.ValueCodec.readList;
 import static io.epochstream.protocol.wire.ValueCodec.writeList;
 
@@ -17,11 +19,14 @@ import java.util.List;
 /**
  * The record that a conversation stores for a fork.
  *
+ * @param conversationIncarnation the storage incarnation of the conversation that {@code discarded}
+ *     refers to
  * @param generation the id of the generation that was replaced
  * @param next the id of its replacement
  * @param discarded the offsets in the conversation whose records the seed does not copy
  */
-public record ForkNotice(String generation, String next, List<OffsetRange> discarded) {
+public record ForkNotice(
+    long conversationIncarnation, String generation, String next, List<OffsetRange> discarded) {
   /** Returns the entry at {@code offset}, whose record is {@code record}. */
   public static ConversationEntry decodeEntry(long offset, byte[] record) {
     ForkNotice notice = readFrom(Unpooled.wrappedBuffer(record));
@@ -35,6 +40,7 @@ public record ForkNotice(String generation, String next, List<OffsetRange> disca
   }
 
   void writeTo(ByteBuf output) {
+    writeVarLong(output, conversationIncarnation);
     writeString(output, generation);
     writeString(output, next);
     writeList(output, discarded, ValueCodec::writeOffsetRange);
@@ -42,6 +48,9 @@ public record ForkNotice(String generation, String next, List<OffsetRange> disca
 
   static ForkNotice readFrom(ByteBuf input) {
     return new ForkNotice(
-        readString(input), readString(input), readList(input, ValueCodec::readOffsetRange));
+        readVarLong(input),
+        readString(input),
+        readString(input),
+        readList(input, ValueCodec::readOffsetRange));
   }
 }

@@ -167,8 +167,8 @@ public final class GenerationCoordinator {
   private static boolean hasRunningFork(StreamState conversation, StreamLookup streams) {
     StreamState alias = findAlias(conversation, streams);
     return alias != null
-        && !alias.isClosed()
-        && alias.header.lineage.origin() == Lineage.Origin.SEED;
+        && (alias.getNext() != null
+            || (!alias.isClosed() && alias.header.lineage.origin() == Lineage.Origin.SEED));
   }
 
   /**

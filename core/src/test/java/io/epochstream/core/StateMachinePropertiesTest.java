@@ -6,6 +6,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Random;
@@ -17,6 +18,7 @@ import net.jqwik.api.statistics.StatisticsReport;
 
 class StateMachinePropertiesTest {
   private static final int STEP_COUNT = 300;
+  private static final String GENERATION = StreamNames.pinGeneration(Commands.STREAM, "run");
 
   /** A logged command with the leader's response, or maintenance if {@code command} is null. */
   private record LogEntry(Command command, long timeMs, Response response, byte[] streamRow) {}
@@ -77,11 +79,62 @@ class StateMachinePropertiesTest {
    */
   @Property(tries = 400, seed = "2", shrinking = ShrinkingMode.OFF)
   void replicasThatApplyOnlyChangesAgreeWithTheSpeculativeState(@ForAll long seed) {
+    checkReplicasAgree(Commands.STREAM, seed);
+  }
+
+  @Property(tries = 400, seed = "3", shrinking = ShrinkingMode.OFF)
+  void replicasOfAGenerationAgreeWithTheSpeculativeState(@ForAll long seed) {
+    checkReplicasAgree(GENERATION, seed);
+  }
+
+  /**
+   * The twin withdraws its attempts where the generation is deleted. Start times and the wall clock
+   * are random, and must not matter.
+   */
+  @Property(tries = 400, seed = "4", shrinking = ShrinkingMode.OFF)
+  void deletedGenerationAcceptsExactlyTheWritesThatItsUndeletedTwinAccepts(@ForAll long seed) {
     Random random = new Random(seed);
     CommandGenerator generator = new CommandGenerator(random);
-    TestReplica leader = new TestReplica();
-    TestReplica follower = new TestReplica();
-    TestReplica standalone = new TestReplica();
+    TestReplica deleted = new TestReplica(GENERATION);
+    TestReplica twin = new TestReplica(GENERATION);
+    int deletedRecordCount = 0;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      if (random.nextInt(15) == 0 && deleted.stream.exists()) {
+        deleted.deleteStream();
+        twin.stream
+            .listAttempts()
+            .forEach(attempt -> twin.abortAttempt(attempt.getId(Commands.STREAM)));
+        deletedRecordCount = twin.committed.size();
+      } else if (random.nextInt(10) == 0) {
+        deleted.shard.recordWallClock(deleted.nowMs + random.nextLong(-1_000_000, 1_000_000_000));
+        deleted.restart();
+      }
+      Command command =
+          generator.generateCommand(
+              twin.stream, Commands.START_MS + random.nextInt(-1_000_000, 1_000_000));
+      if (command instanceof Command.AttemptCommand
+          && !(command instanceof Command.Prepare prepare && prepare.close())) {
+        boolean isAccepted = !(deleted.execute(command) instanceof Response.Refused);
+        boolean isAcceptedByTwin = !(twin.execute(command) instanceof Response.Refused);
+        // An absent stream has no outcome to report for a repeated commit.
+        assertThat(isAccepted)
+            .as("step %d: %s", step, command)
+            .isEqualTo(
+                isAcceptedByTwin
+                    && !(command instanceof Command.Commit && !deleted.stream.exists()));
+      }
+      assertThat(deleted.committed)
+          .isEqualTo(twin.committed.subList(deletedRecordCount, twin.committed.size()));
+      assertThat(deleted.stream.listVisibleAttempts()).isEqualTo(twin.stream.listVisibleAttempts());
+    }
+  }
+
+  private static void checkReplicasAgree(String name, long seed) {
+    Random random = new Random(seed);
+    CommandGenerator generator = new CommandGenerator(random);
+    TestReplica leader = new TestReplica(name);
+    TestReplica follower = new TestReplica(name);
+    TestReplica standalone = new TestReplica(name);
     ShardSettings settings =
         new ShardSettings(
             new Limits(1024, 1024, 1024, 24, 4, 2, 3, 1), 2000, 500, 500, 500, 5000, Expiry.UNSET);

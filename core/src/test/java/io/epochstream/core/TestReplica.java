@@ -26,7 +26,7 @@ import java.util.TreeMap;
  */
 final class TestReplica implements StreamEffects {
   ShardState shard = new ShardState();
-  StreamState stream = new StreamState(STREAM);
+  StreamState stream;
   long nowMs = START_MS;
   final List<String> committed = new ArrayList<>();
   final Map<Long, List<String>> staged = new TreeMap<>();
@@ -39,6 +39,15 @@ final class TestReplica implements StreamEffects {
   private StreamStateMachine machine = new StreamStateMachine(shard, this);
 
   TestReplica() {
+    this(STREAM);
+  }
+
+  /**
+   * The state machine takes the name from the state, so commands may still name {@link
+   * Commands#STREAM}.
+   */
+  TestReplica(String name) {
+    stream = new StreamState(name);
     shard.advanceTime(START_MS);
     shard.recordWallClock(START_MS);
   }
@@ -74,7 +83,7 @@ final class TestReplica implements StreamEffects {
   void restart() {
     shard = RowCodec.decodeShard(RowCodec.encodeShard(shard));
     machine = new StreamStateMachine(shard, this);
-    stream = RowCodec.decodeStream(STREAM, RowCodec.encodeStream(stream));
+    stream = RowCodec.decodeStream(stream.getName(), RowCodec.encodeStream(stream));
     producerRows.values().stream()
         .map(RowCodec::decodeProducer)
         .filter(ProducerState::isActive)
@@ -181,15 +190,24 @@ final class TestReplica implements StreamEffects {
 
   @Override
   public void onEnded(StreamState state, long offset, String reason) {
-    deleteProducerRows();
+    if (!state.keepsFences()) {
+      deleteProducerRows();
+    }
     events.add("end " + offset + " " + reason);
   }
 
   @Override
   public void onDeleted(StreamState state, long incarnation) {
-    deleteProducerRows();
+    if (state.getProducersIncarnation() == 0) {
+      deleteProducerRows();
+    }
     committed.clear();
     events.add("delete " + incarnation);
+  }
+
+  @Override
+  public void onKeptProducersDropped(StreamState state, long producersIncarnation) {
+    deleteProducerRows();
   }
 
   private void deleteProducerRows() {

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,15 @@ final class SeedPlanner {
   /** The last stream of {@link #chain} that was more than a placeholder, or null. */
   private @Nullable String replacedStream;
 
+  /** The next stream to add to {@link #chain}, or null after its end. */
+  private @Nullable String chainPosition;
+
+  /** 0 if {@link #replacedStream} is null or deleted. */
+  private long replacedIncarnation;
+
+  /** The conversation that has the replaced generation and will get the new one, or 0. */
+  private long conversationIncarnation;
+
   private @Nullable String contentType;
   private Expiry expiry = Expiry.NEVER;
   private long firstOffset;
@@ -65,6 +75,7 @@ final class SeedPlanner {
     this.sender = sender;
     this.seed = seed;
     this.callback = callback;
+    chainPosition = seed.predecessor().isEmpty() ? null : seed.predecessor();
   }
 
   void start() {
@@ -77,52 +88,59 @@ final class SeedPlanner {
             callback.accept(response);
           } else if (absent.deletedIncarnation() != 0) {
             callback.accept(new Response.Done());
-          } else if (seed.predecessor().isEmpty()) {
-            planRange(0);
           } else {
-            followChain(seed.predecessor());
+            runWhenLoaded(this::tryFollowChain);
           }
         });
   }
 
-  private void followChain(String start) {
-    runWhenLoaded(
-        streams -> {
-          StreamState stream = streams.findStream(start);
-          if (stream == null) {
-            return false;
-          }
-          chain.add(start);
-          if (!stream.isUnused() && !stream.isPlaceholder()) {
-            replacedStream = start;
-          }
-          String next = stream.getNext();
-          if (next == null
-              || stream.isRedirected()
-              || next.equals(seed.stream())
-              || chain.contains(next)) {
-            listReplacedCommits();
-          } else {
-            // In a new task, because a chain of cached streams would otherwise deepen the stack.
-            state.context.loop.execute(() -> followChain(next));
-          }
-          return true;
-        });
+  private boolean tryFollowChain(StreamLookup streams) {
+    StreamState conversation = streams.findStream(StreamNames.getConversation(seed.stream()));
+    if (conversation == null) {
+      return false;
+    }
+    // The position is a field, so that each load continues the walk.
+    while (chainPosition != null) {
+      StreamState stream = streams.findStream(chainPosition);
+      if (stream == null) {
+        return false;
+      }
+      chain.add(stream.getName());
+      if (!stream.isUnused() && !stream.isPlaceholder()) {
+        replacedStream = stream.getName();
+        boolean joinsConversation =
+            seed.startedAtMs() != 0 && !StreamNames.isSideGeneration(seed.stream());
+        conversationIncarnation =
+            joinsConversation && stream.isInConversation()
+                ? conversation.getStorageIncarnation()
+                : 0;
+        replacedIncarnation = stream.getIncarnation();
+      }
+      String next = stream.getNext();
+      chainPosition =
+          stream.isRedirected() || seed.stream().equals(next) || chain.contains(next) ? null : next;
+    }
+    listReplacedCommits();
+    return true;
   }
 
   private void listReplacedCommits() {
-    if (replacedStream == null) {
+    if (replacedStream == null || replacedIncarnation == 0) {
       planRange(0);
       return;
     }
     listCommits(
-        new SeedRange(replacedStream, 0, 0, Long.MAX_VALUE),
+        new SeedRange(replacedStream, replacedIncarnation, 0, Long.MAX_VALUE),
         page -> {
           contentType = page.stream().contentType();
           expiry = page.stream().expiry();
           page.commits().stream()
-              .filter(commit -> commit.conversationOffset() != CommitInfo.NO_OFFSET)
+              .filter(
+                  commit ->
+                      conversationIncarnation != 0
+                          && commit.conversationOffset() != CommitInfo.NO_OFFSET)
               .forEach(commit -> discardedOffsets.add(getConversationRange(commit)));
+          return null;
         },
         () -> planRange(0));
   }
@@ -133,17 +151,19 @@ final class SeedPlanner {
       return;
     }
     SeedRange range = seed.ranges().get(index);
-    listCommits(
-        range,
-        page -> addParts(range, index, page),
-        () -> state.context.loop.execute(() -> planRange(index + 1)));
+    listCommits(range, page -> addParts(range, index, page), () -> planRange(index + 1));
   }
 
-  private void addParts(SeedRange range, int rangeIndex, Response.CommitPage page) {
+  private @Nullable Refused addParts(SeedRange range, int rangeIndex, Response.CommitPage page) {
+    Refused refusal = checkSource(range, page.stream());
+    if (refusal != null) {
+      return refusal;
+    }
     if (rangeIndex == 0) {
       firstOffset = page.stream().firstOffset();
     }
-    if (contentType == null) {
+    // An empty source may be a placeholder, whose content type no writer has chosen.
+    if (contentType == null && page.stream().nextOffset() > 0) {
       contentType = page.stream().contentType();
     }
     for (CommitInfo listed : page.commits()) {
@@ -159,6 +179,7 @@ final class SeedPlanner {
       }
       addPart(range, commit, isInConversation);
     }
+    return null;
   }
 
   private void addPart(SeedRange range, CommitInfo commit, boolean isInConversation) {
@@ -182,15 +203,19 @@ final class SeedPlanner {
   }
 
   /**
-   * Passes the pages of {@code range} to {@code onPage}, and then runs {@code onEnd}. A deleted
-   * stream has no page.
+   * Passes the pages of {@code range} to {@code onPage}, which may refuse the seed, and then runs
+   * {@code onEnd}. A deleted stream has no page.
    */
-  private void listCommits(SeedRange range, Consumer<Response.CommitPage> onPage, Runnable onEnd) {
+  private void listCommits(
+      SeedRange range, Function<Response.CommitPage, @Nullable Refused> onPage, Runnable onEnd) {
     listCommits(range, range.fromOffset(), onPage, onEnd);
   }
 
   private void listCommits(
-      SeedRange range, long offset, Consumer<Response.CommitPage> onPage, Runnable onEnd) {
+      SeedRange range,
+      long offset,
+      Function<Response.CommitPage, @Nullable Refused> onPage,
+      Runnable onEnd) {
     sender.send(
         new Query.ListCommits(range.stream(), range.incarnation(), offset),
         response -> {
@@ -202,12 +227,11 @@ final class SeedPlanner {
             }
             return;
           }
-          Refused refusal = range.incarnation() == 0 ? null : checkSource(range, page.stream());
+          Refused refusal = onPage.apply(page);
           if (refusal != null) {
             callback.accept(refusal);
             return;
           }
-          onPage.accept(page);
           long endOffset =
               page.commits().isEmpty()
                   ? page.stream().nextOffset()
@@ -276,10 +300,11 @@ final class SeedPlanner {
   }
 
   private @Nullable ForkNotice createNotice() {
-    if (replacedStream == null || StreamNames.isPlain(replacedStream)) {
+    if (replacedStream == null || conversationIncarnation == 0) {
       return null;
     }
     return new ForkNotice(
+        conversationIncarnation,
         StreamNames.getGeneration(replacedStream),
         StreamNames.getGeneration(seed.stream()),
         discardedOffsets.asRanges().stream()

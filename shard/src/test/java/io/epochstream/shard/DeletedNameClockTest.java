@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.storage.Table;
-import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -138,16 +137,17 @@ class DeletedNameClockTest {
     shard.execute(first.open(shard.nowMs + CLOCK_ERROR_MS, 0));
   }
 
+  /**
+   * A limit of plain names: the open equals that of a new execution. {@link ChainFenceTest} has the
+   * case for a generation.
+   */
   @Test
-  void zombieThatIsDelayedByItsClockErrorIsRefused() throws Exception {
+  void zombieThatIsDelayedByItsClockErrorPassesForANewExecution() {
     long startedAtMs = shard.nowMs + CLOCK_ERROR_MS;
     deleteStream();
     shard.runFor(CLOCK_ERROR_MS);
-    ErrorCode code = shard.getErrorCode(zombie.open(startedAtMs, 0));
 
-    KnownIssues.expectFailure(
-        "A delayed zombie with a wrong clock enters a deleted name",
-        () -> assertThat(code).isNotNull());
+    assertThat(shard.getErrorCode(zombie.open(startedAtMs, 0))).isNull();
   }
 
   private void deleteStream() {

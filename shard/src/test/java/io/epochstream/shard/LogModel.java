@@ -13,13 +13,14 @@ import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.ObjectPool;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The result of a log, computed with all state in memory: no cache, store or speculation. */
-final class LogModel implements StreamEffects {
+class LogModel implements StreamEffects {
   final Map<String, StreamState> streams = new TreeMap<>();
   final ShardState shard = new ShardState();
   private final StreamStateMachine machine = new StreamStateMachine(shard, this);
@@ -35,6 +36,7 @@ final class LogModel implements StreamEffects {
           ShardEntry.decode(log.get(entryCount), new ObjectPool<>(AttemptOperation::new, 0));
       entry.applyHeader(shard);
       long timeMs = entry.timeMs();
+      int remainingGroupCount = 0;
       for (Operation operation : entry.operations()) {
         if (operation.newTimeMs != Operation.UNCHANGED_TIME) {
           timeMs = operation.newTimeMs;
@@ -52,9 +54,17 @@ final class LogModel implements StreamEffects {
         assertThat(stream.getChangeCount())
             .as("change count after %s", command)
             .isNotEqualTo(changeCount);
+        remainingGroupCount = Math.max(remainingGroupCount, operation.groupSize) - 1;
+        if (remainingGroupCount == 0) {
+          onGroupApplied();
+        }
       }
+      assertThat(remainingGroupCount).as("operations of a group in the next entry").isZero();
     }
   }
+
+  /** Runs after each operation that is in no group or ends one. */
+  void onGroupApplied() {}
 
   private Command getCommand(Operation operation) {
     return operation instanceof AttemptOperation numbered
@@ -86,13 +96,20 @@ final class LogModel implements StreamEffects {
 
   @Override
   public void onAttemptCommitted(StreamState stream, Attempt attempt, long offset) {
-    getCommittedRecords(stream.getIncarnation()).addAll(getStagedRecords(stream, attempt));
+    addRecords(stream, offset, getStagedRecords(stream, attempt));
+  }
+
+  /** A seeded generation can start at a trim point. */
+  private void addRecords(StreamState stream, long offset, List<String> records) {
+    List<String> committed = getCommittedRecords(stream.getIncarnation());
+    committed.addAll(Collections.nCopies((int) offset - committed.size(), ""));
+    committed.addAll(records);
   }
 
   @Override
   public void onCommitAdded(
       StreamState stream, long attemptNumber, CommitInfo commit, RecordBatch records) {
-    getCommittedRecords(stream.getIncarnation()).addAll(TestAttempt.toStrings(records));
+    addRecords(stream, commit.offset(), TestAttempt.toStrings(records));
   }
 
   @Override

@@ -56,10 +56,7 @@ class RandomizedShardTest {
     RandomRequests requests = new RandomRequests(shard, model);
     for (int i = 0; i < REQUEST_COUNT; i++) {
       if (seed % 2 == 0) {
-        // Other shards fill the cache, so that this one evicts whatever it can.
-        shard.nodes.stream()
-            .filter(node -> !node.context.isCacheFull())
-            .forEach(node -> node.context.cacheMemory.addBytes(1 << 20));
+        shard.fillCaches();
       }
       submitRequest(requests.createRequest());
       if (shard.random.nextInt(25) == 0) {
@@ -69,10 +66,10 @@ class RandomizedShardTest {
       for (int step = shard.random.nextInt(20); step > 0; step--) {
         shard.runStep();
       }
-      injectFault();
+      shard.injectRandomFault();
       model.catchUp(shard.log);
     }
-    resumeDisks();
+    shard.resumeDisks();
     // A leader that has not started yet would not count the following time.
     shard.runUntilIdle();
     shard.runFor(ExpiryScheduler.UNOBSERVED_EXPIRY_DELAY_MS);
@@ -134,37 +131,6 @@ class RandomizedShardTest {
       assertThat(range.offset()).isEqualTo(offset);
       model.checkRecords(info.incarnation(), offset, range.records());
       offset += range.records().getRecordCount();
-    }
-  }
-
-  private void injectFault() {
-    int index = shard.random.nextInt(shard.nodes.size());
-    TestReplica node = shard.nodes.get(index);
-    int choice = shard.random.nextInt(1000);
-    if (choice < 4) {
-      shard.electLeader(index);
-    } else if (choice < 8) {
-      shard.crashNode(index);
-    } else if (choice < 11 && index != shard.leaderIndex) {
-      resumeDisks();
-      if (!shard.transferSnapshot(node, shard.random.nextInt(6)) && shard.random.nextBoolean()) {
-        shard.crashNode(index);
-      }
-    } else if (choice < 25) {
-      node.replica.writeCheckpoint(writtenIndex -> node.store.flush());
-    } else if (choice < 85) {
-      node.loop.writesStalled = shard.random.nextInt(3) == 0;
-    } else if (choice < 300) {
-      node.loop.readsStalled = shard.random.nextInt(4) == 0;
-    } else if (choice < 400) {
-      shard.advanceClocks(shard.random.nextInt(200));
-    }
-  }
-
-  private void resumeDisks() {
-    for (TestReplica node : shard.nodes) {
-      node.loop.writesStalled = false;
-      node.loop.readsStalled = false;
     }
   }
 

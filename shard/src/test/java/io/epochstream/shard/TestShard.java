@@ -290,4 +290,46 @@ final class TestShard {
   private TestReplica startNode(MemoryKeyValueStore store) {
     return new TestReplica(store, new ShuffledLoop(random, nowMs), route, settings);
   }
+
+  /**
+   * Elects a leader, crashes a node, copies a snapshot, stalls a disk or lets time pass, or does
+   * nothing.
+   */
+  void injectRandomFault() {
+    int index = random.nextInt(nodes.size());
+    TestReplica node = nodes.get(index);
+    int choice = random.nextInt(1000);
+    if (choice < 4) {
+      electLeader(index);
+    } else if (choice < 8) {
+      crashNode(index);
+    } else if (choice < 11 && index != leaderIndex) {
+      resumeDisks();
+      if (!transferSnapshot(node, random.nextInt(6)) && random.nextBoolean()) {
+        crashNode(index);
+      }
+    } else if (choice < 25) {
+      node.replica.writeCheckpoint(writtenIndex -> node.store.flush());
+    } else if (choice < 85) {
+      node.loop.writesStalled = random.nextInt(3) == 0;
+    } else if (choice < 300) {
+      node.loop.readsStalled = random.nextInt(4) == 0;
+    } else if (choice < 400) {
+      advanceClocks(random.nextInt(200));
+    }
+  }
+
+  void resumeDisks() {
+    for (TestReplica node : nodes) {
+      node.loop.writesStalled = false;
+      node.loop.readsStalled = false;
+    }
+  }
+
+  /** Lets other shards fill each node's cache, so that this one evicts whatever it can. */
+  void fillCaches() {
+    nodes.stream()
+        .filter(node -> !node.context.isCacheFull())
+        .forEach(node -> node.context.cacheMemory.addBytes(1 << 20));
+  }
 }

@@ -126,6 +126,7 @@ public final class Simulation {
     PlainStreamWorkload plainStreams = new PlainStreamWorkload(writer, reader, cluster.nodes);
     PipelinedAppendWorkload pipelinedAppends =
         seed % 4 == 1 ? new PipelinedAppendWorkload(cluster, writer) : null;
+    GenerationWorkload generations = new GenerationWorkload(cluster, writer, reader);
     ExpiryWorkload expiry = new ExpiryWorkload(cluster);
     ReaderExpiryWorkload expiryReaders = new ReaderExpiryWorkload(cluster);
     FaultScheduler injector = new FaultScheduler(cluster, expiry);
@@ -139,6 +140,7 @@ public final class Simulation {
     injector.healCluster();
 
     plainStreams.requestStop();
+    generations.requestStop();
     expiry.requestStop();
     expiryReaders.requestStop();
     if (pipelinedAppends != null) {
@@ -151,6 +153,7 @@ public final class Simulation {
             callback -> scenario.stop(DRAIN_TIMEOUT.toNanos(), callback));
     checkState(result.isPassed(), "the workflows did not finish:\n%s", result);
     cluster.awaitCondition("the plain stream's writer", plainStreams::isStopped);
+    cluster.awaitCondition("the writer and the readers of generations", generations::isStopped);
     if (pipelinedAppends != null) {
       cluster.awaitCondition("the writer of pipelined appends", pipelinedAppends::isStopped);
     }

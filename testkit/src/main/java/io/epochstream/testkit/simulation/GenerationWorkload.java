@@ -1,0 +1,515 @@
+package io.epochstream.testkit.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.client.AsyncClient;
+import io.epochstream.client.OutcomeSource;
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.cluster.GenerationDeleter;
+import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Request;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.testkit.simulation.NameModel.Generation;
+import io.epochstream.testkit.simulation.NameModel.StoredRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks aliases, forks, chain fences and conversations. One name at a time gets executions,
+ * messages, resets, trims and deletes, until all its generations are deleted. One command is
+ * outstanding at a time, so a {@link NameModel} knows each response. {@link NameReaders} tail the
+ * name from another host.
+ */
+final class GenerationWorkload {
+  static final String END_REASON = "finished";
+
+  private static final String CONTENT_TYPE = ContentKind.DEFAULT_CONTENT_TYPE;
+  private static final String CHILD = "child/1";
+  private static final long MAX_GAP_NANOS = 20_000_000;
+  private static final long ATTEMPT_TIMEOUT_MS = TimeUnit.DAYS.toMillis(1);
+  private static final int MEAN_STEP_COUNT = 25;
+
+  private final Trace trace;
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final ClusterChannel channel;
+  private final EventLoop readerLoop;
+  private final AsyncClient readerClient;
+  private final List<Execution> executions = new ArrayList<>();
+  private NameModel model = new NameModel("");
+  private @Nullable NameReaders readers;
+
+  /** Numbers the names, generations, tasks and records. */
+  private long nextNumber;
+
+  private boolean stopping;
+  private boolean stopped;
+
+  /** A workflow execution with one child, which always names the first generation. */
+  private static final class Execution {
+    final Generation root;
+    Generation head;
+    @Nullable Generation side;
+    boolean hasChildSurvived = true;
+    Command.@Nullable Open lastOwnerOpen;
+
+    Execution(Generation root) {
+      this.root = root;
+      head = root;
+    }
+
+    boolean isForked() {
+      return !head.stream.equals(root.stream);
+    }
+  }
+
+  GenerationWorkload(SimulatedCluster cluster, SimulatedClient writer, SimulatedClient reader) {
+    trace = cluster.trace;
+    loop = writer.loop;
+    random = loop.getRandom();
+    channel = writer.openChannel();
+    readerLoop = reader.loop;
+    // Without the check of tail waits, which assumes that a stream's offsets only rise.
+    readerClient =
+        new AsyncClient(
+            readerLoop,
+            new RoutingChannel(readerLoop, reader.network, cluster.seeds, ChannelOptions.DEFAULT),
+            OutcomeSource.NONE);
+    loop.execute(this::startName);
+  }
+
+  /** Stops once the current name's executions have ended and its readers have finished. */
+  void requestStop() {
+    stopping = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  private void startName() {
+    NameModel name = new NameModel("generations/" + nextNumber++);
+    model = name;
+    executions.clear();
+    readerLoop.execute(() -> readers = new NameReaders(readerLoop, readerClient, name));
+    // The first message is never deleted alone, so it keeps the conversation in existence.
+    writeMessage(() -> startExecution(this::verifyName));
+  }
+
+  private void runNextStep() {
+    if (stopping || random.nextInt(MEAN_STEP_COUNT) == 0) {
+      closeExecutions(0);
+      return;
+    }
+    Execution latest = executions.get(executions.size() - 1);
+    Runnable next = this::verifyName;
+    switch (random.nextInt(12)) {
+      case 0 -> startExecution(next);
+      case 1 -> writeMessage(next);
+      case 2, 3 -> forkExecution(latest, next);
+      case 4 -> trimGeneration(latest.head, next);
+      case 5 -> deleteRoot(latest, next);
+      case 6, 7 -> writeChild(latest, next);
+      case 8 -> writeOwner(executions.get(random.nextInt(executions.size())), next);
+      default -> writeOwner(latest, next);
+    }
+  }
+
+  private Generation addGeneration() {
+    return model.addGeneration(createGenerationName());
+  }
+
+  private String createGenerationName() {
+    return StreamNames.pinGeneration(model.name, "g" + nextNumber++);
+  }
+
+  private void startExecution(Runnable next) {
+    Execution execution = new Execution(addGeneration());
+    executions.add(execution);
+    writeOwner(execution, next);
+  }
+
+  private void writeMessage(Runnable next) {
+    Generation message = addGeneration();
+    RecordBatch records = createRecords();
+    NameModel.toTexts(records).forEach(text -> model.addRecord(message, "", text));
+    send(
+        new Command.Create(message.stream, CONTENT_TYPE, Expiry.NEVER, records, /* close= */ true),
+        Response.Written.class,
+        written -> next.run());
+  }
+
+  private RecordBatch createRecords() {
+    return RecordBatch.ofStrings(
+        Stream.generate(() -> Long.toString(nextNumber++))
+            .limit(random.nextInt(1, 3))
+            .toArray(String[]::new));
+  }
+
+  private void writeOwner(Execution execution, Runnable next) {
+    prepareOwner(execution, commit -> commit.accept(next));
+  }
+
+  private void prepareOwner(Execution execution, Consumer<Consumer<Runnable>> onPrepared) {
+    openAttempt(
+        new AttemptId(
+            execution.head.stream,
+            AttemptId.DEFAULT_PRODUCER,
+            new Epoch(0, nextNumber++, 1),
+            "writer"),
+        open -> {
+          execution.lastOwnerOpen = open;
+          prepareAttempt(open.attempt(), execution.head, onPrepared);
+        });
+  }
+
+  private void writeChild(Execution execution, Runnable next) {
+    if (!execution.hasChildSurvived && execution.side == null) {
+      execution.side = model.addGeneration(StreamNames.getSideGeneration(execution.head.stream));
+    }
+    Generation target =
+        execution.hasChildSurvived ? execution.head : requireNonNull(execution.side);
+    openAttempt(
+        new AttemptId(execution.root.stream, CHILD, new Epoch(0, nextNumber++, 1), "writer"),
+        open -> {
+          checkState(
+              open.stream().equals(target.stream),
+              "violation: a child of %s opened on %s, expected %s",
+              execution.root.stream,
+              open.stream(),
+              target.stream);
+          if (execution.isForked()) {
+            trace.countEvent("generations: redirected child", 1);
+          }
+          prepareAttempt(open.attempt(), target, commit -> commit.accept(next));
+        });
+  }
+
+  /**
+   * Follows redirects. The purge horizon or the nodes' wrong clocks can refuse an attempt, and the
+   * engine then retries it.
+   */
+  private void openAttempt(AttemptId id, Consumer<Command.Open> onOpened) {
+    Command.Open open =
+        new Command.Open(
+            id, loop.currentTimeMillis(), List.of(), ATTEMPT_TIMEOUT_MS, CONTENT_TYPE, "");
+    send(
+        open,
+        Response.class,
+        response -> {
+          if (!(response instanceof Refused refusal)) {
+            onOpened.accept(open);
+          } else if (refusal.next() != null) {
+            openAttempt(refusal.next(), onOpened);
+          } else {
+            checkState(
+                refusal.detail().contains("startedAtMs"), "violation: %s got %s", open, refusal);
+            Epoch retry = new Epoch(0, id.epoch().task(), id.epoch().attempt() + 1);
+            scheduleStep(
+                () ->
+                    openAttempt(
+                        new AttemptId(id.stream(), id.producer(), retry, id.writer()), onOpened));
+          }
+        });
+  }
+
+  /** Passes to {@code onPrepared} an action that commits the attempt and then runs its argument. */
+  private void prepareAttempt(
+      AttemptId id, Generation generation, Consumer<Consumer<Runnable>> onPrepared) {
+    RecordBatch records = createRecords();
+    send(
+        new Command.Append(id, 0, records),
+        Response.Appended.class,
+        appended ->
+            send(
+                new Command.Prepare(id, records.getRecordCount(), false),
+                Response.Done.class,
+                prepared ->
+                    onPrepared.accept(
+                        next -> {
+                          Response expected =
+                              new Response.Committed(
+                                  generation.records.size(), records.getRecordCount());
+                          NameModel.toTexts(records)
+                              .forEach(text -> model.addRecord(generation, id.producer(), text));
+                          send(
+                              new Command.Commit(id),
+                              Response.Committed.class,
+                              committed -> {
+                                checkState(
+                                    committed.equals(expected),
+                                    "violation: %s got %s, expected %s",
+                                    id,
+                                    committed,
+                                    expected);
+                                next.run();
+                              });
+                        })));
+  }
+
+  /**
+   * Supersedes the head while an attempt is prepared, as a resolver may, and seeds its successor.
+   */
+  private void forkExecution(Execution execution, Runnable next) {
+    String fork = createGenerationName();
+    prepareOwner(
+        execution,
+        commit ->
+            send(
+                new Command.Supersede(execution.head.stream, fork),
+                Response.Superseded.class,
+                reply -> {
+                  StreamInfo source = requireNonNull(reply.stream());
+                  checkState(
+                      reply.next().equals(fork) && source.closed() && !source.hasEnded(),
+                      "violation: the supersede by %s got %s",
+                      fork,
+                      reply);
+                  Command early =
+                      new Command.Open(
+                          new AttemptId(fork, CHILD, new Epoch(0, 0, 1), "writer"),
+                          1,
+                          List.of(),
+                          0,
+                          CONTENT_TYPE,
+                          "",
+                          SeedPolicy.REQUIRED,
+                          0);
+                  commit.accept(
+                      () ->
+                          expectRefusal(
+                              early,
+                              ErrorCode.NOT_SEEDED,
+                              () -> seedFork(execution, source, fork, next)));
+                }));
+  }
+
+  private void seedFork(Execution execution, StreamInfo source, String fork, Runnable next) {
+    Generation head = execution.head;
+    long resetOffset = random.nextLong(model.getConversationSize() + 1);
+    execution.hasChildSurvived &= random.nextInt(4) > 0;
+    Predicate<StoredRecord> survives =
+        record ->
+            record.producer().equals(CHILD)
+                ? execution.hasChildSurvived
+                : record.conversationOffset() < resetOffset;
+    List<SeedRange> ranges =
+        new ArrayList<>(
+            List.of(new SeedRange(head.stream, source.incarnation(), 0, head.firstOffset)));
+    for (int offset = (int) head.firstOffset; offset < head.records.size(); offset++) {
+      if (survives.test(requireNonNull(head.records.get(offset)))) {
+        ranges.add(new SeedRange(head.stream, source.incarnation(), offset, offset + 1L));
+      }
+    }
+    execution.head = model.addFork(head, fork, survives);
+    execution.side = null;
+    trace.countEvent("generations: fork", 1);
+    send(
+        new Command.Seed(
+            fork,
+            head.stream,
+            ranges,
+            execution.hasChildSurvived ? List.of(CHILD) : List.of(),
+            CONTENT_TYPE,
+            "",
+            loop.currentTimeMillis()),
+        Response.Done.class,
+        done -> next.run());
+  }
+
+  private void trimGeneration(Generation generation, Runnable next) {
+    generation.firstOffset = random.nextLong(generation.firstOffset, generation.records.size() + 1);
+    send(
+        new Command.Trim(generation.stream, 0, generation.firstOffset),
+        Response.Described.class,
+        described -> next.run());
+  }
+
+  /**
+   * Deletes the first generation, which is superseded or still open. In the second case the
+   * execution writes again, but its earlier attempt cannot.
+   */
+  private void deleteRoot(Execution execution, Runnable next) {
+    Generation deleted = execution.root;
+    if (model.generations.stream()
+        .noneMatch(
+            generation -> generation.stream.equals(deleted.stream) && !generation.isDeleted)) {
+      next.run();
+      return;
+    }
+    model.generations.stream()
+        .filter(generation -> generation.stream.equals(deleted.stream))
+        .forEach(generation -> generation.isDeleted = true);
+    trace.countEvent("generations: delete", 1);
+    send(
+        new Command.Delete(deleted.stream, 0),
+        Response.class,
+        response -> {
+          checkState(
+              response instanceof Response.Done
+                  || (response instanceof Refused refusal
+                      && refusal.code() == ErrorCode.STREAM_NOT_FOUND),
+              "violation: the delete of %s got %s",
+              deleted.stream,
+              response);
+          if (execution.isForked()) {
+            next.run();
+          } else {
+            execution.head = model.addGeneration(deleted.stream);
+            expectRefusal(
+                requireNonNull(execution.lastOwnerOpen),
+                ErrorCode.FENCED,
+                () -> writeOwner(execution, next));
+          }
+        });
+  }
+
+  /**
+   * Requires that the plain name means the latest execution, and that the conversation is complete.
+   */
+  private void verifyName() {
+    Generation alias = executions.get(executions.size() - 1).head;
+    send(
+        new Query.Read(model.name, 0, alias.firstOffset, 1 << 20),
+        Response.Records.class,
+        page -> {
+          List<String> texts =
+              page.ranges().stream()
+                  .flatMap(range -> NameModel.toTexts(range.records()).stream())
+                  .toList();
+          List<String> expected = alias.listTexts(alias.firstOffset);
+          checkState(
+              page.stream().name().equals(alias.stream)
+                  && page.stream().firstOffset() == alias.firstOffset
+                  && page.stream().nextOffset() == alias.records.size()
+                  && texts.isEmpty() == expected.isEmpty()
+                  && Collections.indexOfSubList(expected, texts) == 0,
+              "violation: %s has %s in %s, expected %s in %s",
+              model.name,
+              texts,
+              page.stream(),
+              expected,
+              alias.stream);
+          verifyConversation(random.nextLong(model.getConversationSize()));
+        });
+  }
+
+  private void verifyConversation(long offset) {
+    send(
+        new Query.Read(StreamNames.getConversation(model.name), 0, offset, 1 << random.nextInt(16)),
+        Response.ConversationPage.class,
+        page -> {
+          checkState(
+              page.stream().nextOffset() == model.getConversationSize()
+                  && !page.entries().isEmpty(),
+              "violation: %s, expected %s offsets",
+              page,
+              model.getConversationSize());
+          long nextOffset = offset;
+          for (ConversationEntry entry : page.entries()) {
+            checkState(
+                entry.offset() == nextOffset, "violation: %s skips offset %s", page, nextOffset);
+            model.checkEntry(entry, /* isCurrent= */ true);
+            nextOffset = entry.getEndOffset();
+          }
+          scheduleStep(this::runNextStep);
+        });
+  }
+
+  private void closeExecutions(int index) {
+    if (index == executions.size()) {
+      finishName();
+    } else {
+      send(
+          new Command.Close(executions.get(index).head.stream, 0, END_REASON),
+          Response.Described.class,
+          closed -> closeExecutions(index + 1));
+    }
+  }
+
+  /** The last name stays, so that the replicas are compared on it. */
+  private void finishName() {
+    NameReaders current = readers;
+    if (current == null || !current.haveFinished()) {
+      scheduleStep(this::finishName);
+      return;
+    }
+    readers = null;
+    current.close();
+    trace.countEvent("generations: name read to its end", 1);
+    if (stopping) {
+      stopped = true;
+      channel.close();
+      readerLoop.execute(readerClient::close);
+      return;
+    }
+    new GenerationDeleter(
+            (request, callback) -> send(request, Response.class, callback),
+            model.name,
+            response -> {
+              checkState(
+                  response instanceof Response.Done,
+                  "violation: the delete of all generations of %s got %s",
+                  model.name,
+                  response);
+              expectRefusal(
+                  new Query.Describe(model.generations.get(0).stream),
+                  ErrorCode.STREAM_NOT_FOUND,
+                  this::startName);
+            })
+        .start();
+  }
+
+  private void expectRefusal(Request request, ErrorCode code, Runnable next) {
+    send(
+        request,
+        Refused.class,
+        refusal -> {
+          checkState(
+              refusal.code() == code, "violation: %s got %s, expected %s", request, refusal, code);
+          next.run();
+        });
+  }
+
+  /** Resends {@code request} until its response is final, which must be a {@code type}. */
+  private <T extends Response> void send(Request request, Class<T> type, Consumer<T> callback) {
+    channel.send(
+        request,
+        response -> {
+          if (response instanceof Refused refusal && refusal.code().isRetryable()) {
+            scheduleStep(() -> send(request, type, callback));
+            return;
+          }
+          checkState(type.isInstance(response), "violation: %s got %s", request, response);
+          callback.accept(type.cast(response));
+        });
+  }
+
+  private void scheduleStep(Runnable step) {
+    loop.schedule(random.nextLong(MAX_GAP_NANOS), step);
+  }
+}

@@ -1,0 +1,153 @@
+package io.epochstream.testkit.simulation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the generations and the conversation of one name must hold. A write enters the model before
+ * it is sent, so readers may lag but never lead.
+ */
+final class NameModel {
+  final String name;
+  final List<Generation> generations = new ArrayList<>();
+
+  /** By conversation offset, a {@link StoredRecord} or a {@link ConversationEntry.Fork}. */
+  private final List<Object> conversation = new ArrayList<>();
+
+  /** One incarnation of a generation. A trimmed offset that a seed skipped has a null record. */
+  static final class Generation {
+    final String stream;
+    final List<@Nullable StoredRecord> records = new ArrayList<>();
+    long firstOffset;
+    boolean isDeleted;
+
+    Generation(String stream) {
+      this.stream = stream;
+    }
+
+    List<String> listTexts(long fromOffset) {
+      return records.stream().skip(fromOffset).map(record -> requireNonNull(record).text).toList();
+    }
+  }
+
+  /**
+   * A record, with the generation and offset at which it first committed. Its copies share this
+   * object.
+   */
+  record StoredRecord(
+      String text,
+      String producer,
+      Generation origin,
+      long originOffset,
+      long conversationOffset) {}
+
+  NameModel(String name) {
+    this.name = name;
+  }
+
+  Generation addGeneration(String stream) {
+    Generation generation = new Generation(stream);
+    generations.add(generation);
+    return generation;
+  }
+
+  int getConversationSize() {
+    return conversation.size();
+  }
+
+  void addRecord(Generation generation, String producer, String text) {
+    StoredRecord record =
+        new StoredRecord(
+            text, producer, generation, generation.records.size(), conversation.size());
+    generation.records.add(record);
+    if (!StreamNames.isSideGeneration(generation.stream)) {
+      conversation.add(record);
+    }
+  }
+
+  /**
+   * Returns the fork {@code stream} of {@code source}, which keeps the retained records that {@code
+   * survives} accepts.
+   */
+  Generation addFork(Generation source, String stream, Predicate<StoredRecord> survives) {
+    Generation fork = addGeneration(stream);
+    fork.firstOffset = source.firstOffset;
+    fork.records.addAll(Collections.nCopies((int) source.firstOffset, null));
+    RangeSet<Long> discarded = TreeRangeSet.create();
+    for (StoredRecord record :
+        source.records.subList((int) source.firstOffset, source.records.size())) {
+      if (survives.test(requireNonNull(record))) {
+        fork.records.add(record);
+      } else {
+        discarded.add(Range.closedOpen(record.conversationOffset, record.conversationOffset + 1));
+      }
+    }
+    conversation.add(
+        new ConversationEntry.Fork(
+            conversation.size(),
+            StreamNames.getGeneration(source.stream),
+            StreamNames.getGeneration(stream),
+            discarded.asRanges().stream()
+                .map(range -> new OffsetRange(range.lowerEndpoint(), range.upperEndpoint()))
+                .toList()));
+    return fork;
+  }
+
+  /**
+   * Throws unless {@code entry} is right at its offset.
+   *
+   * @param isCurrent whether the entry was read after every trim and delete of the model had taken
+   *     effect
+   */
+  void checkEntry(ConversationEntry entry, boolean isCurrent) {
+    checkState(
+        entry.getEndOffset() <= conversation.size(),
+        "violation: %s has %s, beyond the %s written offsets",
+        name,
+        entry,
+        conversation.size());
+    List<String> texts =
+        entry instanceof ConversationEntry.Records records ? toTexts(records.records()) : List.of();
+    for (long offset = entry.offset(); offset < entry.getEndOffset(); offset++) {
+      Object expected = conversation.get((int) offset);
+      boolean matches = expected.equals(entry);
+      if (expected instanceof StoredRecord record
+          && entry.generation().equals(StreamNames.getGeneration(record.origin.stream))) {
+        boolean isDropped =
+            record.origin.isDeleted || record.originOffset < record.origin.firstOffset;
+        matches =
+            entry instanceof ConversationEntry.Records records
+                ? !(isDropped && isCurrent)
+                    && records.producer().equals(record.producer)
+                    && texts.get((int) (offset - entry.offset())).equals(record.text)
+                : isDropped && entry instanceof ConversationEntry.Omitted;
+      }
+      checkState(
+          matches,
+          "violation: the conversation %s has %s %s at offset %s, expected %s",
+          name,
+          entry,
+          texts,
+          offset,
+          expected);
+    }
+  }
+
+  static List<String> toTexts(RecordBatch records) {
+    return records.toList().stream().map(record -> new String(record, UTF_8)).toList();
+  }
+}
