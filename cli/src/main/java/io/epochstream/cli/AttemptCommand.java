@@ -24,6 +24,8 @@ final class AttemptCommand {
     @Parameters(paramLabel = "NAME", description = "The stream.")
     String stream = "";
 
+    @Mixin GenerationOption generation = new GenerationOption();
+
     @Option(names = "--producer", description = "The producer.")
     String producer = AttemptId.DEFAULT_PRODUCER;
 
@@ -45,7 +47,10 @@ final class AttemptCommand {
     AttemptId toAttemptId() {
       checkArgument(epoch.size() == 3, "--epoch is %s, but must be RUN,TASK,ATTEMPT", epoch);
       return new AttemptId(
-          stream, producer, new Epoch(epoch.get(0), epoch.get(1), epoch.get(2)), writer);
+          generation.pinName(stream),
+          producer,
+          new Epoch(epoch.get(0), epoch.get(1), epoch.get(2)),
+          writer);
     }
   }
 
@@ -112,7 +117,7 @@ final class AttemptCommand {
         attempt,
         "%s  %s  producer=%s epoch=%d,%d,%d writer=%s records=%d idleMs=%d reference=%s"
             .formatted(
-                id.stream(),
+                GenerationOption.formatName(id.stream()),
                 attempt.prepared() ? "prepared" : "open",
                 id.producer(),
                 id.epoch().run(),

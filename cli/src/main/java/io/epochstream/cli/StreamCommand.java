@@ -1,10 +1,13 @@
 package io.epochstream.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.StreamInfo;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,9 +52,12 @@ final class StreamCommand {
   }
 
   @Command(name = "describe", description = "Print a stream's metadata.")
-  void describeStream(@Mixin ClientOptions options, @Parameters(paramLabel = "NAME") String name)
+  void describeStream(
+      @Mixin ClientOptions options,
+      @Mixin GenerationOption generation,
+      @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
-    printStream(options, new ClusterApi(options).describeStream(name));
+    printStream(options, new ClusterApi(options).describeStream(generation.pinName(name)));
   }
 
   @Command(
@@ -61,6 +67,7 @@ final class StreamCommand {
   void closeStream(
       @Mixin ClientOptions options,
       @Mixin Precondition precondition,
+      @Mixin GenerationOption generation,
       @Parameters(paramLabel = "NAME") String name,
       @Option(
               names = "--reason",
@@ -69,26 +76,51 @@ final class StreamCommand {
               description = "The end marker's reason.")
           String reason)
       throws IOException, InterruptedException {
-    changeStream(options, precondition, name, "close", "reason", reason);
+    changeStream(options, precondition, generation.pinName(name), "close", "reason", reason);
   }
 
   @Command(name = "trim", description = "Drop the records below OFFSET.")
   void trimStream(
       @Mixin ClientOptions options,
       @Mixin Precondition precondition,
+      @Mixin GenerationOption generation,
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "OFFSET") long offset)
       throws IOException, InterruptedException {
-    changeStream(options, precondition, name, "trim", "offset", offset);
+    changeStream(options, precondition, generation.pinName(name), "trim", "offset", offset);
   }
 
   @Command(name = "delete", description = "Delete a stream, including its prepared attempts.")
   void deleteStream(
       @Mixin ClientOptions options,
       @Mixin Precondition precondition,
-      @Parameters(paramLabel = "NAME") String name)
+      @Mixin GenerationOption generation,
+      @Parameters(paramLabel = "NAME") String plainName,
+      @Option(
+              names = "--all-generations",
+              description = "Delete every generation of the name, running ones too.")
+          boolean deletesAll)
       throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
+    String name = generation.pinName(plainName);
+    if (deletesAll) {
+      checkArgument(
+          generation.generation.isEmpty()
+              && precondition.incarnation == StreamAdmin.ANY_INCARNATION,
+          "--all-generations excludes --generation and --incarnation");
+      api.openResponse(
+              "/v1/stream/" + ClusterApi.encodeText(name) + "?generations=all",
+              HttpRequest.Builder::DELETE,
+              /* isIdempotent= */ true)
+          .close();
+    } else {
+      deleteIncarnation(api, precondition, name);
+    }
+    options.printResult(Map.of("deleted", name), "deleted " + GenerationOption.formatName(name));
+  }
+
+  private static void deleteIncarnation(ClusterApi api, Precondition precondition, String name)
+      throws IOException, InterruptedException {
     long incarnation = precondition.resolveIncarnation(api, name);
     try {
       api.openResponse(
@@ -106,7 +138,6 @@ final class StreamCommand {
         throw e;
       }
     }
-    options.printResult(Map.of("deleted", name), "deleted " + name);
   }
 
   /** Posts {@code operation} with one parameter, and prints the stream's new description. */
@@ -142,18 +173,23 @@ final class StreamCommand {
                 description.path("expiresAtMs").asLong(Expiry.UNSET)),
             description.path("reference").asText(),
             description.path("undecidedAttemptCount").asInt(),
-            description.path("idleMs").asLong());
+            description.path("idleMs").asLong(),
+            description.path("next").textValue(),
+            /* redirection= */ null);
     String state = stream.hasEnded() ? "ended" : stream.closed() ? "closing" : "open";
     options.printResult(
         stream,
-        "%s  %s  incarnation=%d offsets=%d..%d undecided=%d type=%s"
+        "%s  %s  incarnation=%d offsets=%d..%d undecided=%d type=%s%s"
             .formatted(
-                stream.name(),
+                GenerationOption.formatName(stream.name()),
                 state,
                 stream.incarnation(),
                 stream.firstOffset(),
                 stream.nextOffset(),
                 stream.undecidedAttemptCount(),
-                stream.contentType()));
+                stream.contentType(),
+                stream.next() == null
+                    ? ""
+                    : "  next: " + GenerationOption.formatName(stream.next())));
   }
 }

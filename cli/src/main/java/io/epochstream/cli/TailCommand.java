@@ -1,6 +1,7 @@
 package io.epochstream.cli;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -30,7 +31,8 @@ import picocli.CommandLine.Parameters;
 /** Follows one stream. */
 @Command(
     name = "tail",
-    description = "Print a stream's records, one per line, until its end marker.")
+    description =
+        "Print a stream's records, one per line, until its end marker. After a fork, print the successor from its start.")
 final class TailCommand implements Callable<Integer> {
   private static final long RECONNECT_DELAY_MS = 250;
 
@@ -51,6 +53,8 @@ final class TailCommand implements Callable<Integer> {
 
   @Parameters(paramLabel = "NAME", description = "The stream, which need not exist yet.")
   String stream = "";
+
+  @Mixin GenerationOption generation = new GenerationOption();
 
   @Option(
       names = "--provisional",
@@ -76,11 +80,15 @@ final class TailCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
+    boolean hasFollowedFork = false;
+    stream = generation.pinName(stream);
     boolean hasReachedTail = false;
     while (true) {
       try {
         if (!hasReachedTail) {
-          printResponse(api);
+          while (printResponse(api)) {
+            hasFollowedFork = true;
+          }
           hasReachedTail = true;
         }
         if (provisional && stopsAtTail) {
@@ -88,7 +96,7 @@ final class TailCommand implements Callable<Integer> {
         }
         return 0;
       } catch (IOException | ClusterApi.RefusedException e) {
-        if (lastEventId.isEmpty()
+        if ((lastEventId.isEmpty() && !hasFollowedFork)
             || (e instanceof ClusterApi.RefusedException refusal && !refusal.isTransient())) {
           throw e;
         }
@@ -97,7 +105,8 @@ final class TailCommand implements Callable<Integer> {
     }
   }
 
-  private void printResponse(ClusterApi api) throws IOException, InterruptedException {
+  /** Returns whether the stream has ended with a successor, which {@link #stream} then names. */
+  private boolean printResponse(ClusterApi api) throws IOException, InterruptedException {
     String path =
         "/v1/events?caughtUp=true&contentType=true&keepAliveMs=%s&stream=%s&view=%s&offset=%s&lastEventId=%s"
             .formatted(
@@ -122,12 +131,33 @@ final class TailCommand implements Callable<Integer> {
         } else if (!isCaughtUp && !event.type().equals("start") && !event.data().isEmpty()) {
           printEvent(api, event.type(), event.data(), OutputOptions.MAPPER.createObjectNode());
         }
-        if (event.type().equals("end") || (isCaughtUp && stopsAtTail)) {
-          return;
+        if (event.type().equals("end")) {
+          return followFork(OutputOptions.MAPPER.readTree(event.data()).path("next").textValue());
+        }
+        if (isCaughtUp && stopsAtTail) {
+          return false;
         }
         lastEventId = event.id().isEmpty() ? lastEventId : event.id();
       }
     }
+  }
+
+  private boolean followFork(@Nullable String next) {
+    if (next == null) {
+      return false;
+    }
+    requireNonNull(options.spec)
+        .commandLine()
+        .getErr()
+        .println(
+            "A fork has replaced the records so far. Continuing with "
+                + GenerationOption.formatName(next));
+    stream = next;
+    fromTail = false;
+    lastEventId = "";
+    contentKind = null;
+    printedCounts.clear();
+    return true;
   }
 
   /** Prints the prepared attempts that a retry or a successor hides. They may still commit. */

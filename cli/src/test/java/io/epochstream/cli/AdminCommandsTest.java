@@ -10,6 +10,8 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.io.IOException;
@@ -110,6 +112,50 @@ class AdminCommandsTest {
     assertThat(runCommand(0, "stream list --prefix=chat/")).startsWith("chat/1 ");
     runCommand(0, "stream delete chat/1");
     assertThat(runCommand(1, "stream describe chat/1")).startsWith("error: STREAM_NOT_FOUND");
+  }
+
+  @Test
+  void tailsListsAndDeletesGenerations() {
+    String first = StreamNames.pinGeneration("forked", "run-1");
+    String second = StreamNames.pinGeneration("forked", "run-2");
+    try (EpochStreamClient client =
+        EpochStreamClient.builder().url(cluster.getUrls().get(1)).build()) {
+      var writer = client.openAttempt(first, new Epoch(0, 1, 1), Instant.now());
+      writer.append("1");
+      writer.append("2");
+      writer.prepare();
+      writer.commit();
+      long incarnation =
+          client.getAdmin().supersedeStream(first, second).join().stream().incarnation();
+      client
+          .getAdmin()
+          .seedStream(
+              new Command.Seed(
+                  second,
+                  first,
+                  List.of(new SeedRange(first, incarnation, 0, 1)),
+                  List.of(),
+                  "application/json",
+                  "",
+                  System.currentTimeMillis()))
+          .join();
+    }
+    runCommand(0, "stream close forked");
+
+    assertThat(runCommand(0, "tail forked --generation=run-1").lines())
+        .containsExactly(
+            "1",
+            "2",
+            "A fork has replaced the records so far. Continuing with forked generation=run-2",
+            "1");
+    assertThat(runCommand(0, "stream describe forked --generation=run-1"))
+        .startsWith("forked generation=run-1  ended")
+        .contains("next: forked generation=run-2");
+    assertThat(runCommand(0, "stream trim forked 1 --generation=run-1")).contains("offsets=1..2");
+    assertThat(runCommand(1, "stream delete forked --all-generations --generation=run-1"))
+        .contains("excludes");
+    runCommand(0, "stream delete forked --all-generations");
+    assertThat(runCommand(0, "stream list --prefix=forked")).isEmpty();
   }
 
   /** Starts a proxy that truncates its response to the second request for prepared records. */

@@ -134,7 +134,7 @@ public final class StreamAdmin {
   /**
    * Returns about 1 MiB of the conversation of {@code name} from {@code offset} on.
    *
-   * @param incarnation that of an earlier page, or {@link #ANY_INCARNATION} with offset 0
+   * @param incarnation that of an earlier page or description, or {@link #ANY_INCARNATION}
    */
   public CompletableFuture<Response.ConversationPage> readConversation(
       String name, long incarnation, long offset) {

@@ -6,6 +6,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -72,7 +73,7 @@ final class GenerationWrites {
 
   Response executeUpdate(StreamUpdate update, StreamState stream) {
     if (update instanceof StreamUpdate.BeginSeed seed) {
-      beginSeed(seed, stream);
+      return beginSeed(seed, stream);
     } else if (update instanceof StreamUpdate.CopyCommit copy) {
       copyCommit(copy, stream);
     } else if (update instanceof StreamUpdate.SetDirectory set) {
@@ -91,9 +92,14 @@ final class GenerationWrites {
     return StreamStateMachine.DONE;
   }
 
-  private void beginSeed(StreamUpdate.BeginSeed seed, StreamState stream) {
+  private Response beginSeed(StreamUpdate.BeginSeed seed, StreamState stream) {
     if (!stream.isUnused()) {
-      return;
+      return StreamStateMachine.DONE;
+    }
+    // No later generation could take the alias from a start time in the far future.
+    String startError = lifecycle.describeFutureStart(seed.startedAtMs());
+    if (startError != null) {
+      return Refusals.refuseStream(ErrorCode.INVALID_REQUEST, stream, startError);
     }
     stream.header.lineage =
         new Lineage(
@@ -110,6 +116,7 @@ final class GenerationWrites {
         seed.firstOffset());
     stream.header.reference = seed.reference();
     stream.header.seedPlan = SeedPlan.startPart(seed.parts(), 0);
+    return StreamStateMachine.DONE;
   }
 
   private void copyCommit(StreamUpdate.CopyCommit copy, StreamState stream) {

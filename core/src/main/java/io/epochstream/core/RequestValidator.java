@@ -111,7 +111,11 @@ public final class RequestValidator {
       checkAttemptCommand(attemptCommand);
       return;
     }
-    checkStreamName("stream", command.stream());
+    if (command instanceof Command.Trim) {
+      checkReadableName(command.stream());
+    } else {
+      checkStreamName("stream", command.stream());
+    }
     if (command instanceof Command.IncarnationCommand fenced) {
       checkAtLeast("incarnation", fenced.incarnation(), 0);
     }

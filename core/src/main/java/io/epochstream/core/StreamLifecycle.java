@@ -102,20 +102,17 @@ final class StreamLifecycle {
    * future.
    */
   @Nullable Refused checkStartTime(AttemptId id, long startedAtMs) {
+    String error = describeFutureStart(startedAtMs);
+    return error == null ? null : Refusals.refuseAttempt(ErrorCode.INVALID_REQUEST, id, error);
+  }
+
+  /** Returns null unless {@code startedAtMs} is too far in the future. */
+  @Nullable String describeFutureStart(long startedAtMs) {
     long maxFutureStartMs = shard.getSettings().maxFutureStartMs();
-    if (startedAtMs - getMaxWallClockMs() <= maxFutureStartMs) {
-      return null;
-    }
-    return Refusals.refuseAttempt(
-        ErrorCode.INVALID_REQUEST,
-        id,
-        "has startedAtMs "
-            + startedAtMs
-            + ", more than "
-            + maxFutureStartMs
-            + " ms after the nodes' wall clock "
-            + getMaxWallClockMs()
-            + "; check the clock that stamped the attempt");
+    return startedAtMs - getMaxWallClockMs() <= maxFutureStartMs
+        ? null
+        : "has startedAtMs %d, more than %d ms after the nodes' wall clock %d; check the clock that stamped it"
+            .formatted(startedAtMs, maxFutureStartMs, getMaxWallClockMs());
   }
 
   /**
@@ -405,7 +402,9 @@ final class StreamLifecycle {
     if (refusal != null) {
       return refusal;
     }
-    if (command.offset() > stream.getNextOffset()) {
+    // A conversation's tail is in its last generation, so the leader has checked the offset.
+    if (command.offset() > stream.getNextOffset()
+        && !StreamNames.isConversation(stream.getName())) {
       return Refusals.refuseStream(
           ErrorCode.INVALID_REQUEST,
           stream,

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
@@ -280,5 +281,19 @@ class StreamLifecycleTest {
   private void createStream(Expiry expiry) {
     assertAccepted(
         replica.execute(new Command.Create(STREAM, JSON, expiry, RecordBatch.EMPTY, false)));
+  }
+
+  @Test
+  void entryOfAnEarlierReleaseStillChangesThePlaceholdersContentTypeInPlace() {
+    TestReplica legacy = new TestReplica();
+    legacy.shard.setPrecedesGenerations(true);
+    legacy.execute(new Command.Abort(createId(0, 1, 1), legacy.nowMs));
+
+    legacy.execute(
+        new Command.Open(createId(0, 1, 2), legacy.nowMs, List.of(), 0, "text/plain", ""));
+
+    assertThat(legacy.stream.getIncarnation()).isEqualTo(1);
+    assertThat(legacy.stream.getContentKind()).isEqualTo(ContentKind.TEXT);
+    assertThat(legacy.shard.getCommitTimeMs()).isZero();
   }
 }

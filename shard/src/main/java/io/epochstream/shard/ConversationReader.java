@@ -97,6 +97,22 @@ final class ConversationReader {
             Math.min(row.idleMs(), generation.getInfo(nowMs).idleMs()));
   }
 
+  /** Returns the refusal of a position that is not in the conversation {@code info}. */
+  static Refused refusePosition(StreamInfo info, long incarnation, long offset) {
+    ErrorCode code =
+        offset < info.firstOffset() ? ErrorCode.OFFSET_TRIMMED : ErrorCode.INVALID_REQUEST;
+    String detail =
+        "the conversation has incarnation %d and the offsets %d to %d, but the request has incarnation %d and offset %d"
+            .formatted(
+                info.incarnation(), info.firstOffset(), info.nextOffset(), incarnation, offset);
+    return new Refused(
+        incarnation != 0 && incarnation != info.incarnation() ? ErrorCode.STREAM_REPLACED : code,
+        detail,
+        List.of(),
+        info,
+        null);
+  }
+
   void start() {
     if (query instanceof Query.ReadStaged || query instanceof Query.ListCommits) {
       callback.accept(
@@ -145,18 +161,10 @@ final class ConversationReader {
   }
 
   private void startRead(Query.Read read, StreamInfo info, Segment openSegment) {
-    boolean isReplaced = read.incarnation() != 0 && read.incarnation() != info.incarnation();
-    if (isReplaced || read.offset() > info.nextOffset()) {
-      String detail =
-          "the conversation has incarnation %d and ends at offset %d, but the read has incarnation %d and offset %d"
-              .formatted(info.incarnation(), info.nextOffset(), read.incarnation(), read.offset());
-      callback.accept(
-          new Refused(
-              isReplaced ? ErrorCode.STREAM_REPLACED : ErrorCode.INVALID_REQUEST,
-              detail,
-              List.of(),
-              info,
-              null));
+    if ((read.incarnation() != 0 && read.incarnation() != info.incarnation())
+        || read.offset() < info.firstOffset()
+        || read.offset() > info.nextOffset()) {
+      callback.accept(refusePosition(info, read.incarnation(), read.offset()));
       return;
     }
     offset = read.offset();
@@ -171,6 +179,10 @@ final class ConversationReader {
         response -> {
           if (!(response instanceof Response.CommitPage page)) {
             callback.accept(response);
+            return;
+          }
+          if (page.stream().firstOffset() > offset) {
+            callback.accept(refusePosition(page.stream(), info.incarnation(), offset));
             return;
           }
           page.commits().stream()

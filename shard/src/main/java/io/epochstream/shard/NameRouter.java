@@ -10,6 +10,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.StreamId;
 import java.util.Optional;
@@ -44,7 +45,7 @@ final class NameRouter {
           || command instanceof Command.Supersede
           || (command instanceof IncarnationCommand
               && !(command instanceof Command.Create)
-              && StreamNames.isPlain(command.stream()));
+              && !StreamNames.isGeneration(command.stream()));
     }
     return isRead(request) && !StreamNames.isGeneration(((Query.StreamQuery) request).stream());
   }
@@ -62,6 +63,8 @@ final class NameRouter {
       new SeedPlanner(state, sender, seed, callback).start();
     } else if (request instanceof Command.Supersede supersede) {
       supersedeAfterSeed(supersede);
+    } else if (request instanceof Command.Trim trim && StreamNames.isConversation(trim.stream())) {
+      trimConversation(trim);
     } else if (request instanceof Query.StreamQuery query
         && StreamNames.isConversation(query.stream())) {
       new ConversationReader(state, sender, query, callback).start();
@@ -92,6 +95,42 @@ final class NameRouter {
             callback.accept(response);
           }
         });
+  }
+
+  /**
+   * The conversation's row lacks its tail, so a description checks the offset and gives the reply.
+   */
+  private void trimConversation(Command.Trim trim) {
+    Query.Describe describe = new Query.Describe(trim.stream());
+    new ConversationReader(
+            state,
+            sender,
+            describe,
+            response -> {
+              if (!(response instanceof Response.Described described)) {
+                callback.accept(response);
+                return;
+              }
+              StreamInfo info = described.stream();
+              boolean isCurrent =
+                  trim.incarnation() == IncarnationCommand.ANY
+                      || trim.incarnation() == info.incarnation();
+              if (!isCurrent || trim.offset() > info.nextOffset()) {
+                callback.accept(
+                    ConversationReader.refusePosition(info, trim.incarnation(), trim.offset()));
+                return;
+              }
+              sender.send(
+                  new Command.Trim(trim.stream(), info.incarnation(), trim.offset()),
+                  result -> {
+                    if (result instanceof Response.Described) {
+                      new ConversationReader(state, sender, describe, callback).start();
+                    } else {
+                      callback.accept(result);
+                    }
+                  });
+            })
+        .start();
   }
 
   private void onPlainResponse(Request request, Response response) {

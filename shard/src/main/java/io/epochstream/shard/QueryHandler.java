@@ -13,6 +13,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.ListingScan;
@@ -332,6 +333,11 @@ final class QueryHandler {
   private void listCommits(
       Query.ListCommits query, CachedStream stream, Consumer<Response> callback) {
     long offset = Math.max(query.offset(), stream.getState().getFirstOffset());
+    if (offset > stream.getState().getNextOffset() && StreamNames.isConversation(stream.name)) {
+      // The conversation was trimmed into its open segment, which has no row.
+      callback.accept(new Response.CommitPage(getInfo(stream.getState()), List.of()));
+      return;
+    }
     Response refusal = checkOffset(stream.getState(), query.incarnation(), offset);
     if (refusal != null) {
       callback.accept(refusal);
@@ -349,9 +355,12 @@ final class QueryHandler {
             callback.accept(
                 new Response.CommitPage(
                     info,
-                    commits.stream()
-                        .map(commit -> commit.slice(info.firstOffset(), Long.MAX_VALUE))
-                        .toList()));
+                    // A segment's row describes its first offset.
+                    StreamNames.isConversation(stream.name)
+                        ? commits
+                        : commits.stream()
+                            .map(commit -> commit.slice(info.firstOffset(), Long.MAX_VALUE))
+                            .toList()));
           } else if (reader.hasReachedLostRow()) {
             callback.accept(refuseLostRecord(stream.name, "offset " + offset));
           } else {

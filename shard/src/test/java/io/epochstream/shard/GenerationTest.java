@@ -197,7 +197,41 @@ class GenerationTest {
 
     assertThat(shard.getErrorCode(createSeed(SECOND, "", START_MS, getRange(FIRST, 0, 2))))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(shard.getErrorCode(createSeed(SECOND, "", START_MS * 1000)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(shard.listStreams(CONVERSATION, 10)).containsExactly(FIRST);
+  }
+
+  @Test
+  void trimOfAConversationDropsOnlyItsOwnRows() {
+    write(FIRST, "workflow", 1, START_MS, "a", "b");
+    writeMessage("m1", "c");
+    write(FIRST, "workflow", 2, START_MS, "d", "e");
+
+    shard.execute(new Command.Trim(CONVERSATION, 0, 1));
+    assertThat(shard.getErrorCode(new Query.Read(CONVERSATION, 0, 0, 1024)))
+        .isEqualTo(ErrorCode.OFFSET_TRIMMED);
+    assertThat(
+            ((Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 1, 1024)))
+                .entries()
+                .get(0))
+        .isEqualTo(
+            new ConversationEntry.Records(
+                1, "run-1", "workflow", new Epoch(1, 1, 1), RecordBatch.ofStrings("b")));
+    assertThat(shard.getErrorCode(new Command.Trim(CONVERSATION, 0, 6)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    var trimmed = (Response.Described) shard.call(new Command.Trim(CONVERSATION, 0, 4));
+    writeMessage("m2", "f");
+    restartLeader();
+
+    assertThat(List.of(trimmed.stream().firstOffset(), trimmed.stream().nextOffset()))
+        .containsExactly(4L, 5L);
+    assertThat(
+            ((Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 4, 1024)))
+                .entries())
+        .extracting(ConversationEntry::generation)
+        .containsExactly("run-1", "m2");
+    assertThat(shard.readStream(FIRST, 1024)).containsExactly("a", "b", "d", "e");
   }
 
   @Test

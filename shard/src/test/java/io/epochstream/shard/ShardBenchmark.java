@@ -10,11 +10,13 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -23,9 +25,11 @@ import java.util.function.Consumer;
  *
  * <p>The optional arguments are the number of streams, of running attempts, of records per attempt
  * and of rounds. Each command goes to a random running attempt, and a new attempt takes the stream
- * that has been idle for longest.
+ * that has been idle for longest. With {@code -Depochstream.generations=true}, each stream is a
+ * generation.
  */
 public final class ShardBenchmark {
+  private static final boolean USES_GENERATIONS = Boolean.getBoolean("epochstream.generations");
   private static final int COMMANDS_PER_ENTRY = 250;
   private static final int ENTRIES_PER_ROUND = 8_000;
   private static final long NANOS_PER_ENTRY = 300_000;
@@ -50,7 +54,7 @@ public final class ShardBenchmark {
     final int streamIndex = idleStreams.remove();
     final AttemptId id =
         new AttemptId(
-            "bench/tokens/" + streamIndex,
+            getStreamName(streamIndex),
             new String(AttemptId.DEFAULT_PRODUCER.toCharArray()),
             new Epoch(1, ++taskCount, 1),
             Long.toHexString(random.nextLong()));
@@ -96,6 +100,13 @@ public final class ShardBenchmark {
       benchmark.runRound();
     }
     benchmark.printHeapUsage();
+  }
+
+  private static String getStreamName(int index) {
+    String name = "bench/tokens/" + index;
+    return USES_GENERATIONS
+        ? StreamNames.pinGeneration(name, new UUID(index, index).toString())
+        : name;
   }
 
   private void printHeapUsage() {

@@ -2,7 +2,6 @@ package io.epochstream.client.tail;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Maps;
-import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
@@ -44,9 +43,6 @@ public final class TailCursor implements Cancellable {
 
   /** The feed of the requested name, until a description shows that the name is an alias. */
   private StreamFeed feed;
-
-  /** Whether the content type that the listener knows is the default one. */
-  private boolean hasDefaultContentType = true;
 
   private long maxDeletedIncarnation;
   private long initialTailOffset;
@@ -260,35 +256,14 @@ public final class TailCursor implements Cancellable {
       initialTailOffset = info == null ? 0 : info.nextOffset();
       listener.onStart(info);
     }
-    reportContentType();
     advance();
   }
 
   private void bindIncarnation(StreamInfo info, long offset, boolean isAlias) {
     // A generation can take over the incarnation of an empty plain stream.
     boolean created = started && (delivered.getIncarnation() == 0 || isAlias);
-    if (created || !started) {
-      hasDefaultContentType = info.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE);
-    }
     delivered.setPosition(new TailPosition(info.incarnation(), offset));
     if (created && !closed) {
-      listener.onCreated(info);
-    }
-  }
-
-  /**
-   * An abort creates a stream with the default content type, which the first open or create
-   * replaces. That snapshot may reach the feed before or after the cursor's description.
-   */
-  private void reportContentType() {
-    StreamInfo info = feed.getSnapshotInfo();
-    if (started
-        && !closed
-        && info != null
-        && info.incarnation() == delivered.getIncarnation()
-        && hasDefaultContentType
-        && !info.contentType().equals(ContentKind.DEFAULT_CONTENT_TYPE)) {
-      hasDefaultContentType = false;
       listener.onCreated(info);
     }
   }
@@ -296,7 +271,6 @@ public final class TailCursor implements Cancellable {
   void onSnapshot() {
     outcomesDelivered = false;
     findOmittedAttempts();
-    reportContentType();
     advance();
   }
 

@@ -19,9 +19,9 @@ public interface TailListener {
   default void onStart(@Nullable StreamInfo stream) {}
 
   /**
-   * Reports the creation of the stream that the cursor waited for, or the content type of a stream
-   * that an abort had created without one. Both precede the stream's first record. Here and in
-   * {@link #onStart}, {@code stream} may lack its reference.
+   * Reports the creation of the stream that the cursor waited for, or the generation that has taken
+   * over its empty plain stream. Both precede the stream's first record. Here and in {@link
+   * #onStart}, {@code stream} may lack its reference.
    */
   default void onCreated(StreamInfo stream) {}
 

@@ -4,6 +4,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,10 @@ public record Access(Action action, String stream, boolean isPrefix) {
     if (request instanceof Query.ListAttempts listing) {
       return new Access(Action.ADMIN, listing.name(), listing.isPrefix());
     }
+    if (request instanceof Command.Seed seed) {
+      // It copies records of the name's other streams.
+      return new Access(Action.ADMIN, StreamNames.getPlainName(seed.stream()));
+    }
     if (request instanceof Command.RenewTtl renewal) {
       return new Access(Action.READ, renewal.stream());
     }
@@ -66,10 +71,8 @@ public record Access(Action action, String stream, boolean isPrefix) {
     if (request instanceof Command command) {
       boolean dropsRecords = command instanceof Command.Delete || command instanceof Command.Trim;
       // A fork makes readers drop records, and a redirect sends writers to another name.
-      boolean forks =
-          command instanceof Command.Supersede
-              || command instanceof Command.Seed
-              || command instanceof Command.Redirect;
+      boolean forks = command instanceof Command.Supersede || command instanceof Command.Redirect;
+
       return new Access(dropsRecords || forks ? Action.ADMIN : Action.WRITE, command.stream());
     }
     return new Access(Action.ADMIN, null);

@@ -105,11 +105,13 @@ final class AdminEndpoint {
   static void trimStream(HttpExchange exchange) {
     JsonFields fields =
         JsonBody.parseObject(
-            exchange.getRequest().getBody(), List.of("stream", "offset", "incarnation"));
+            exchange.getRequest().getBody(),
+            List.of("stream", "offset", "incarnation", "conversation"));
+    String stream = fields.getString("stream");
     sendDescription(
         exchange,
         new Command.Trim(
-            fields.getString("stream"),
+            fields.getFlag("conversation") ? TextValues.toConversation(stream) : stream,
             fields.getInteger("incarnation", 0),
             fields.getInteger("offset")));
   }

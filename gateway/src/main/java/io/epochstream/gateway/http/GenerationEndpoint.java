@@ -122,7 +122,7 @@ final class GenerationEndpoint {
   static void readConversation(HttpExchange exchange) {
     String name = TextValues.toConversation(getStreamParameter(exchange));
     TailPosition start = TextValues.parseStart(exchange.getRequest());
-    if (start.isRelativeToTail()) {
+    if (start.isRelativeToTail() || start.equals(TailPosition.START)) {
       exchange.forwardRequest(
           new Query.Describe(name),
           Response.Described.class,

@@ -15,8 +15,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A request starts on a stream that an abort has created, before an open sets its content type. */
+/**
+ * A request starts on a stream that an abort has created, before an open with another content type
+ * replaces it.
+ */
 class ContentTypeChangeTest extends HttpConnectionFixture {
   private static final String SSE_REQUEST = "GET /v1/stream/s?offset=now&live=sse HTTP/1.1\r\n\r\n";
 
@@ -24,33 +28,21 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
   private static final String RECORD = "1],\"offset\":[7";
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "text/plain | true  | [\"1],\\\"offset\\\":[7\"]",
-        "text/plain | false | [\"1],\\\"offset\\\":[7\"]",
-        "image/png  | true  | [\"MV0sIm9mZnNldCI6Wzc=\"]"
-      })
-  void eventsUseTheConfiguredType(
-      String contentType, boolean descriptionArrivesFirst, String expectedRecords) {
+  @CsvSource({"text/plain, true", "text/plain, false", "image/png, true"})
+  void eventsEndBeforeARecordOfAnotherType(String contentType, boolean descriptionArrivesFirst) {
     sendText("GET /v1/events?stream=s HTTP/1.1\r\n\r\n");
 
     assertThat(configureAndCommit(contentType, descriptionArrivesFirst))
-        .contains("\"records\":" + expectedRecords + "}\n");
+        .contains("STREAM_REPLACED")
+        .doesNotContain("event: records");
   }
 
-  @Test
-  void sseSendsText() {
+  @ParameterizedTest
+  @ValueSource(strings = {"text/plain", "image/png"})
+  void sseEndsBeforeDataOfATypeThatItsHeadersDidNotAnnounce(String contentType) {
     sendText(SSE_REQUEST);
 
-    assertThat(configureAndCommit("text/plain", true)).contains("data:" + RECORD + "\n");
-  }
-
-  @Test
-  void sseEndsBeforeBinaryDataThatItsHeadersDidNotAnnounce() {
-    sendText(SSE_REQUEST);
-
-    assertThat(configureAndCommit("image/png", true))
+    assertThat(configureAndCommit(contentType, true))
         .contains("\"streamNextOffset\":\"" + TextValues.formatOffset(1, 0))
         .doesNotContain("event: data")
         .endsWith("0\r\n\r\n");
@@ -91,13 +83,14 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
 
   private String configureAndCommit(String contentType, boolean descriptionArrivesFirst) {
     StreamInfo configured =
-        new StreamInfo("s", 1, contentType, 0, 0, false, null, Expiry.NEVER, "", 0, 0);
+        new StreamInfo("s", 2, contentType, 0, 0, false, null, Expiry.NEVER, "", 0, 0);
     ClusterChannel.Subscriber feed = cluster.subscribers.get(0);
     feed.onChange(new StreamChange.Snapshot(STREAM, List.of()));
     if (descriptionArrivesFirst) {
       cluster.sendResponse(new Response.Described(STREAM));
     }
-    feed.onChange(new StreamChange.Snapshot(configured, List.of()));
+    feed.onChange(new StreamChange.Snapshot(null, List.of()));
+    feed.onChange(new StreamChange.Snapshot(configured, List.of(), 1));
     if (!descriptionArrivesFirst) {
       cluster.sendResponse(new Response.Described(STREAM));
     }
@@ -105,6 +98,8 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
     feed.onChange(
         new StreamChange.Committed(
             AttemptId.DEFAULT_PRODUCER, EPOCH, 0, 1, RecordBatch.ofStrings(RECORD)));
+    cluster.sendResponse(new Response.Described(configured));
+    cluster.runUntilIdle();
     return readText();
   }
 }
