@@ -9,12 +9,14 @@ import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether an open may run on the stream that it names, must wait for a seed, or belongs in
- * another stream. It changes nothing.
+ * another stream. It changes nothing. For a superseded stream, the lookup must also load the row of
+ * the open's producer.
  */
 public final class OpenRouter {
   /**
@@ -30,7 +32,7 @@ public final class OpenRouter {
    */
   public static boolean loadStreams(StreamState stream, SeedPolicy seed, StreamLookup streams) {
     if (stream.getNext() != null) {
-      return findLastSuccessor(stream, streams) != null;
+      return findChain(stream, streams) != null;
     }
     return seed != SeedPolicy.IF_PLAIN
         || !stream.isUnused()
@@ -67,7 +69,16 @@ public final class OpenRouter {
       return Refusals.refuseAttempt(
           ErrorCode.FENCED, id, "is fenced: '" + stream.getNext() + "' has superseded its stream");
     }
-    StreamState last = requireNonNull(findLastSuccessor(stream, streams));
+    List<StreamState> chain = requireNonNull(findChain(stream, streams));
+    StreamState last = chain.get(chain.size() - 1);
+    // A seed copies no fences, so those of the streams that the producer has written before still
+    // count.
+    for (StreamState earlier : chain.subList(0, chain.size() - 1)) {
+      ProducerState producer = earlier.producers.get(id.producer());
+      if (!producer.getFences().isAboveFence(id.epoch())) {
+        return Refusals.refuseFenced(id, producer);
+      }
+    }
     if (last.isUnused() || last.header.seedPlan != null) {
       return refuseUnseeded(last);
     }
@@ -78,19 +89,29 @@ public final class OpenRouter {
   }
 
   /**
-   * Returns null while a successor loads. A redirected stream ends the chain, because its target
-   * may be on another shard.
+   * Returns {@code stream}, and then its successors, each superseded one after its side generation.
+   * The result is null while one loads. A redirected stream ends the chain, because its target may
+   * be on another shard.
    */
-  private static @Nullable StreamState findLastSuccessor(StreamState stream, StreamLookup streams) {
-    StreamState last = stream;
-    for (int length = 0; last != null && length < MAX_CHAIN_LENGTH; length++) {
-      String next = last.getNext();
-      if (next == null || last.isRedirected()) {
-        break;
+  private static @Nullable List<StreamState> findChain(StreamState stream, StreamLookup streams) {
+    List<StreamState> chain = new ArrayList<>(List.of(stream));
+    String next = stream.isRedirected() ? null : stream.getNext();
+    for (int length = 1; next != null; length++) {
+      StreamState successor = streams.findStream(next);
+      if (successor == null) {
+        return null;
       }
-      last = streams.findStream(next);
+      if (successor.getNext() != null) {
+        StreamState side = streams.findStream(StreamNames.getSideGeneration(successor.getName()));
+        if (side == null) {
+          return null;
+        }
+        chain.add(side);
+      }
+      chain.add(successor);
+      next = successor.isRedirected() || length == MAX_CHAIN_LENGTH ? null : successor.getNext();
     }
-    return last;
+    return chain;
   }
 
   private static Refused redirectAttempt(AttemptId id, String target, Redirection redirection) {

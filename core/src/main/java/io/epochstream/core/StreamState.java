@@ -192,14 +192,15 @@ public final class StreamState {
   }
 
   /**
-   * Returns whether the stream's workflow may write again after its end or delete, so that its
-   * producers' fences must stay.
+   * Returns whether the stream's producers may write again after its end or delete, here or in a
+   * fork, so that their fences must stay.
    */
   public boolean keepsFences() {
+    StreamHeader.Closure closure = header.closure;
     return isGeneration
-        && getNext() == null
-        && (header.closure == null
-            || header.closure.reason().equals(StreamStateMachine.REASON_EXPIRED));
+        && (closure == null
+            || closure.reason().equals(StreamStateMachine.REASON_EXPIRED)
+            || closure.reason().equals(StreamInfo.REASON_SUPERSEDED));
   }
 
   /** Returns the name of the successor, which a tombstone keeps, or null. */

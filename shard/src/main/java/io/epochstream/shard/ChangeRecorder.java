@@ -240,7 +240,7 @@ final class ChangeRecorder implements StreamEffects {
   public void onEnded(StreamState state, long offset, String reason) {
     if (state.getProducerRowCount() == 0) {
       deleteActiveProducers(getStream().getId());
-      // A generation that expired keeps its producers' incarnation, and may store more under it.
+      // A generation that keeps its fences may store more producers under the same incarnation.
       if (state.keepsFences()) {
         getStream().listUnwrittenChanges().forEach(StreamChanges::discardProducers);
       } else {

@@ -418,15 +418,23 @@ final class Leader {
    */
   private boolean requireRelatedStreams(CachedStream stream, @Nullable Command command) {
     StreamState speculative = stream.getSpeculativeState();
-    return !GenerationCoordinator.isInvolved(command, speculative)
-        || state.loader.tryRun(
-            CachedStream::getSpeculativeState,
-            streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
-            () -> {
-              if (!closed) {
-                resumeRequests(stream);
-              }
-            });
+    if (!GenerationCoordinator.isInvolved(command, speculative)) {
+      return true;
+    }
+    // An open of a superseded stream is checked against its producer's fences in the successors.
+    Command fenced =
+        command instanceof Command.Open && speculative.getNext() != null ? command : null;
+    return state.loader.tryRun(
+        related ->
+            state.cache.requireProducer(related, related.getSpeculativeState(), fenced)
+                ? related.getSpeculativeState()
+                : null,
+        streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
+        () -> {
+          if (!closed) {
+            resumeRequests(stream);
+          }
+        });
   }
 
   private @Nullable StreamState findSpeculativeState(String name) {

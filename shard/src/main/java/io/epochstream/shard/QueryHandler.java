@@ -333,7 +333,9 @@ final class QueryHandler {
   private void listCommits(
       Query.ListCommits query, CachedStream stream, Consumer<Response> callback) {
     long offset = Math.max(query.offset(), stream.getState().getFirstOffset());
-    if (offset > stream.getState().getNextOffset() && StreamNames.isConversation(stream.name)) {
+    if (StreamNames.isConversation(stream.name)
+        && offset > stream.getState().getNextOffset()
+        && checkIncarnation(stream.getState(), query.incarnation()) == null) {
       // The conversation was trimmed into its open segment, which has no row.
       callback.accept(new Response.CommitPage(getInfo(stream.getState()), List.of()));
       return;

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a task that needs several streams at once wait for them. The streams that it has asked for
@@ -50,31 +51,33 @@ final class StreamLoader {
    * Returns the result of {@code task}, which must be true unless it has asked for a stream that is
    * not loaded. Then {@code retry} runs once, after those loads or at {@link #close}.
    *
-   * @param view selects the applied or the speculative state of a loaded stream
+   * @param view selects the applied or the speculative state of a loaded stream. It may return null
+   *     while it loads a producer of that stream
    */
   boolean tryRun(
-      Function<CachedStream, StreamState> view, Predicate<StreamLookup> task, Runnable retry) {
+      Function<CachedStream, @Nullable StreamState> view,
+      Predicate<StreamLookup> task,
+      Runnable retry) {
     Wait wait = new Wait(retry);
     boolean hasRun =
         task.test(
             name -> {
               CachedStream stream = cache.getStream(name, null);
               wait.streams.add(stream);
-              return stream.state == null ? null : view.apply(stream);
+              StreamState state = stream.state == null ? null : view.apply(stream);
+              if (state == null) {
+                wait.loadingCount++;
+                waitsByStream.put(stream, wait);
+              }
+              return state;
             });
     if (!hasRun) {
-      for (CachedStream stream : wait.streams) {
-        stream.pinCount++;
-        if (stream.state == null) {
-          wait.loadingCount++;
-          waitsByStream.put(stream, wait);
-        }
-      }
-      checkState(
-          wait.loadingCount > 0,
-          "a task waits although its %s streams are loaded",
-          wait.streams.size());
+      wait.streams.forEach(stream -> stream.pinCount++);
     }
+    checkState(
+        hasRun == (wait.loadingCount == 0),
+        "the result of a task contradicts its %s running loads",
+        wait.loadingCount);
     return hasRun;
   }
 

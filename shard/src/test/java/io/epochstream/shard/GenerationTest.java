@@ -148,10 +148,30 @@ class GenerationTest {
         .extracting(CommitInfo::producer, CommitInfo::committedAtMs)
         .containsExactly(tuple("workflow", START_MS), tuple("child/1/a", START_MS));
     assertThat(getTarget(survivor).stream()).isEqualTo(SECOND);
-    assertThat(getTarget(unprepared.open()).stream())
+    assertThat(getTarget(new TestAttempt(FIRST, "child/2/a", 1, 2).open()).stream())
         .isEqualTo(StreamNames.getSideGeneration(SECOND));
     assertThat(shard.getErrorCode(new TestAttempt(FIRST, 9, 1).open())).isEqualTo(ErrorCode.FENCED);
     shard.execute(createOpen(SECOND, SeedPolicy.REQUIRED));
+  }
+
+  @Test
+  void zombieOfAChildStaysFencedThroughForksAndDeletes() {
+    String side = StreamNames.getSideGeneration(SECOND);
+    shard.execute(new TestAttempt(FIRST, "child/1/a", 1, 2).writeAll("a"));
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS));
+    shard.execute(new TestAttempt(SECOND, "child/1/b", 1, 2).writeAll("b"));
+    shard.execute(new TestAttempt(side, "child/1/c", 1, 2).writeAll("c"));
+    shard.execute(new Command.Supersede(SECOND, THIRD), new Command.Supersede(side, THIRD));
+    shard.execute(createSeed(THIRD, SECOND, START_MS), new Command.Delete(FIRST, 0));
+
+    for (String producer : List.of("child/1/a", "child/1/b", "child/1/c")) {
+      restartLeader();
+      assertThat(shard.getErrorCode(new TestAttempt(FIRST, producer, 1, 1).open()))
+          .isEqualTo(ErrorCode.FENCED);
+      assertThat(getTarget(new TestAttempt(FIRST, producer, 2, 1).open()).stream())
+          .isEqualTo(THIRD);
+    }
   }
 
   @Test

@@ -186,7 +186,9 @@ class RandomizedGenerationTest {
     } else if (choice < 6) {
       return new Command.Delete(stream, 0);
     } else if (choice < 8) {
-      return new Command.Trim(stream, 0, shard.random.nextInt(4));
+      return shard.random.nextInt(4) == 0
+          ? new Command.Trim(StreamNames.getConversation(name), 0, shard.random.nextInt(30))
+          : new Command.Trim(stream, 0, shard.random.nextInt(4));
     } else if (choice < 10) {
       return new Command.Create(
           stream,
@@ -309,7 +311,10 @@ class RandomizedGenerationTest {
 
   private void checkWholeConversation(String name) {
     String conversation = StreamNames.getConversation(name);
-    long offset = 0;
+    long offset =
+        shard.call(new Query.Describe(conversation)) instanceof Response.Described described
+            ? described.stream().firstOffset()
+            : 0;
     while (shard.call(new Query.Read(conversation, 0, offset, 2_000))
         instanceof Response.ConversationPage page) {
       model.catchUp(shard.log);

@@ -76,6 +76,7 @@ final class GenerationWorkload {
     @Nullable Generation side;
     boolean hasChildSurvived = true;
     Command.@Nullable Open lastOwnerOpen;
+    Command.@Nullable Open lastChildOpen;
 
     Execution(Generation root) {
       this.root = root;
@@ -205,6 +206,15 @@ final class GenerationWorkload {
           if (execution.isForked()) {
             trace.countEvent("generations: redirected child", 1);
           }
+          AttemptId id = open.attempt();
+          execution.lastChildOpen =
+              new Command.Open(
+                  new AttemptId(execution.root.stream, CHILD, id.epoch(), "zombie"),
+                  open.startedAtMs(),
+                  List.of(),
+                  0,
+                  CONTENT_TYPE,
+                  "");
           prepareAttempt(open.attempt(), target, commit -> commit.accept(next));
         });
   }
@@ -338,7 +348,17 @@ final class GenerationWorkload {
             "",
             loop.currentTimeMillis()),
         Response.Done.class,
-        done -> next.run());
+        done -> checkChildZombie(execution, next));
+  }
+
+  /** The child's last attempt has committed in a predecessor, so no fork may accept its epoch. */
+  private void checkChildZombie(Execution execution, Runnable next) {
+    // After a delete, the purge horizon may have replaced the fences.
+    if (execution.lastChildOpen == null || execution.root.isDeleted) {
+      next.run();
+    } else {
+      expectRefusal(execution.lastChildOpen, ErrorCode.FENCED, next);
+    }
   }
 
   private void trimGeneration(Generation generation, Runnable next) {
@@ -489,6 +509,17 @@ final class GenerationWorkload {
         request,
         Refused.class,
         refusal -> {
+          if (refusal.next() != null
+              && request instanceof Command.Open open
+              && !StreamNames.isSideGeneration(refusal.next().stream())) {
+            // A long chain of forks takes several opens.
+            expectRefusal(
+                new Command.Open(
+                    refusal.next(), open.startedAtMs(), List.of(), 0, CONTENT_TYPE, ""),
+                code,
+                next);
+            return;
+          }
           checkState(
               refusal.code() == code, "violation: %s got %s, expected %s", request, refusal, code);
           next.run();
