@@ -81,6 +81,7 @@ that a later one has replaced in whole or in part.
 | [replica-tails](replica-tails.md) | Serve tails from the node's own replica, after a read index |
 | [cold-staged-reads](cold-staged-reads.md) | Read one attempt of an evicted stream without loading the stream |
 | [provisional-resume](provisional-resume.md) | Let a resuming reader state which provisional records it holds |
+| [stream-sets](stream-sets.md) | Give each stream of a large read its own ids and failures |
 | [text-records](text-records.md) | Refuse partial characters, and send older ones as base64 |
 | [compression](compression.md) | Compress a backlog in independent parts, and leave live events uncompressed |
 

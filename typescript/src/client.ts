@@ -1,7 +1,6 @@
 import { AppendBatcher } from "./append-batcher.js";
 import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
-import { followGenerations } from "./generation-follower.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
 import { readEvents, type ReadOptions } from "./reader.js";
 import { type PageOptions, readRecords, type RecordPage } from "./record-page.js";
@@ -36,7 +35,7 @@ export class EpochStreamClient {
   }
 
   /**
-   * Follows up to 100 streams on one connection until all have ended, and resumes after transient
+   * Follows up to 1,000 streams on one connection until all have ended, and resumes after transient
    * failures with no gap or repeat in the committed records. A superseded stream continues in its successor.
    * Leaving the loop closes the connection.
    */
@@ -44,6 +43,6 @@ export class EpochStreamClient {
     streams: string | readonly string[],
     options: ReadOptions = {},
   ): AsyncGenerator<StreamEvent<T>, void> {
-    return followGenerations((...args) => readEvents<T>(this.#pool, ...args), [streams].flat(), options);
+    return readEvents<T>(this.#pool, [streams].flat(), options);
   }
 }

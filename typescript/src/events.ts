@@ -30,6 +30,8 @@ export type StreamEvent<T = unknown> = { stream: string; id: string } & (
   | ({ type: "commit"; offset: number; recordCount: number } & AttemptId)
   | ({ type: "withdraw" } & AttemptId)
   | { type: "reset" }
+  // In a read of several streams: this one was deleted, or trimmed past the reader. The others continue.
+  | { type: "failure"; status: number; code: string; detail: string }
   | { type: "caught-up"; offset: number }
   | { type: "generation"; generation: string }
   // All earlier records are void, and `next` follows from its start. In a conversation, only `discarded` are void.

@@ -1,12 +1,14 @@
 import type { Target } from "./node-pool.js";
 
-/** A GET request, with a second node to send it to if the first one is slow. */
+/** A read, with a second node to send it to if the first one is slow. */
 export interface HedgedRequest {
   target: Target;
   hedgeUrl: string | undefined;
   hedgeDelayMs: number | undefined;
   path: string;
   headers: Headers;
+  /** Makes the request a POST. */
+  body?: string;
 }
 
 /**
@@ -14,18 +16,19 @@ export interface HedgedRequest {
  * `signal` must not be aborted yet.
  */
 export async function fetchHedged(
-  { target, hedgeUrl, hedgeDelayMs, path, headers }: HedgedRequest,
+  { target, hedgeUrl, hedgeDelayMs, path, headers, body }: HedgedRequest,
   signal: AbortSignal,
 ): Promise<Response> {
+  const request = { method: body === undefined ? "GET" : "POST", headers, body };
   if (hedgeUrl === undefined || hedgeDelayMs === undefined) {
-    return fetch(target.url + path, { headers, signal });
+    return fetch(target.url + path, { ...request, signal });
   }
   const controllers = new Set<AbortController>();
   const abortRequests = () => controllers.forEach((controller) => controller.abort(signal.reason));
   const sendRequest = async (url: string) => {
     const controller = new AbortController();
     controllers.add(controller);
-    const response = fetch(url + path, { headers, signal: controller.signal });
+    const response = fetch(url + path, { ...request, signal: controller.signal });
     await Promise.allSettled([response]);
     return { url, controller, response };
   };

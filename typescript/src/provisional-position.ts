@@ -1,11 +1,10 @@
 import { type AttemptId, getAttemptKey, type StreamEvent } from "./events.js";
 
-/** Proxies limit the length of a URL. A resume without the position starts with a `reset` event. */
-const MAX_ENCODED_LENGTH = 4096;
+type HeldAttempt = AttemptId & { recordCount: number };
 
 /** How many provisional records of each attempt a read has yielded, so that a resume sends none of them again. */
 export class ProvisionalPosition {
-  readonly #attemptsByStream = new Map<string, Map<string, AttemptId & { recordCount: number }>>();
+  readonly #attemptsByStream = new Map<string, Map<string, HeldAttempt>>();
   /** The streams of which the caller may hold records from an earlier read. */
   readonly #unknownStreams: Set<string>;
 
@@ -17,8 +16,7 @@ export class ProvisionalPosition {
     switch (event.type) {
       case "provisional": {
         const { stream, producer, epoch } = event;
-        const attempts =
-          this.#attemptsByStream.get(stream) ?? new Map<string, AttemptId & { recordCount: number }>();
+        const attempts = this.#attemptsByStream.get(stream) ?? new Map<string, HeldAttempt>();
         attempts.set(getAttemptKey(event), {
           producer,
           epoch,
@@ -33,6 +31,8 @@ export class ProvisionalPosition {
         this.#attemptsByStream.get(event.stream)?.delete(getAttemptKey(event));
         break;
       case "reset":
+      case "superseded":
+      case "failure":
       case "end":
         this.#attemptsByStream.delete(event.stream);
         this.#unknownStreams.delete(event.stream);
@@ -40,17 +40,10 @@ export class ProvisionalPosition {
     }
   }
 
-  /** Sets or removes the parameter `provisional` of `query`. */
-  updateQuery(query: URLSearchParams): void {
-    const json = JSON.stringify(
-      [...this.#attemptsByStream].flatMap(([stream, attempts]) =>
-        [...attempts.values()].map((attempt) => ({ stream, ...attempt })),
-      ),
-    );
-    if (this.#unknownStreams.size === 0 && encodeURIComponent(json).length <= MAX_ENCODED_LENGTH) {
-      query.set("provisional", json);
-    } else {
-      query.delete("provisional");
-    }
+  /** Returns undefined if the caller may hold other records of `stream`. */
+  listAttempts(stream: string): HeldAttempt[] | undefined {
+    return this.#unknownStreams.has(stream)
+      ? undefined
+      : [...(this.#attemptsByStream.get(stream)?.values() ?? [])];
   }
 }

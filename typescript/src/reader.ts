@@ -1,10 +1,12 @@
 import { createUnavailableError, EpochStreamError, type Problem, readResponseError } from "./error.js";
 import { type EventFields, EventParser } from "./event-parser.js";
 import type { StreamEvent } from "./events.js";
+import { createEventsRequest } from "./events-request.js";
 import { fetchHedged, type HedgedRequest } from "./hedged-fetch.js";
 import { type NumberParser, parseJson } from "./json.js";
-import { createHeaders, createQuery, type NodePool, type Target, waitForBackoff } from "./node-pool.js";
+import { createHeaders, type NodePool, type Target, waitForBackoff } from "./node-pool.js";
 import { ProvisionalPosition } from "./provisional-position.js";
+import { ReadPosition } from "./read-position.js";
 import {
   createTimeouts,
   getResponseTimeoutMs,
@@ -20,7 +22,7 @@ export interface ReadOptions {
   offset?: string;
   /** Instead of `offset`: starts with the last N committed records of each stream. */
   last?: number;
-  /** The `id` of an event from a read of the same streams. It overrides `offset` and `last`. */
+  /** The `id` of an event. It overrides `offset` and `last` for the streams that the earlier read had too. */
   lastEventId?: string;
   /** Reads the commits of all generations of each name, in the committed view and without an end. */
   conversation?: boolean;
@@ -40,6 +42,7 @@ export interface ReadOptions {
 }
 
 const READ_GRACE_MS = 50;
+const FINAL_EVENTS = new Set<string | undefined>(["end", "failure"]);
 const PREAMBLE_EVENTS = new Set<string | undefined>(["start", "reset", "generation"]);
 
 export async function* readEvents<T>(
@@ -48,16 +51,23 @@ export async function* readEvents<T>(
   options: ReadOptions,
 ): AsyncGenerator<StreamEvent<T>, void> {
   const { signal } = options;
+  // A URL would carry U+FFFD instead, which names another stream.
+  const malformedName = streams.find((stream) => /\p{Surrogate}/u.test(stream));
+  if (malformedName !== undefined) {
+    throw new TypeError(`the stream name ${JSON.stringify(malformedName)} has an unpaired surrogate`);
+  }
   const timeouts = createTimeouts(options.idleTimeoutMs);
-  const query = createEventsQuery(streams, options, timeouts);
-  const openStreams = new Set(streams);
-  const textJoiner = new TextJoiner();
-  const position =
+  const position = new ReadPosition(streams, options.lastEventId);
+  const provisional =
     options.view === "provisional" ? new ProvisionalPosition(options.lastEventId ? streams : []) : undefined;
+  const textJoiner = new TextJoiner();
+  const openStreams = new Set(streams);
+  const onlyStream = openStreams.size === 1 ? streams[0] : undefined;
+  let streamFailure: EpochStreamError | undefined;
   let error: EpochStreamError | undefined;
   let failureCount = 0;
   let failedUrl: string | undefined;
-  for (;;) {
+  connections: for (;;) {
     let isParsing = false;
     signal?.throwIfAborted();
     let target: Target | undefined;
@@ -71,44 +81,63 @@ export async function* readEvents<T>(
         target.url === failedUrl,
       );
       const hedge = { hedgeUrl: pool.getNextUrl(), hedgeDelayMs: HEDGE_DELAYS_MS[failureCount] };
-      if (query.get("lastEventId")) {
-        position?.updateQuery(query);
-      }
-      const request = { target, ...hedge, path: `/v1/events?${query}`, headers };
+      const request = {
+        target,
+        ...hedge,
+        ...createEventsRequest(position, provisional, options, timeouts),
+        headers,
+      };
       let lastEventType: string | undefined;
       for await (const fields of fetchEvents(request, { ...timeouts, responseTimeoutMs }, signal)) {
         signal?.throwIfAborted();
         if (fields === "no-content") {
-          return;
+          break connections;
         }
-        if (fields.event === "failure") {
+        // Only the failure of one stream among several has an id, and lets the response continue.
+        if (fields.event === "failure" && (onlyStream !== undefined || fields.id === undefined)) {
           throw new EpochStreamError(JSON.parse(fields.data!) as Problem);
         }
         pool.handleSuccess(target);
         error = undefined;
         lastEventType = fields.event;
-        if (fields.id !== undefined) {
-          query.set("lastEventId", fields.id);
-        }
         // A response's initial id is not progress: a node that fails after sending it needs backoff.
         if (fields.id === undefined || (fields.data !== undefined && !PREAMBLE_EVENTS.has(fields.event))) {
           failureCount = 0;
         }
-        if (fields.data !== undefined && fields.event !== "start") {
-          isParsing = true;
-          const data = parseJson(fields.data, options.parseNumber) as object;
-          isParsing = false;
-          const event = { ...data, type: fields.event, id: fields.id } as StreamEvent<T>;
-          textJoiner.joinText(event);
-          position?.applyEvent(event);
-          yield event;
-          if (event.type === "end" && openStreams.delete(event.stream) && openStreams.size === 0) {
-            return;
-          }
+        isParsing = true;
+        const data = (fields.data === undefined ? {} : parseJson(fields.data, options.parseNumber)) as {
+          stream: string;
+        };
+        isParsing = false;
+        const stream = onlyStream ?? data.stream;
+        if (fields.id !== undefined) {
+          position.setEventId(stream, fields.id);
+        }
+        if (fields.data === undefined || fields.event === "start") {
+          continue;
+        }
+
+        let event = { ...data, stream, type: fields.event } as StreamEvent<T>;
+        if (event.type === "end" && event.reason === "superseded" && event.next !== undefined) {
+          position.setPosition({ name: stream, next: event.next });
+          event = { type: "superseded", stream, id: "", offset: event.offset, next: event.next };
+        }
+        position.assignId(event);
+        textJoiner.joinText(event);
+        provisional?.applyEvent(event);
+        yield event;
+        if (event.type === "failure") {
+          streamFailure ??= new EpochStreamError(data as object as Problem);
+        }
+        if (event.type === "superseded" && fields.event === "end") {
+          continue connections;
+        }
+        if (FINAL_EVENTS.has(event.type) && openStreams.delete(stream) && openStreams.size === 0) {
+          break connections;
         }
       }
       // After an end marker, the other streams may have ended before `lastEventId`. A resume confirms it.
-      if (lastEventType !== "end") {
+      if (!FINAL_EVENTS.has(lastEventType)) {
         throw createUnavailableError(`the response from ${target.url} ended before the end marker`);
       }
     } catch (cause) {
@@ -123,26 +152,9 @@ export async function* readEvents<T>(
       await waitForBackoff(failureCount++, signal);
     }
   }
-}
-
-function createEventsQuery(
-  streams: readonly string[],
-  options: ReadOptions,
-  timeouts: ReaderTimeouts,
-): URLSearchParams {
-  const query = createQuery(options, ["view", "offset", "last", "lastEventId", "caughtUp", "conversation"]);
-  for (const stream of streams) {
-    // A URL would carry U+FFFD instead, which names another stream.
-    if (/\p{Surrogate}/u.test(stream)) {
-      throw new TypeError(`the stream name ${JSON.stringify(stream)} has an unpaired surrogate`);
-    }
-    query.append("stream", stream);
+  if (streamFailure !== undefined) {
+    throw streamFailure;
   }
-  query.set("keepAliveMs", String(timeouts.keepAliveMs));
-  if (options.view === "provisional") {
-    query.set("activeKeepAliveMs", String(timeouts.activeKeepAliveMs));
-  }
-  return query;
 }
 
 /** Yields the events of one response, or `no-content` for status 204, which means that all streams ended. */

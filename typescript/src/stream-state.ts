@@ -45,6 +45,7 @@ export class StreamState<T = unknown> {
       case "withdraw":
         this.provisional.delete(getAttemptKey(event));
         break;
+      case "failure":
       case "reset":
         this.provisional.clear();
         break;

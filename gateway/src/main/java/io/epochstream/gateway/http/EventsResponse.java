@@ -1,29 +1,26 @@
 package io.epochstream.gateway.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.gateway.http.EventSources.Source;
 import io.epochstream.protocol.ContentKind;
-import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One response of {@code GET /v1/events}. Its headers wait until every stream's start position is
- * checked and resolved, so that a bad one gets its HTTP status and the first id is complete.
+ * One response of {@code /v1/events}. Its headers wait until every stream's start position is
+ * checked and resolved, so that a bad one can get its HTTP status and the first id is complete.
  */
 final class EventsResponse {
   private static final int RECONNECT_DELAY_MS = 250;
@@ -40,146 +37,87 @@ final class EventsResponse {
   /** The estimated size of an attempt's entries in the cursor. */
   private static final int ATTEMPT_BYTES = 192;
 
+  /** The refusals that concern one stream, and that no resume would change. */
+  private static final Set<ErrorCode> STREAM_FAILURES =
+      Set.of(
+          ErrorCode.STREAM_NOT_FOUND,
+          ErrorCode.STREAM_REPLACED,
+          ErrorCode.OFFSET_TRIMMED,
+          ErrorCode.STREAM_CONFLICT,
+          ErrorCode.INVALID_REQUEST);
+
   private final HttpExchange exchange;
   private final SseWriter writer;
   private final EventEncoder encoder;
-  private final List<String> streams;
+  private final EventSources request;
   private final int unchargedBytesPerStream;
-  private final EventId eventId;
   private final TailView view;
-  private final boolean followsConversations;
   private final boolean reportsCaughtUp;
   private final boolean reportsContentType;
-  private final List<TailCursor> cursors = new ArrayList<>(1);
+  private final List<StreamListener> listeners = new ArrayList<>(1);
 
   /** The position that each id includes, or null unless the request has {@code provisionalIds}. */
   private @Nullable ProvisionalPosition idPosition;
 
-  /** Whether a resume without an id would start at another position than this response. */
-  private boolean startsAtRelativePosition;
-
-  private @Nullable String lastEventId;
   private int readyCount;
   private int endedCount;
 
   EventsResponse(HttpExchange exchange, SseContext sseContext, EventEncoder encoder) {
-    IncomingRequest request = exchange.getRequest();
+    IncomingRequest head = exchange.getRequest();
     this.exchange = exchange;
     this.writer = new SseWriter(exchange, sseContext);
     this.encoder = encoder;
-    this.streams = parseStreams(exchange);
-    this.unchargedBytesPerStream = TailRegistry.computeUnchargedBytes(streams.size());
-    followsConversations =
-        request.getChoiceParameter("conversation", "true", "false").equals("true");
-    this.eventId =
-        new EventId(
-            followsConversations
-                ? streams.stream().map(TextValues::toConversation).toList()
-                : streams);
+    boolean followsConversations = isFlagSet("conversation");
+    this.request = EventSources.parseRequest(exchange, followsConversations);
+    this.unchargedBytesPerStream = TailRegistry.computeUnchargedBytes(request.sources().size());
     this.view =
-        request.getChoiceParameter("view", "committed", "provisional").equals("provisional")
+        head.getChoiceParameter("view", "committed", "provisional").equals("provisional")
             ? TailView.PROVISIONAL
             : TailView.COMMITTED;
     if (followsConversations && view == TailView.PROVISIONAL) {
       throw RefusalException.invalidRequest(
           "view is provisional, but a conversation has only the committed view");
     }
-    this.reportsCaughtUp = request.getChoiceParameter("caughtUp", "true", "false").equals("true");
-    this.reportsContentType =
-        request.getChoiceParameter("contentType", "true", "false").equals("true");
+    this.reportsCaughtUp = isFlagSet("caughtUp");
+    this.reportsContentType = isFlagSet("contentType");
+    if (isFlagSet("provisionalIds") && !request.areIndependent()) {
+      idPosition = new ProvisionalPosition();
+    }
   }
 
-  private static List<String> parseStreams(HttpExchange exchange) {
-    Limits limits = exchange.getSettings().limits();
-    List<String> streams =
-        exchange.getRequest().getParameters("stream").stream().distinct().sorted().toList();
-    if (streams.isEmpty()) {
-      throw RefusalException.invalidRequest("at least one stream parameter is required");
-    }
-    if (streams.size() > limits.maxStreamsPerEventsConnection()) {
-      throw RefusalException.limitExceeded(
-          "the request names %d streams, the limit is %d",
-          streams.size(), limits.maxStreamsPerEventsConnection());
-    }
-    streams.forEach(
-        stream ->
-            exchange.checkAccess(
-                new Access(Access.Action.READ, TextValues.checkStreamName(stream, limits))));
-    return streams;
+  private boolean isFlagSet(String name) {
+    return exchange.getRequest().getChoiceParameter(name, "true", "false").equals("true");
   }
 
   List<String> getStreams() {
-    return streams;
+    return Lists.transform(request.sources(), Source::name);
   }
 
   void start(TailRegistry tails) {
-    IncomingRequest request = exchange.getRequest();
-    TextValues.checkNoLimit(request);
+    List<Source> sources = request.sources();
+    TextValues.checkNoLimit(exchange.getRequest());
     tails.checkCapacity();
     exchange.reserveStateBytes(
-        streams.stream()
+        sources.stream()
             .mapToLong(
-                stream ->
+                source ->
                     STREAM_BYTES
                         + DESCRIPTION_BYTES
-                        + (long) BYTES_PER_NAME_CHARACTER * stream.length())
+                        + (long) BYTES_PER_NAME_CHARACTER
+                            * Math.max(source.name().length(), source.stream().length()))
             .sum());
-    if (streams.size() > 1) {
+    if (sources.size() > 1) {
       // One feed is part of a connection's fixed size.
-      tails.reserveFeeds(exchange, streams.subList(1, streams.size()), view);
+      tails.reserveFeeds(exchange, sources.stream().skip(1).map(Source::stream).toList(), view);
     }
-    var initialEntry = new EventId.Entry(TextValues.parseStart(request), false);
-    String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
-    lastEventId =
-        header != null ? header : Strings.emptyToNull(request.getParameter("lastEventId"));
-    startsAtRelativePosition = lastEventId == null && initialEntry.position().isRelativeToTail();
-    List<String> idParts =
-        Splitter.on(ProvisionalPosition.ID_SEPARATOR)
-            .limit(2)
-            .splitToList(Strings.nullToEmpty(lastEventId));
-    List<EventId.Entry> entries =
-        lastEventId == null
-            ? Collections.nCopies(streams.size(), initialEntry)
-            : eventId.parseEntries(idParts.get(0));
-    // An EventSource repeats the parameter when it reconnects with a later id in the header.
-    String parameter = header == null ? request.getParameter("provisional") : null;
-    ProvisionalPosition resumedPosition =
-        parameter != null
-            ? ProvisionalPosition.parseJson(parameter.getBytes(UTF_8))
-            : idParts.size() > 1 ? ProvisionalPosition.parseIdSuffix(idParts.get(1)) : null;
-    if (request.getChoiceParameter("provisionalIds", "true", "false").equals("true")) {
-      idPosition = new ProvisionalPosition();
-    }
-    for (int index = 0; index < streams.size(); index++) {
-      EventId.Entry entry = entries.get(index);
-      if (entry.ended()) {
-        eventId.setEntry(index, entry.position(), true);
-        continue;
+    for (Source source : sources) {
+      if (source.start().ended()) {
+        source.eventId().setEntry(source.entryIndex(), source.start().position(), true);
+      } else {
+        listeners.add(new StreamListener(source, tails));
       }
-      String stream =
-          followsConversations
-              ? StreamNames.getConversation(streams.get(index))
-              : streams.get(index);
-      TailCursor cursor =
-          tails.openCursor(
-              exchange,
-              stream,
-              streams.size(),
-              new StreamListener(index, cursors.size()),
-              (hub, listener) ->
-                  lastEventId == null
-                      ? hub.openCursor(stream, view, entry.position(), listener)
-                      : hub.resumeCursor(
-                          stream,
-                          view,
-                          entry.position(),
-                          resumedPosition == null ? null : resumedPosition.getCounts(stream),
-                          entry.maxDeletedIncarnation(),
-                          listener));
-      cursor.pause();
-      cursors.add(cursor);
     }
-    if (cursors.isEmpty()) {
+    if (listeners.isEmpty()) {
       exchange.sendEmpty(204);
     } else {
       exchange.setAbortHandler(refusal -> sendFailure(null, refusal));
@@ -188,25 +126,30 @@ final class EventsResponse {
   }
 
   private void onStreamReady() {
-    if (++readyCount == cursors.size()) {
-      boolean unused = exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * streams.size());
-      startBody(cursors);
-      if (startsAtRelativePosition) {
-        writeStartEvents();
-      } else {
-        writeId();
-      }
+    if (++readyCount < listeners.size()) {
+      return;
+    }
+    List<Source> sources = request.sources();
+    boolean unused = exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * sources.size());
+    startBody(listeners.stream().map(listener -> listener.cursor).toList());
+    Source first = sources.get(0);
+    if (request.areIndependent()
+        || (!first.isResumed() && first.start().position().isRelativeToTail())) {
+      // Some parsers drop an id without data, and their reconnect would then skip records.
+      sources.stream()
+          .filter(source -> source.start().ended())
+          .forEach(source -> writeStart(source, source.start().position()));
+      listeners.forEach(StreamListener::writeFirstEvent);
+    } else {
+      writeId(first.eventId());
     }
   }
 
-  /** Some parsers drop an id without data, and their reconnect would then skip records. */
-  private void writeStartEvents() {
-    for (int index = 0; index < streams.size(); index++) {
-      writer.writeText("event: start\ndata: {\"stream\":");
-      writer.writeBytes(JsonReplies.serialize(streams.get(index)));
-      writer.writeText(",\"offset\":" + cursors.get(index).getPosition().offset() + "}\n");
-      writeId();
-    }
+  private void writeStart(Source source, TailPosition position) {
+    writer.writeText("event: start\ndata: {\"stream\":");
+    writer.writeBytes(JsonReplies.serialize(source.name()));
+    writer.writeText(",\"offset\":" + position.offset() + "}\n");
+    writeId(source.eventId());
   }
 
   private void startBody(List<TailCursor> readyCursors) {
@@ -215,7 +158,7 @@ final class EventsResponse {
     writer.writeText("retry: " + RECONNECT_DELAY_MS + "\n");
   }
 
-  private void writeId() {
+  private void writeId(EventId eventId) {
     if (idPosition == null) {
       writer.writeBytes(eventId.getEncodedField());
     } else {
@@ -224,7 +167,7 @@ final class EventsResponse {
   }
 
   private void sendFailure(@Nullable String stream, Response.Refused refusal) {
-    if (readyCount < cursors.size()) {
+    if (readyCount < listeners.size()) {
       // An EventSource stops for good at any status but 200, so it gets a transient failure as an
       // event.
       if (!refusal.code().isRetryable() || !exchange.acceptsEventStream()) {
@@ -233,38 +176,90 @@ final class EventsResponse {
       }
       startBody(List.of());
     }
+    writeFailure(stream, refusal);
+    if (readyCount == listeners.size() && !request.areIndependent()) {
+      writeId(request.sources().get(0).eventId());
+    } else {
+      // Without an id, the first event of a response resets the reader's position.
+      String lastEventId = request.lastEventId();
+      writer.writeText(lastEventId == null ? "\n" : "id: " + lastEventId + "\n\n");
+    }
+    writer.finish();
+  }
+
+  private void writeFailure(@Nullable String stream, Response.Refused refusal) {
     exchange.recordResponse(refusal);
     ObjectNode problem =
         JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal).put("stream", stream);
     writer.writeText("event: failure\ndata: ");
     writer.writeBytes(JsonReplies.serialize(problem));
     writer.writeText("\n");
-    if (readyCount == cursors.size()) {
-      writeId();
-    } else {
-      // Without an id, the first event of a response resets the reader's position.
-      writer.writeText(lastEventId == null ? "\n" : "id: " + lastEventId + "\n\n");
+  }
+
+  private void onStreamEnded() {
+    if (++endedCount == listeners.size()) {
+      writer.finish();
     }
-    writer.finish();
   }
 
   private final class StreamListener implements TailListener {
-    private final int streamIndex;
-    private final int cursorIndex;
+    private final Source source;
+    private final EventId eventId;
+    private final TailCursor cursor;
     private final byte[] quotedName;
+    private boolean started;
+
+    /** The stream's own failure, while the response has not started. */
+    private Response.@Nullable Refused earlyFailure;
+
     private ContentKind kind = ContentKind.JSON;
     private @Nullable String unreportedContentType;
     private String unreportedGeneration = "";
     private long chargedBytes;
 
-    StreamListener(int streamIndex, int cursorIndex) {
-      this.streamIndex = streamIndex;
-      this.cursorIndex = cursorIndex;
-      this.quotedName = JsonReplies.serialize(streams.get(streamIndex));
+    StreamListener(Source source, TailRegistry tails) {
+      this.source = source;
+      eventId = source.eventId();
+      quotedName = JsonReplies.serialize(source.name());
+      EventId.Entry start = source.start();
+      cursor =
+          tails.openCursor(
+              exchange,
+              source.stream(),
+              request.sources().size(),
+              this,
+              (hub, listener) ->
+                  source.isResumed()
+                      ? hub.resumeCursor(
+                          source.stream(),
+                          view,
+                          start.position(),
+                          source.provisionalCounts(),
+                          start.maxDeletedIncarnation(),
+                          listener)
+                      : hub.openCursor(source.stream(), view, start.position(), listener));
+      cursor.pause();
+    }
+
+    void writeFirstEvent() {
+      if (earlyFailure == null) {
+        writeStart(source, cursor.getPosition());
+      } else {
+        endWithFailure(earlyFailure);
+      }
+    }
+
+    private void endWithFailure(Response.Refused refusal) {
+      eventId.setEntry(source.entryIndex(), TailPosition.START, /* ended= */ true);
+      writeFailure(source.name(), refusal);
+      writeId(eventId);
+      writer.requestFlush(FlushPriority.URGENT);
+      onStreamEnded();
     }
 
     @Override
     public void onStart(@Nullable StreamInfo stream) {
+      started = true;
       updateEventId(/* ended= */ false);
       updateIdPosition();
       if (stream != null) {
@@ -276,8 +271,7 @@ final class EventsResponse {
 
     private void updateIdPosition() {
       if (idPosition != null) {
-        idPosition.setCounts(
-            streams.get(streamIndex), cursors.get(cursorIndex).getProvisionalCounts());
+        idPosition.setCounts(source.name(), cursor.getProvisionalCounts());
       }
     }
 
@@ -288,17 +282,16 @@ final class EventsResponse {
       unreportedGeneration = stream.getGeneration();
       updateEventId(/* ended= */ false);
       if (!tryUpdateCharge()) {
-        sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
+        sendFailure(source.name(), HttpConnection.MEMORY_EXHAUSTED);
       }
     }
 
     private void updateEventId(boolean ended) {
-      TailCursor cursor = cursors.get(cursorIndex);
       TailPosition position = cursor.getPosition();
       if (position.incarnation() == 0) {
-        eventId.setAbsentEntry(streamIndex, cursor.getMaxDeletedIncarnation());
+        eventId.setAbsentEntry(source.entryIndex(), cursor.getMaxDeletedIncarnation());
       } else {
-        eventId.setEntry(streamIndex, position, ended);
+        eventId.setEntry(source.entryIndex(), position, ended);
       }
     }
 
@@ -308,7 +301,7 @@ final class EventsResponse {
         return;
       }
       if (!tryUpdateCharge()) {
-        sendFailure(streams.get(streamIndex), HttpConnection.MEMORY_EXHAUSTED);
+        sendFailure(source.name(), HttpConnection.MEMORY_EXHAUSTED);
         return;
       }
       if (!unreportedGeneration.isEmpty()) {
@@ -323,17 +316,17 @@ final class EventsResponse {
       encoder.writeEvent(writer, event, quotedName, kind);
       updateIdPosition();
       if (event instanceof TailEvent.Provisional) {
-        writeId();
+        writeId(eventId);
         writer.requestCoalescedFlush(
             encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.PROVISIONAL);
         return;
       }
       boolean ended = event instanceof TailEvent.End;
       updateEventId(ended);
-      writeId();
+      writeId(eventId);
       writer.requestFlush(encoder.hasManyReaders() ? FlushPriority.BULK : FlushPriority.URGENT);
-      if (ended && ++endedCount == cursors.size()) {
-        writer.finish();
+      if (ended) {
+        onStreamEnded();
       }
     }
 
@@ -344,12 +337,12 @@ final class EventsResponse {
       writer.writeText(",\"" + field + "\":");
       writer.writeBytes(JsonReplies.serialize(value));
       writer.writeText("}\n");
-      writeId();
+      writeId(eventId);
     }
 
     private boolean tryUpdateCharge() {
       long sizeBytes =
-          cursors.get(cursorIndex).estimateAttemptBytes(ATTEMPT_BYTES)
+          cursor.estimateAttemptBytes(ATTEMPT_BYTES)
               + (unreportedContentType == null ? 0 : 2L * unreportedContentType.length());
       long addedBytes = Math.max(0, sizeBytes - unchargedBytesPerStream) - chargedBytes;
       if (addedBytes != 0 && !exchange.tryAddStateBytes(addedBytes)) {
@@ -361,7 +354,16 @@ final class EventsResponse {
 
     @Override
     public void onFailure(Response.Refused refusal) {
-      exchange.failTail(refusal, () -> sendFailure(streams.get(streamIndex), refusal));
+      if (!request.areIndependent() || !STREAM_FAILURES.contains(refusal.code())) {
+        exchange.failTail(refusal, () -> sendFailure(source.name(), refusal));
+      } else if (readyCount == listeners.size()) {
+        exchange.runHandler(() -> endWithFailure(refusal));
+      } else {
+        earlyFailure = refusal;
+        if (!started) {
+          exchange.runHandler(EventsResponse.this::onStreamReady);
+        }
+      }
     }
   }
 }

@@ -141,7 +141,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (gateway.isDraining()) {
         request.disableKeepAlive();
       }
+      boolean isTail = request.getRawPath().equals("/v1/events");
       exchange.start();
+      if (isTail && exchange != null) {
+        releaseBody(request);
+      }
     }
     dispatching = false;
     if (!hasUnansweredRequest() && assembler.pollContinueExpected()) {

@@ -114,6 +114,11 @@ public final class HttpGateway {
           redirector.redirectOrServe(exchange, response.getStreams(), () -> response.start(tails));
         });
 
+    putRoute(
+        HttpMethod.POST,
+        "/v1/events",
+        exchange -> new EventsResponse(exchange, sseContext, encoder).start(tails));
+
     String streamPath = StreamHeaders.PATH_PREFIX;
     putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(tails, sseContext)::readStream);
     putRoute(HttpMethod.HEAD, streamPath, StreamReadEndpoint::describeStream);

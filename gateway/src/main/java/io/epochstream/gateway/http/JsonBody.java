@@ -33,8 +33,13 @@ final class JsonBody {
   /** Bounds the values outside records, each of which becomes an object. */
   private static final int MAX_SCALAR_COUNT = 1 << 18;
 
-  private static final List<String> RANGE_FIELD_NAMES =
-      List.of("stream", "incarnation", "fromOffset", "toOffset");
+  /** The fields of the objects in each array of objects. No array can contain itself. */
+  private static final Map<String, List<String>> ELEMENT_FIELD_NAMES =
+      Map.of(
+          "ranges", List.of("stream", "incarnation", "fromOffset", "toOffset"),
+          "streams", List.of("stream", "name", "lastEventId", "offset", "provisional"),
+          "provisional", List.of("producer", "epoch", "recordCount"));
+
   private static final int MAX_LONG_DIGITS = 18;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -162,9 +167,10 @@ final class JsonBody {
       } else if (name.equals("operations") && isRoot) {
         operations =
             readArray(name, MAX_OPERATION_COUNT, json -> json.readObject(fieldNames, false));
-      } else if (name.equals("ranges") && isRoot) {
+      } else if (ELEMENT_FIELD_NAMES.containsKey(name)) {
+        List<String> elementFieldNames = ELEMENT_FIELD_NAMES.get(name);
         operations =
-            readArray(name, MAX_SCALAR_COUNT, json -> json.readObject(RANGE_FIELD_NAMES, false));
+            readArray(name, MAX_SCALAR_COUNT, json -> json.readObject(elementFieldNames, false));
       } else {
         value = new ArrayNode(NODES, readArray(name, MAX_SCALAR_COUNT, JsonBody::readScalar));
       }

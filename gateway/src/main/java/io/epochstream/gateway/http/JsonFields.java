@@ -18,7 +18,7 @@ final class JsonFields {
   private final Map<String, JsonNode> values;
   private final @Nullable RecordBatch records;
 
-  /** The elements of {@code operations} or {@code ranges}. No request has both. */
+  /** The elements of the object's array of objects. No object has two. */
   private final @Nullable List<JsonFields> objects;
 
   JsonFields(
@@ -99,8 +99,16 @@ final class JsonFields {
   }
 
   List<JsonFields> getOperations() {
+    return getObjects("operations");
+  }
+
+  boolean hasObjects() {
+    return objects != null;
+  }
+
+  List<JsonFields> getObjects(String name) {
     if (objects == null) {
-      throw createTypeRefusal("operations", "an array of objects");
+      throw createTypeRefusal(name, "an array of objects");
     }
     return objects;
   }

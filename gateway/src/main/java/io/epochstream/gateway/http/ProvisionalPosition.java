@@ -36,6 +36,17 @@ final class ProvisionalPosition {
   static ProvisionalPosition parseJson(byte[] json) {
     ProvisionalPosition position = new ProvisionalPosition();
     for (JsonFields fields : JsonBody.parseObjects(json, FIELD_NAMES)) {
+      position
+          .countsByStream
+          .computeIfAbsent(fields.getString("stream"), stream -> new LinkedHashMap<>())
+          .putAll(parseCounts(List.of(fields)));
+    }
+    return position;
+  }
+
+  static Map<AttemptKey, Long> parseCounts(List<JsonFields> attempts) {
+    Map<AttemptKey, Long> counts = new LinkedHashMap<>();
+    for (JsonFields fields : attempts) {
       List<Long> epoch = fields.getIntegers("epoch");
       long recordCount = fields.getInteger("recordCount");
       if (epoch.size() != 3 || recordCount == 0) {
@@ -43,16 +54,13 @@ final class ProvisionalPosition {
             "provisional has epoch %s and recordCount %d, expected 3 components and at least 1",
             epoch, recordCount);
       }
-      position
-          .countsByStream
-          .computeIfAbsent(fields.getString("stream"), stream -> new LinkedHashMap<>())
-          .put(
-              new AttemptKey(
-                  fields.getString("producer", AttemptId.DEFAULT_PRODUCER),
-                  new Epoch(epoch.get(0), epoch.get(1), epoch.get(2))),
-              recordCount);
+      counts.put(
+          new AttemptKey(
+              fields.getString("producer", AttemptId.DEFAULT_PRODUCER),
+              new Epoch(epoch.get(0), epoch.get(1), epoch.get(2))),
+          recordCount);
     }
-    return position;
+    return counts;
   }
 
   static ProvisionalPosition parseIdSuffix(String suffix) {

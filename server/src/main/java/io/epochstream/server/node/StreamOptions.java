@@ -41,7 +41,8 @@ final class StreamOptions {
 
   @Option(
       names = "--max-streams-per-connection",
-      description = "Limit on the streams of one /v1/events request.")
+      description =
+          "Limit on the streams of one GET /v1/events. A POST may have ten times as many.")
   int maxStreamsPerConnection = Limits.DEFAULT.maxStreamsPerEventsConnection();
 
   @Option(
