@@ -274,34 +274,57 @@ public final class TemporalResolverSource implements MigratingSource {
   @Override
   public boolean createStreamIfEnded(String stream) {
     String runId = Generations.getFirstRunId(stream);
+    names
+        .findWorkflowId(StreamNames.getPlainName(stream))
+        .filter(workflowId -> StreamNames.isPlain(stream) || !runId.isEmpty())
+        .ifPresent(workflowId -> createAwaitedStream(stream, new Run(workflowId, runId)));
+    return false;
+  }
+
+  /** {@code firstRun} has no run id if {@code stream} is a plain name. */
+  private void createAwaitedStream(String stream, Run firstRun) {
     WorkflowExecutionInfo info =
-        names
-            .findWorkflowId(StreamNames.getPlainName(stream))
-            .filter(workflowId -> StreamNames.isPlain(stream) || !runId.isEmpty())
-            .flatMap(workflowId -> temporal.findDescription(new Run(workflowId, runId)))
+        temporal
+            .findDescription(firstRun)
+            .or(
+                () ->
+                    firstRun.runId().isEmpty()
+                        ? Optional.empty()
+                        : temporal.findDescription(firstRun.withRunId("")))
             .map(description -> description.getWorkflowExecutionInfo())
             .orElse(null);
     if (info == null
         || (StreamNames.isPlain(stream) && RunEnd.toEndReason(info.getStatus()).isEmpty())) {
-      return false;
+      return;
     }
     Run run = Run.fromExecution(info.getExecution());
     RunOrigin origin = histories.findOrigin(run).orElse(null);
-    if (origin == null || (!info.hasCloseTime() && !origin.isFork())) {
-      return false;
+    if (origin == null) {
+      return;
     }
+    boolean hasFirstRunExpired = !StreamNames.isPlain(stream) && !run.equals(firstRun);
+    if (hasFirstRunExpired && !origin.computeScope().generation().equals(firstRun.runId())) {
+      // The latest run belongs to a fork, a cron run or another execution.
+      generations.seedEmpty(stream, firstRun, /* startedAtMs= */ 0);
+      ends.closeIfEnded(stream, firstRun, namespaceId);
+    } else if (info.hasCloseTime() || origin.isFork()) {
+      createGenerationOfRun(origin);
+    }
+  }
+
+  private void createGenerationOfRun(RunOrigin origin) {
+    Run run = origin.run();
     RunScope scope = origin.computeScope();
     if (!scope.isOwner()) {
       // The run has written to another workflow's stream, so its own name only gets an end marker.
       generations.seedEmpty(generations.getName(run), run, origin.start().startedAtMs());
       ends.closeIfEnded(generations.getName(run), run, namespaceId);
-      return false;
+      return;
     }
     Location location = generations.locateRun(origin);
     if (location.isOwner()) {
       ends.closeIfEnded(location.stream(), run, namespaceId);
     }
-    return false;
   }
 
   @Override

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -151,6 +153,24 @@ class TemporalOutcomeTest extends ResolverTestBase {
     write.join();
 
     assertThat(system.readTexts(workflow.getPlainName())).containsExactly("a", "again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void absentGenerationEndsAfterItsFirstRunHasExpired(boolean reusesId) {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    String firstRunId = workflow.getRunId();
+    String stream = workflow.getStreamName();
+    workflow.continueAsNew();
+    workflow.deleteHistory(firstRunId);
+    workflow.complete();
+    if (reusesId) {
+      workflow.start(options -> {});
+    }
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(stream)).containsExactly(reusesId ? "unknown" : "completed");
   }
 
   @Test
