@@ -89,7 +89,8 @@ that a later one has replaced in whole or in part.
 
 | Entry | Decision |
 | --- | --- |
-| [client-ordering](client-ordering.md) | Treat a refusal as final only once the stream's earlier commands have their results |
+| [client-ordering](client-ordering.md) | Treat a refusal as final only once the stream's earlier commands have their results. **Partly replaced** by [request-order](request-order.md) |
+| [request-order](request-order.md) | Let each command name its predecessor and a deadline, so that the leader orders a caller's commands |
 | [client-batching](client-batching.md) | Let each node advise the clients' linger from its load. **Partly replaced** by [event-loops](event-loops.md), which changes how the linger is computed |
 | [merge-window](merge-window.md) | Merge an attempt's appends for up to 200 ms at high rates |
 | [worker-connections](worker-connections.md) | Connect to leaders directly, and use a relay only beyond 16 connections |

@@ -20,7 +20,7 @@ after the 503 of an abandoned one. A write that the cluster answers with `UNAVAI
 after the response. The gateway cannot know whether a pipelined request is still in transit, so each such response costs its client a new connection.
 Tests: `HttpConnectionTest.pipelinedAppendBehindAnAbandonedOneIsNotSent` and `pipelinedDeleteBehindABatchWithAnAbandonedCommitIsNotSent`.
 
-**Still open.** The copy can apply after a command that the caller issues after the failure. `AbandonedCommandTest` is the expected failure.
+**What remained.** The copy could apply after a command that the caller issues after the failure. `AbandonedCommandTest` showed it.
 `Producer-Seq` or `Stream-Seq` prevents it for appends. Of these options, only the reset was built:
 
 | Option | Assessment |
@@ -40,3 +40,6 @@ silent for 3 s, it first closed that connection with `SO_LINGER` 0. Each run app
 | The same, but the link holds the packets, as a proxy does | Append 1 still applied after append 2 |
 
 The reset was not kept. It covers only packet loss on a silent connection, and it was not tested with TLS, failovers or random fault schedules.
+
+**Fixed** with the last option: [deadlines on the node's clock](../request-order.md). A term ends the wait after an election, and the deadline is 3 s, not the whole timeout.
+`AbandonedCommandTest` passes, also across two channels. The queued successors are sent again, and a 503 no longer closes its connection.

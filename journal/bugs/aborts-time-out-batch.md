@@ -1,6 +1,6 @@
 # A batch with many aborts behind their commits times out
 
-**Open.** An independent model-run test of the [order of commits and aborts](resend-reorders-outcomes.md) showed it on real processes. 0.2.0 does not have it.
+An independent model-run test of the [order of commits and aborts](resend-reorders-outcomes.md) showed it on real processes. 0.2.0 does not have it.
 
 **Symptom.** One HTTP batch had 2,000 tasks of one stream, each with an abort behind its commit. With an fsync delay of 2 ms, at most 612 committed
 within the gateway's 5 s, and the rest got 503.
@@ -13,4 +13,6 @@ quadratic time, and omitted its refusals from `outcome_conflicts_total`.
 
 **Fix left to try.** Let an abort wait only while an earlier request of the pipeline has been refused for overload.
 
-**Test.** An expected failure in `RequestPipelineTest`.
+**Test.** `RequestPipelineTest.abortBehindItsCommitDelaysNoLaterTask`.
+
+**Fixed** otherwise: [the leader orders the commands](../request-order.md), so an abort never waits for its commit.

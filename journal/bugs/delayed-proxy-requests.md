@@ -5,9 +5,17 @@
 **Symptom.** A proxy holds a `PUT`, `POST`, `DELETE` or trim without an incarnation while the name is deleted and reused. The request
 then applies to the new stream.
 
-**Why it remains.** Take two histories: the proxy forwards an old `DELETE` at some time, or a client sends a new one at that time. The node
-receives the same bytes on the same connection in both, and the Durable Streams protocol requires it to execute the second. The
-request carries no date or id. Refusing requests without `Stream-Incarnation` on reused names would refuse every standard client, and
-a waiting period only bounds the delay that is tolerated. The project's clients send the incarnation.
+**Why no system avoids it.** In both histories, a client creates a stream, deletes it with a request that succeeds, and creates the name again. A `DELETE` without an incarnation then arrives.
+
+| | History A | History B |
+| --- | --- | --- |
+| That request was sent | Before the successful one, and a proxy held it until its client gave up | Just now |
+| The second stream must | stay | be deleted, by the Durable Streams protocol |
+
+The node receives the same bytes at the same time on the same pooled connection, because the request has no date or id. Refusing such requests on reused names fails B, which
+every standard client uses. A waiting period only selects which delays are tolerated. [Deadlines](../request-order.md) start at the first node, and so do not cover the path to it.
+
+**Witness.** `Stream-Incarnation` makes the two requests differ, and the project's clients always send it. A node also drops a request whose connection has closed, which covers a
+proxy that passes the client's disconnect on. A `PUT` names no incarnation, so a late one can create a deleted name again.
 
 **Test.** `DelayedProxyRequestTest`, as an expected failure.

@@ -11,6 +11,16 @@ them for any time. The other replicas cannot tell that pause from a dead machine
 node, or a shard would stop whenever one machine fails. The node resumes with the write already decided, and no message can reach it first.
 A lease or a confirmation round only moves the check, which still precedes the write. A second model-run reading agrees.
 
+The two histories are equal for that node up to its write. It has checked the append, with whatever confirmation the system requires, and its next instruction submits the block.
+
+| | History A | History B |
+| --- | --- | --- |
+| Between those two | Nothing happens | The node pauses, and the others elect a leader and acknowledge the higher `open` |
+| The block must | reach the disk, or the append could never be durable | not reach it |
+
+The other replicas cannot tell B from the node's death, after which they must continue. Writing only committed records moves the problem: a record counts as committed once a majority
+has written it. Only a disk that the others can fence separates A from B, and a local one is not. What holds is that such a record never commits and is never read.
+
 **Partial fix.** The argument covers only appends that the leader checked before the higher `open` was acknowledged. A leader that has paused
 for over `failureTimeout`, or has found no responsive quorum, now holds its proposals until a quorum confirms it. A deposed one discards them.
 

@@ -1,6 +1,6 @@
 # A pipelined open overtakes a refused one
 
-This known issue was found in the [large tests](large-tests.md), and is still open. A leader refuses one task's `open` as
+This known issue was found in the [large tests](large-tests.md). A leader refuses one task's `open` as
 `OVERLOADED`, and accepts the next task's, which was already in flight. The resent `open` gets `FENCED`. No acknowledged record is lost.
 
 **Attempt.** `PendingRequest.mayFollow` held an `open` while its producer had an unanswered `open` of another task that it did not list as
@@ -20,5 +20,7 @@ pipelined again, and commits of opened attempts never wait. Opens that are in fl
 | A node remembers each refused `open`, and refuses its successors | The session, the relay and the leader each need that state under overload. Only a timer can end it, because the resend may never come |
 | An `open` names its unanswered predecessor, and the leader refuses it until that has arrived | No round trip and no timer, but a new version of the client protocol. The most promising |
 
-**Tests.** `RequestPipelineTest.openDoesNotOvertakeTheRefusedOpenOfAnEarlierTask` is expected to fail.
+**Tests.** `RequestPipelineTest.openDoesNotOvertakeTheRefusedOpenOfAnEarlierTask` showed it.
 `commitIsSentWhileOpensOfItsStreamAreRefused` fails with the attempted change.
+
+**Fixed** with the second option: [the leader orders the commands](../request-order.md). That test is now a plain one.

@@ -6,7 +6,7 @@ took 21 to 24 s, or failed with a `writeTimeoutMs` of 10 s. The one append faile
 **Cause.** The client resends the whole batch until its request timeout exceeds the node's 5 s. An append that is then resent starts a
 second `writeTimeoutMs`. No other TypeScript write has several streams. The Java client gets a separate response for each request.
 
-**Open.** Two fixes were undone. The bug needs a shard without a majority, whereas each fix failed appends to available shards that 0.2.0 completes.
+Two fixes were undone. The bug needs a shard without a majority, whereas each fix failed appends to available shards that 0.2.0 completes.
 In both, an append that left its batch inherited the batch's deadline, its count of copies and whether a copy may have taken effect.
 
 | Attempt | The 28 appends took | Why it was undone |
@@ -21,5 +21,9 @@ refusal instead of `UNAVAILABLE`, although the first copy may have taken effect.
 **Left to try.** Keep the short timeouts, and leave one timed-out copy open for 6 s beside its resend. The first response is used.
 A `/healthz` probe does not help behind a proxy, where another node answers it.
 
-**Tests.** Three expected failures in `append-isolation.test.js`: 1.6 s for the other appends and `writeTimeoutMs` plus 10 s for the unavailable one,
+**Tests.** Three assertions in `append-isolation.test.js`: 1.6 s for the other appends and `writeTimeoutMs` plus 10 s for the unavailable one,
 and the latter limit after immediate failures. The 403 has a plain test there.
+
+**Fixed** in the node, which now sends each result as a line when it is ready. The client keeps its short timeouts, and each resend has only the appends without
+a result, under one deadline. A batch whose results are all ready within 10 ms still gets one JSON document in one write. A proxy that ignores `X-Accel-Buffering` and buffers the
+response brings the old delay back. Tests: `append-isolation.test.js` and `BatchResultStreamTest`.

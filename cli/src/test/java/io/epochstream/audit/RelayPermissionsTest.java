@@ -23,7 +23,10 @@ import org.junit.jupiter.api.io.TempDir;
 class RelayPermissionsTest {
   private static final String TOKEN_SECRET = "t".repeat(32);
   private static final int BIND_HANDLE = 3;
-  private static final int RELAYED_REQUEST = 4;
+
+  /** A request with the flags for relaying and for an explicit id. */
+  private static final byte RELAYED_REQUEST = (byte) (128 + 1 + 2);
+
   private static final int RESPONSE = 69;
   private static final int APPEND_ACKS = 70;
   private static final int NOT_LEADER = 11;
@@ -83,7 +86,7 @@ class RelayPermissionsTest {
     List<?> close = List.of(6, "readable/1", 0, "closed");
     List<?> delete = List.of(7, "own/1", 0);
     List<?> trim = List.of(8, "own/1", 0, 1);
-    List<?> describe = List.of(64, "other/1");
+    List<?> describe = List.of(64, "other/1", 0);
     List<?> read = List.of(65, "other/1", 0, 0, 1000, 0);
     List<?> readStaged = List.of(66, "other/1", 0, "workflow", List.of(0, 1, 1), 0, 1000);
     return List.of(abort, close, delete, trim, describe, read, readStaged);

@@ -14,6 +14,7 @@ import java.util.List;
 /** A blocking client of the documented wire protocol that shares no code with the product. */
 final class WireConnection implements AutoCloseable {
   private static final int HELLO = 1;
+  private static final int VERSION = 3;
   private static final int MAX_DELAY_MS = 25;
 
   private final Socket socket;
@@ -25,10 +26,10 @@ final class WireConnection implements AutoCloseable {
     socket.setSoTimeout((int) timeout.toMillis());
     input = new DataInputStream(socket.getInputStream());
     socket.getOutputStream().write(new byte[] {(byte) 0xE5, 0x53, 1, 1});
-    sendFrame(List.of(HELLO, 1, token, MAX_DELAY_MS));
+    sendFrame(List.of(HELLO, VERSION, token, MAX_DELAY_MS));
   }
 
-  /** Each of {@code fields} is a number, a string, or a list of such fields. */
+  /** Each of {@code fields} is a byte, a varint, a string, or a list of such fields. */
   void sendFrame(List<?> fields) throws IOException {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     writeField(body, fields);
@@ -44,6 +45,8 @@ final class WireConnection implements AutoCloseable {
   private static void writeField(ByteArrayOutputStream output, Object field) {
     if (field instanceof List<?> fields) {
       fields.forEach(item -> writeField(output, item));
+    } else if (field instanceof Byte rawByte) {
+      output.write(rawByte);
     } else if (field instanceof String text) {
       writeField(output, text.getBytes(UTF_8).length);
       output.writeBytes(text.getBytes(UTF_8));

@@ -302,14 +302,14 @@ final class Leader {
     }
     CachedStream stream = getStream(command, handle);
     if (stream.blockedRequests == null && prepareStream(stream, command, requestContext)) {
-      executeCommand(stream, command, handle, callback);
+      executeCommand(stream, command, handle, requestContext, callback);
     } else {
       Reply reply = pendingRequests.trackRequest(command, stream, callback);
       blockRequest(
           stream,
           command,
           requestContext,
-          () -> executeCommand(stream, command, handle, reply.untrack()));
+          () -> executeCommand(stream, command, handle, requestContext, reply.untrack()));
     }
   }
 
@@ -465,7 +465,13 @@ final class Leader {
       CachedStream stream,
       Command command,
       @Nullable AttemptHandle handle,
+      RequestContext requestContext,
       Consumer<Response> originalCallback) {
+    Response outOfOrder = requestContext.findOrderRefusal();
+    if (outOfOrder != null) {
+      originalCallback.accept(outOfOrder);
+      return;
+    }
     StreamState speculative = stream.getSpeculativeState();
     Response overload =
         attemptLists.admitsCommand(command, speculative)
@@ -481,6 +487,7 @@ final class Leader {
     long sequence = attempt == null ? 0 : attempt.getRecordCount();
     List<GenerationCoordinator.Step> group = new ArrayList<>();
     Response response = runCommand(command, speculative, group);
+    requestContext.onExecuted(response);
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);

@@ -1,5 +1,8 @@
 package io.epochstream.shard;
 
+import io.epochstream.protocol.Response;
+import org.jspecify.annotations.Nullable;
+
 /** What a replica asks the submitter of a request. All calls are on the shard loop. */
 public interface RequestContext {
   /** For a request that takes effect as of the time at which it is executed. */
@@ -13,6 +16,17 @@ public interface RequestContext {
    * TTL had not passed by then, unless another request has observed the expiry.
    */
   long getAgeNanos(long nowNanos);
+
+  /**
+   * Returns the refusal of a command that must not run now, because its sender may have given it up
+   * or will resend an earlier one. Otherwise returns null.
+   */
+  default Response.@Nullable Refused findOrderRefusal() {
+    return null;
+  }
+
+  /** Reports a command's response before the next command runs, although it is sent later. */
+  default void onExecuted(Response response) {}
 
   static RequestContext issuedAt(long issuedNanos) {
     return nowNanos -> nowNanos - issuedNanos;

@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterChannel {
   /**
    * Sends {@code request} and passes exactly one response to {@code callback}, never {@link
-   * Response.NotLeader} or, for incarnation 0, {@link Response.NotCreated}. Requests for one stream
-   * reach each leader in call order. A request is resent across failovers, unless it is not
+   * Response.NotLeader} or, for incarnation 0, {@link Response.NotCreated}. The commands of one
+   * stream take effect in call order. A request is resent across failovers, unless it is not
    * idempotent and may have been applied. In that case, or after the request timeout, it is refused
-   * with {@code UNAVAILABLE}. A {@code Query.Read} restarts the stream's TTL before its response.
+   * with {@code UNAVAILABLE}, once no copy can be accepted any longer. A {@code Query.Read}
+   * restarts the stream's TTL before its response.
    */
   @InternalApi
   void send(Request request, Consumer<Response> callback);

@@ -301,18 +301,24 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
     RequestPipeline pipeline = request.pipeline;
     liveness.expectReply();
+    Validity validity = pipeline.startTransmission(request, nowNanos, inFlightBytes);
+    RequestOptions options =
+        RequestOptions.of(
+            pipeline.needsForwarding(),
+            request.sendsIssueTime(nowNanos)
+                ? nodeClock.toIssueTimeMs(request.getIssuedNanos())
+                : RequestOptions.NO_TIME,
+            validity == null
+                ? RequestOptions.NO_TIME
+                : nodeClock.getLowerBoundMs(validity.endNanos()),
+            validity == null ? null : validity.term());
     if (!encoder.writeRequest(
         request.id,
         request.buildRequest(),
         pipeline.getRoutingHash(),
-        WireProtocol.NO_PREDECESSOR,
-        RequestOptions.of(
-            pipeline.needsForwarding(),
-            request.sendsIssueTime(nowNanos)
-                ? nodeClock.toIssueTimeMs(request.issuedNanos)
-                : RequestOptions.NO_TIME,
-            RequestOptions.NO_TIME,
-            null))) {
+        request.predecessorId,
+        options)) {
+      pipeline.skipTransmission(request);
       refuseOversizedRequest(request.id);
       return;
     }
@@ -499,12 +505,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   public void onResponse(long requestId, Response response) {
     liveness.onReply();
     PendingRequest request = requests.get(requestId);
-    if (WireProtocol.requiresRefusalAck(response)
-        && (request == null || request.isAttemptCommand())
-        && isReady()) {
-      encoder.writeRefusalAck(requestId);
-      flushTimer.scheduleImmediateFlush();
-    }
     if (request != null) {
       request.pipeline.onResponse(request, response);
     }

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
@@ -25,8 +24,16 @@ final class PendingRequest {
   /** A younger append has only had its batching delay, and omits its issue time. */
   private static final long MIN_APPEND_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The validity of a command, beyond the transfer of the bytes before it. */
+  private static final long VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** The slowest transfer for which the first validity suffices: 160 KiB/s. */
+  private static final long NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / (160 << 10);
+
+  private static final int MAX_DOUBLINGS = 16;
+
   final RequestPipeline pipeline;
-  final long issuedNanos;
+
   long startNanos;
 
   /** Whether the {@link IncarnationBinder} chooses the command's incarnation. */
@@ -34,13 +41,20 @@ final class PendingRequest {
 
   final Caller caller;
 
-  /** The link of the {@link RequestQueue}. */
+  // Maintained by the RequestQueue.
   @Nullable PendingRequest nextInQueue;
+  int queueIndex;
 
   // The current transmission, which NodeConnection maintains.
   @Nullable NodeConnection connection;
   long id;
   boolean sent;
+
+  /** The command that the leader must accept first. It has been enqueued on the same connection. */
+  long predecessorId = WireProtocol.NO_PREDECESSOR;
+
+  /** Null for a request whose late copy changes no order. */
+  @Nullable Validity validity;
 
   /** Whether the request is among the {@link HeldAppends} of its connection, and has no id yet. */
   boolean held;
@@ -54,7 +68,19 @@ final class PendingRequest {
   // The resend state, which RequestPipeline and ResponseHandler maintain.
   long deadlineNanos;
   boolean maybeApplied;
-  Response.@Nullable Refused heldRefusal;
+
+  /** Covers the unanswered copies that a leader may still accept. Null once there are none. */
+  @Nullable Validity copyValidity;
+
+  /** The failure to report once {@link #copyValidity} has ended. No resend follows it. */
+  Response.@Nullable Refused pendingFailure;
+
+  /** Whether the response to the last transmission was {@link #lastOverload}. */
+  boolean overloaded;
+
+  /** The transmissions that arrived too late. Each doubles the validity of the next. */
+  private byte expiryCount;
+
   Response.@Nullable Refused lastOverload;
   @Nullable Response finalResponse;
 
@@ -77,10 +103,13 @@ final class PendingRequest {
     this.bound = IncarnationBinder.needsBinding(request);
     this.request = bound ? binder.bindCommand((IncarnationCommand) request) : request;
     this.caller = caller;
-    this.issuedNanos = caller.issuedNanos() == Caller.UNSET ? startNanos : caller.issuedNanos();
     this.callback = callback;
     this.startNanos = startNanos;
-    this.deadlineNanos = startNanos + timeoutNanos;
+    this.deadlineNanos =
+        startNanos
+            + (caller.deadlineNanos() == Caller.UNSET
+                ? timeoutNanos
+                : Math.min(timeoutNanos, caller.deadlineNanos() - startNanos));
     this.costBytes = WireProtocol.getCostBytes(request);
     if (request instanceof Command.Append append) {
       endSequence = append.sequence() + append.records().getRecordCount();
@@ -145,9 +174,19 @@ final class PendingRequest {
     return isLookup() ? IncarnationBinder.stripPayload(request) : request;
   }
 
+  long getIssuedNanos() {
+    return caller.issuedNanos() == Caller.UNSET ? startNanos : caller.issuedNanos();
+  }
+
+  void doubleValidity() {
+    if (expiryCount < MAX_DOUBLINGS) {
+      expiryCount++;
+    }
+  }
+
   boolean sendsIssueTime(long nowNanos) {
     if (request instanceof Command.Append) {
-      return nowNanos - issuedNanos >= MIN_APPEND_AGE_NANOS;
+      return nowNanos - getIssuedNanos() >= MIN_APPEND_AGE_NANOS;
     }
     return caller.issuedNanos() != Caller.UNSET || !(request instanceof Query.Describe);
   }
@@ -175,6 +214,11 @@ final class PendingRequest {
     return request instanceof Command.AttemptCommand;
   }
 
+  /** Returns whether the leader runs the command in steps, between which others could run. */
+  boolean hasSeveralSteps() {
+    return request instanceof Command.Seed || request instanceof Command.Supersede;
+  }
+
   boolean isOpen() {
     return request instanceof Command.Open;
   }
@@ -188,14 +232,72 @@ final class PendingRequest {
   }
 
   /** Returns whether the command only asks for the stream's incarnation, and so has no effect. */
-  private boolean isLookup() {
+  boolean isLookup() {
     return request instanceof IncarnationCommand command
         && command.incarnation() == IncarnationCommand.UNKNOWN;
   }
 
-  /** Records that a transmission has no definite answer. */
-  void markUnanswered() {
+  /**
+   * Returns the validity of a transmission at {@code nowNanos}, behind {@code queuedBytes}.
+   *
+   * <p>A command that fails before its timeout waits for its validity to end, so that is short.
+   * Only a plain command names a term: it cannot always be resent, and must fail promptly after an
+   * election.
+   */
+  @Nullable Validity chooseValidity(
+      long nowNanos, long queuedBytes, Topology topology, ChannelRole role) {
+    if (request instanceof Command.Append
+        || !(request instanceof Command)
+        || isTtlRenewal()
+        || isLookup()) {
+      return null;
+    }
+    if (hasSeveralSteps() || role == ChannelRole.RELAY) {
+      return new Validity(deadlineNanos, caller.term());
+    }
+    long durationNanos =
+        (VALIDITY_NANOS << expiryCount) + NANOS_PER_BYTE * (queuedBytes + costBytes);
+    return new Validity(
+        nowNanos + Math.min(durationNanos, deadlineNanos - nowNanos),
+        request instanceof IncarnationCommand
+            ? topology.findTerm(pipeline.getRoutingHash())
+            : null);
+  }
+
+  /** Records that the last transmission may have taken effect. */
+  void markMaybeApplied() {
     maybeApplied |= !isLookup();
+  }
+
+  /** Records that the last transmission may also take effect later. */
+  void markUnanswered() {
+    markMaybeApplied();
+    if (validity != null) {
+      copyValidity = copyValidity == null ? validity : copyValidity.mergeWith(validity);
+    }
+  }
+
+  /** Returns whether a leader may still accept an unanswered copy, and otherwise forgets them. */
+  boolean hasValidCopy(long nowNanos, Topology topology) {
+    if (copyValidity != null
+        && copyValidity.hasEnded(nowNanos, topology.findServingTerm(pipeline.getRoutingHash()))) {
+      copyValidity = null;
+    }
+    return copyValidity != null;
+  }
+
+  /**
+   * Returns whether an overload or a full disk that refused an earlier request would refuse this.
+   */
+  boolean addsData() {
+    return isOpen() || request instanceof Command.Create || getPayloadBytes() > 0;
+  }
+
+  /** Returns the bytes of a plain append that a failover would leave without a result. */
+  int getUnrepeatableBytes() {
+    return request instanceof Command.PlainAppend append && append.producer() == null
+        ? costBytes
+        : 0;
   }
 
   /** Returns whether a second application has no further effect. */
@@ -215,29 +317,6 @@ final class PendingRequest {
     return sent && (!isIdempotent() || (request instanceof Command.Create && !isLookup()));
   }
 
-  /**
-   * Returns whether this request may be sent while {@code previous} is unanswered. A leader may
-   * refuse {@code previous} temporarily and accept this one, so their order needs an epoch or a
-   * sequence that the leader checks.
-   *
-   * @param independentCallers whether plain appends have no order, because each has its own caller
-   */
-  boolean mayFollow(PendingRequest previous, boolean independentCallers) {
-    if (previous.request instanceof Command.PlainAppend first
-        && request instanceof Command.PlainAppend second) {
-      return first.incarnation() == second.incarnation()
-          && (independentCallers || areConsecutive(first.producer(), second.producer()));
-    }
-    return previous.request instanceof Command.AttemptCommand
-        && request instanceof Command.AttemptCommand;
-  }
-
-  private static boolean areConsecutive(
-      @Nullable PlainProducer first, @Nullable PlainProducer second) {
-    return first != null
-        && new PlainProducer(first.id(), first.epoch(), first.sequence() + 1).equals(second);
-  }
-
   /** Changes the incarnation, unless the command may have taken effect in the previous one. */
   boolean tryRebind(long incarnation) {
     if (maybeApplied) {
@@ -245,6 +324,17 @@ final class PendingRequest {
     }
     request = ((IncarnationCommand) request).withIncarnation(incarnation);
     return true;
+  }
+
+  /** Takes over the incarnation that the leader has named for the append before this one. */
+  void rebindLike(PendingRequest previous) {
+    if (bound
+        && previous.bound
+        && request instanceof Command.PlainAppend
+        && previous.request instanceof Command.PlainAppend earlier
+        && caller.guard().findRefusal() == null) {
+      boolean unused = tryRebind(earlier.incarnation());
+    }
   }
 
   /**
@@ -261,7 +351,8 @@ final class PendingRequest {
     }
     // A refused open, append or prepare fails its attempt, unless the commit is already queued.
     // RequestQueue handles that case.
-    return request instanceof IncarnationCommand;
+    // A producer's position only rises, so a gap shows that no copy has been applied.
+    return request instanceof IncarnationCommand && code != ErrorCode.SEQUENCE_GAP;
   }
 
   /** Returns whether {@code response} reports an existing stream that a lost copy may have made. */
@@ -274,7 +365,10 @@ final class PendingRequest {
 
   /** Only {@code UNAVAILABLE} admits that an earlier transmission may have taken effect. */
   Response.Refused qualifyFailure(Response.Refused refusal) {
-    return maybeApplied && refusal.code() != ErrorCode.UNAVAILABLE
+    return maybeApplied
+            && (refusal.code() != ErrorCode.UNAVAILABLE
+                || WireProtocol.PREDECESSOR_DEFERRED.equals(refusal)
+                || WireProtocol.TRANSMISSION_EXPIRED.equals(refusal))
         ? new Response.Refused(
             ErrorCode.UNAVAILABLE,
             "the result is unknown after " + refusal.code() + ": " + refusal.detail())

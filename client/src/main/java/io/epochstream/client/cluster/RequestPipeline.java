@@ -3,43 +3,58 @@ package io.epochstream.client.cluster;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.epochstream.protocol.AttemptId;
+import com.google.common.math.IntMath;
+import io.epochstream.client.cluster.OverloadFilter.Action;
 import io.epochstream.protocol.Command;
-import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import java.util.HashSet;
-import java.util.Set;
+import io.epochstream.protocol.wire.WireProtocol;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transmits the unanswered commands of one stream in call order, or one query. {@link
- * ResponseHandler} and {@link RequestTimeouts} decide which requests fail or need a resend, and the
- * {@link RequestQueue} decides when a refusal is final.
+ * Transmits the unanswered commands of one caller and stream, or one query. {@link ResponseHandler}
+ * and {@link RequestTimeouts} decide which requests fail or need a resend.
  *
- * <p>If a request must be resent, the pipeline stops sending, collects the outstanding responses,
- * and resends in order everything that did not succeed. That is safe because a refused request
- * stores nothing, and a command that could {@linkplain PendingRequest#mayFollow overtake} it has
- * not been sent. Except under overload, the node also refuses the attempt commands that are in
- * flight behind it.
+ * <p>Each command names its unanswered predecessor, and the leader defers it if that one must be
+ * resent. So commands are sent without waiting. After a deferral the pipeline collects the
+ * outstanding responses, and resends the unfinished requests in order.
  *
  * <p>Attempt commands go through the {@link RelaySelector relay} if that saves a connection. Any
  * other command, and any failure, moves the pipeline to the leader, where the unanswered requests
  * are resent. All of them are idempotent, so the copies at the relay are harmless.
  */
 final class RequestPipeline {
+  private enum State {
+    /** Every unfinished request is on the connection, and a new one follows at once. */
+    SENDING,
+    /** Some requests are unsent. They follow once the others are answered. */
+    BLOCKED,
+    /** Like {@link #BLOCKED}, after a refusal that has started a backoff. */
+    RETRYING,
+    /** A relay has returned a request to its client for a resend, and so returns the later ones. */
+    RETURNING
+  }
+
+  private enum Route {
+    LEADER,
+    /** A follower forwards the requests, and its responses count as the unreachable leader's. */
+    FOLLOWER,
+    RELAY
+  }
+
   /** How long a deposed leader may take to answer a request that cannot be resent. */
   private static final long DEPOSED_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** How long any other node may be silent before a request stops waiting for its response. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private static final Response.Refused PREDECESSOR_ABANDONED =
-      new Response.Refused(
-          ErrorCode.UNAVAILABLE,
-          "not sent, because an earlier command for the stream is unanswered and may still apply");
+  /** The size of the first resend after a deferral. A further one wastes at most the rest of it. */
+  private static final int MIN_RESEND_LIMIT = 64;
+
+  /** Beyond this, plain appends wait, so that a slow link does not time out those in flight. */
+  private static final int MAX_UNREPEATABLE_BYTES = 1 << 20;
 
   private final RequestTracker tracker;
   private final Object key;
@@ -52,31 +67,17 @@ final class RequestPipeline {
   /** The number of requests that are queued or in flight on a connection. */
   private int attachedCount;
 
-  /** Whether {@link #target} is the relay and not the leader. */
-  private boolean relayed;
+  /** The sum of their {@link PendingRequest#getUnrepeatableBytes}. */
+  private int unrepeatableBytes;
 
-  /** Whether {@link #target} is a follower, whose responses count as the unreachable leader's. */
-  private boolean viaFollower;
+  /** The most requests that the next resend has. It doubles with each. */
+  private int resendLimit = Integer.MAX_VALUE;
 
-  private boolean resendNeeded;
+  /** In the state {@code SENDING}, the predecessor of a new request. Later ones have finished. */
+  private @Nullable PendingRequest lastAttached;
 
-  /** Whether {@link #detachUnsentRequests} has run since the last resend. */
-  private boolean unsentRequestsDetached;
-
-  /** Whether the attached requests are on the connection of an earlier {@link #target}. */
-  private boolean hasRetainedRequests;
-
-  /** Whether {@link #resendNeeded} is set for a request that must not overtake its predecessor. */
-  private boolean hasWaitingRequest;
-
-  /** Whether an open has been refused as {@code OVERLOADED} since the last resend. */
-  private boolean hasRefusedOpen;
-
-  /** Whether the last resend used an {@link OpenDependencyFilter}. */
-  private boolean resentOnlyOpen;
-
-  /** The last request that {@link #abandonRequest} found unable to overtake its predecessors. */
-  private @Nullable PendingRequest lastOrderedRequest;
+  private State state = State.SENDING;
+  private Route route = Route.LEADER;
 
   /** When the pipeline started, or last finished a request that others were waiting for. */
   private long progressNanos;
@@ -101,12 +102,12 @@ final class RequestPipeline {
   }
 
   boolean isRelayed() {
-    return relayed;
+    return route == Route.RELAY;
   }
 
   /** Returns whether the target is to forward the requests to the leader. */
   boolean needsForwarding() {
-    return relayed || viaFollower;
+    return route != Route.LEADER;
   }
 
   boolean isAwaitingPacer() {
@@ -157,45 +158,90 @@ final class RequestPipeline {
   private void dispatchRequest(
       Request request, PendingRequest pending, @Nullable PendingRequest previous) {
     OpenPacer pacer =
-        previous == null && target != null && !relayed && pending.isOpen()
+        previous == null && target != null && !isRelayed() && pending.isOpen()
             ? tracker.topology.findActivePacer(hash)
             : null;
-    boolean followsOwnCommit =
-        request instanceof Command.Abort abort && requests.hasCommit(abort.attempt());
     if (resendScheduler.isPaced() && !pending.dependsOn(requests.getFirst())) {
       resendScheduler.stopPacing();
       updateRoute();
     } else if (pacer != null) {
       startPacing(pacer);
       updateRoute();
-    } else if (relayed && (!mayRelay(request) || followsOwnCommit)) {
+    } else if (isRelayed() && !mayRelay(request)) {
       leaveRelay();
-    } else if (previous != null
-        && (!pending.mayFollow(previous, tracker.ownedByNode) || followsOwnCommit)) {
-      resendNeeded = true;
-      hasWaitingRequest = true;
-    } else if (target != null && !resendNeeded) {
-      attachedCount++;
-      pending.dispatched = true;
-      pending.forwarded = needsForwarding();
+    } else if (state == State.SENDING
+        && (target == null || (lastAttached != null && !mayFollow(lastAttached)))) {
+      state = State.BLOCKED;
+    } else if (state == State.SENDING) {
+      NodeConnection connection = attachRequest(pending, lastAttached);
       if (request instanceof Command.Append) {
-        target.addAppend(pending);
+        connection.addAppend(pending);
       } else {
-        target.enqueueRequest(pending, /* mayLinger= */ false);
+        connection.enqueueRequest(pending, /* mayLinger= */ false);
       }
     }
+  }
+
+  /**
+   * A lookup is certain to be deferred, and so would be its successor. A refused request may not
+   * have reached the leader, and then does not link a successor to the earlier ones.
+   */
+  private boolean mayFollow(PendingRequest previous) {
+    return !previous.isLookup()
+        && !previous.hasSeveralSteps()
+        && !(previous.finalResponse instanceof Response.Refused)
+        && unrepeatableBytes < MAX_UNREPEATABLE_BYTES;
+  }
+
+  /** Links the successors of {@code request}, which will not be written, to its predecessor. */
+  void skipTransmission(PendingRequest request) {
+    for (PendingRequest next = request.nextInQueue; next != null; next = next.nextInQueue) {
+      if (next.predecessorId == request.id) {
+        next.predecessorId = request.predecessorId;
+      }
+    }
+  }
+
+  /** Prepares {@code request} for the returned connection, on which the caller must enqueue it. */
+  private NodeConnection attachRequest(
+      PendingRequest request, @Nullable PendingRequest predecessor) {
+    attachedCount++;
+    lastAttached = request;
+    unrepeatableBytes += request.getUnrepeatableBytes();
+    request.predecessorId =
+        predecessor == null || predecessor.connection == null
+            ? WireProtocol.NO_PREDECESSOR
+            : predecessor.id;
+    request.dispatched = true;
+    request.forwarded = needsForwarding();
+    return requireNonNull(target);
+  }
+
+  /** Returns the validity of {@code request}, which is now written behind {@code queuedBytes}. */
+  @Nullable Validity startTransmission(PendingRequest request, long nowNanos, long queuedBytes) {
+    if (request == requests.getFirst()) {
+      request.predecessorId = WireProtocol.NO_PREDECESSOR;
+    }
+    boolean unused = request.hasValidCopy(nowNanos, tracker.topology);
+    request.validity =
+        request.chooseValidity(nowNanos, queuedBytes, tracker.topology, tracker.role);
+    return request.validity;
   }
 
   private void chooseTarget(Request first) {
     NodeConnection relay = mayRelay(first) ? tracker.relays.findRelay() : null;
     if (relay == null) {
       target = tracker.topology.findLeaderConnection(hash);
-      viaFollower = tracker.topology.usesFollower(hash);
+      route = findDirectRoute();
     } else {
       target = relay;
-      relayed = true;
+      route = Route.RELAY;
       relay.markUsed();
     }
+  }
+
+  private Route findDirectRoute() {
+    return tracker.topology.usesFollower(hash) ? Route.FOLLOWER : Route.LEADER;
   }
 
   private boolean mayRelay(Request request) {
@@ -205,8 +251,8 @@ final class RequestPipeline {
 
   /** Abandons the transmissions to the relay, and resends the requests to the leader. */
   void leaveRelay() {
-    relayed = false;
-    resendNeeded = true;
+    route = Route.LEADER;
+    state = State.BLOCKED;
     requests.forEach(this::abandonTransmission);
     updateRoute();
   }
@@ -215,12 +261,12 @@ final class RequestPipeline {
     tracker.responses.handleResponse(request, response, detachRequest(request));
     // A node answers within its fixed timeout, because its own client has one too.
     if (removeFinishedRequests()
-        && hasWaitingRequest
-        && !tracker.ownedByNode
+        && state != State.SENDING
+        && tracker.role == ChannelRole.CLIENT
         && !isRetryableFailure(request)) {
       progressNanos = tracker.loop.nanoTime();
     }
-    if (resendNeeded) {
+    if (state != State.SENDING) {
       updateRoute();
     }
     tracker.runCallbacks();
@@ -237,14 +283,15 @@ final class RequestPipeline {
     }
   }
 
-  /** Slows the resends after the leader has refused {@code request} as {@code OVERLOADED}. */
+  /** Resends {@code request}, which the leader had no capacity for, and slows the resends. */
   void onOverloaded(PendingRequest request) {
     resendScheduler.onOverloaded();
-    hasRefusedOpen |= request.isOpen();
+    request.overloaded = true;
+
     if (hasStreamOverload(request)) {
       // The shard has capacity, so this stream must not occupy or narrow the pacer's window.
       resendScheduler.onOpenRefused();
-      requireResendAfterBackoff(request);
+      requireResendAfterBackoff();
       resendScheduler.stopPacing();
       return;
     }
@@ -260,6 +307,7 @@ final class RequestPipeline {
         startPacing(pacer);
       }
     }
+    requireResendAfterBackoff();
   }
 
   private static boolean hasStreamOverload(PendingRequest request) {
@@ -267,35 +315,42 @@ final class RequestPipeline {
         && request.lastOverload.detail().startsWith(Response.Refused.STREAM_OVERLOAD_PREFIX);
   }
 
-  /** Stops sending until {@link #updateRoute} has resent the unfinished requests. */
-  void requireResend() {
-    resendNeeded = true;
+  /**
+   * Requires a resend of a request whose predecessor was refused. That refusal sets the backoff.
+   */
+  void onPredecessorDeferred() {
+    resendLimit = MIN_RESEND_LIMIT;
+    requireResend();
   }
 
-  /** Requires a resend of {@code request}, and delays it unless a resend is already pending. */
-  void requireResendAfterBackoff(PendingRequest request) {
-    if (!resendNeeded
-        || ((resendScheduler.isPaced() || resentOnlyOpen || request.bound || hasWaitingRequest)
-            && !resendScheduler.isBackingOff())) {
-      resendNeeded = true;
+  /** Stops sending until {@link #updateRoute} has resent the unfinished requests. */
+  void requireResend() {
+    if (state == State.SENDING) {
+      state = State.BLOCKED;
+      detachUnsentRequests();
+    }
+  }
+
+  /** Like {@link #requireResend}, and starts a backoff unless an earlier refusal has. */
+  void requireResendAfterBackoff() {
+    if (state == State.SENDING || state == State.BLOCKED) {
+      state = State.RETRYING;
+      detachUnsentRequests();
       resendScheduler.startBackoff();
     }
   }
 
-  /** Takes the unsent requests out of the send queue, from which they would overtake a resend. */
-  void detachUnsentRequests() {
-    if (!unsentRequestsDetached) {
-      unsentRequestsDetached = true;
-      for (PendingRequest request : requests) {
-        if (request.connection != null && !request.sent) {
-          detachRequest(request);
-        }
+  /** Takes the unsent requests out of the send queue, because the leader would only defer them. */
+  private void detachUnsentRequests() {
+    for (PendingRequest request : requests) {
+      if (request.connection != null && !request.sent) {
+        detachRequest(request);
       }
     }
   }
 
   private void startPacing(OpenPacer pacer) {
-    resendNeeded = true;
+    requireResend();
     resendScheduler.startPacing(pacer);
   }
 
@@ -309,71 +364,84 @@ final class RequestPipeline {
     if (requests.isEmpty()) {
       return;
     }
-    if (relayed) {
+    if (isRelayed()) {
       if (!requireNonNull(target).isReady()) {
         leaveRelay();
       }
       return;
     }
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
-    boolean isFollower = tracker.topology.usesFollower(hash);
-    if (leader != target || isFollower != viaFollower) {
+    Route directRoute = findDirectRoute();
+    if (leader != target || directRoute != route) {
       target = leader;
-      viaFollower = isFollower;
-      resendNeeded = true;
+      route = directRoute;
+      state = state == State.RETURNING ? state : State.BLOCKED;
+      resendLimit = Integer.MAX_VALUE;
       resendScheduler.stopPacing();
       resendScheduler.cancelBackoff();
       requests.forEach(this::abandonTransmission);
     }
-    if (resendNeeded && leader != null && attachedCount == 0 && resendScheduler.mayResend()) {
-      resendRequests(leader);
+    if ((state == State.BLOCKED || state == State.RETRYING)
+        && leader != null
+        && attachedCount == 0
+        && resendScheduler.mayResend()) {
+      resendRequests();
     }
   }
 
   /** Sends the unfinished requests in order, up to the first that must wait for a response. */
-  private void resendRequests(NodeConnection leader) {
-    resendNeeded = false;
-    unsentRequestsDetached = false;
-    hasWaitingRequest = false;
-    hasRetainedRequests = false;
-    resentOnlyOpen = hasRefusedOpen;
-    hasRefusedOpen = false;
-    OpenDependencyFilter filter = resentOnlyOpen ? new OpenDependencyFilter() : null;
-    PendingRequest previous = null;
-    Set<AttemptId> committingAttempts = new HashSet<>();
+  private void resendRequests() {
+    int limit = resendScheduler.isPaced() ? 1 : resendLimit;
+    resendLimit = IntMath.saturatedMultiply(resendLimit, 2);
+    state = resendScheduler.isPaced() ? State.BLOCKED : State.SENDING;
+    lastAttached = null;
+    OverloadFilter filter = null;
+    PendingRequest predecessor = null;
     for (PendingRequest request : requests) {
-      request.heldRefusal = null;
-      if (request.finalResponse == null) {
-        hasWaitingRequest |= previous != null && !request.mayFollow(previous, tracker.ownedByNode);
-        // An abort would succeed even if the leader refused its attempt's open, and so the commit.
-        hasWaitingRequest |=
-            request.getRequest() instanceof Command.Abort abort
-                && committingAttempts.contains(abort.attempt());
-        resendNeeded |= hasWaitingRequest;
-        if (!resendNeeded && (filter == null || filter.admitRequest(request.getRequest()))) {
-          if (request.getRequest() instanceof Command.Commit commit) {
-            committingAttempts.add(commit.attempt());
-          }
-          attachedCount++;
-          request.deferTimeouts(progressNanos);
-          request.dispatched = true;
-          request.forwarded = needsForwarding();
-          leader.enqueueRequest(request, /* mayLinger= */ false);
-        } else if (resendNeeded && !request.dispatched) {
-          // No later request has been dispatched either, so none holds a refusal.
-          break;
-        }
-        previous = request;
+      if (request.finalResponse != null) {
+        continue;
       }
-      resendNeeded |= resendScheduler.isPaced();
+      if (filter == null && request.overloaded && request.isAttemptCommand()) {
+        filter = new OverloadFilter();
+      }
+      Action action = filter == null ? Action.SEND : filter.chooseAction(request.getRequest());
+      if (attachedCount == limit
+          || request.pendingFailure != null
+          || (predecessor != null && !mayFollow(predecessor))) {
+        action = Action.STOP;
+      }
+      if (action != Action.SEND) {
+        state = State.BLOCKED;
+      }
+      if (action == Action.STOP) {
+        return;
+      }
+      if (action != Action.OMIT) {
+        if (predecessor != null) {
+          request.rebindLike(predecessor);
+        }
+        request.overloaded = false;
+        request.deferTimeouts(progressNanos);
+        attachRequest(
+                request,
+                action == Action.PROBE
+                    ? requireNonNull(filter).linkProbe(request, predecessor)
+                    : predecessor)
+            .enqueueRequest(request, /* mayLinger= */ false);
+        predecessor = action == Action.SEND ? request : predecessor;
+      }
     }
-    resendNeeded |= resentOnlyOpen;
   }
 
-  /** Abandons the retained requests whose node has since been deposed or become silent. */
+  /**
+   * Abandons the requests on an earlier target, if its node has since been deposed or become
+   * silent.
+   */
   void checkRetainedRequests() {
-    if (hasRetainedRequests) {
-      requests.forEach(this::abandonTransmission);
+    for (PendingRequest request : requests) {
+      if (request.connection != target || request.forwarded != needsForwarding()) {
+        abandonTransmission(request);
+      }
     }
   }
 
@@ -391,12 +459,10 @@ final class RequestPipeline {
   }
 
   private void abandonTransmission(PendingRequest request) {
-    if (request.connection == null) {
+    if (request.connection == null || isAwaitingResult(request)) {
       return;
     }
-    if (isAwaitingResult(request)) {
-      hasRetainedRequests = true;
-    } else if (!request.sent || request.isIdempotent()) {
+    if (!request.sent || request.isIdempotent()) {
       discardTransmission(request);
     } else {
       long nowNanos = tracker.loop.nanoTime();
@@ -413,6 +479,8 @@ final class RequestPipeline {
     PendingRequest oldest = requests.getFirst();
     if (oldest.connection != null) {
       return oldest.connection.describeWait(oldest);
+    } else if (oldest.pendingFailure != null) {
+      return "the deadline of its unanswered copy";
     } else if (resendScheduler.isAwaitingWindow()) {
       return "earlier opens, because the leader refuses new attempts";
     } else if (target == null) {
@@ -434,59 +502,66 @@ final class RequestPipeline {
     removeFinishedRequests();
   }
 
+  /** Ends {@code request} with the leader's permanent {@code refusal}. */
+  void refuseRequest(PendingRequest request, Response.Refused refusal) {
+    Response.Refused result = requests.chooseRefusal(request, refusal);
+    if (WireProtocol.defersCommand(result)) {
+      deferRelayedSuccessors();
+    }
+    if (request.getRequest() instanceof Command.IncarnationCommand
+        || (request.isAttemptCommand()
+            && RequestQueue.indicatesMissingPredecessor(refusal.code()))) {
+      reportFailure(request, result);
+    } else {
+      // A late copy meets the same refusal, or the fence that has followed it.
+      tracker.completeRequest(request, result);
+    }
+  }
+
+  /** Ends {@code request} without a result from the state machine. */
   void failRequest(PendingRequest request, Response.Refused refusal) {
     if (request.connection != null) {
       discardTransmission(request);
     }
     requests.recordFailure(refusal);
-    tracker.completeRequest(request, request.qualifyFailure(refusal));
+    deferRelayedSuccessors();
+    reportFailure(request, request.qualifyFailure(refusal));
+  }
+
+  /** Blocks the pipeline while a copy of {@code request} could take effect after its successor. */
+  private void reportFailure(PendingRequest request, Response.Refused failure) {
+    request.pendingFailure = failure;
+    reportPendingFailure(request);
+    if (request.finalResponse == null) {
+      requireResend();
+    }
+  }
+
+  /** A relay's client waits for the validity itself, and a closed channel cannot. */
+  void reportPendingFailure(PendingRequest request) {
+    if (tracker.role == ChannelRole.RELAY
+        || tracker.topology.isClosed()
+        || !request.hasValidCopy(tracker.loop.nanoTime(), tracker.topology)) {
+      tracker.completeRequest(request, requireNonNull(request.pendingFailure));
+      request.pendingFailure = null;
+    }
   }
 
   /**
-   * Fails {@code request} without a result from the leader. An unanswered copy can apply at any
-   * later time, so the commands that were waiting for its result fail too, without a transmission.
-   * A gateway's waiting commands have independent callers, and so no order to keep.
+   * A relay's client resends the request that has just ended, so it gets the later ones back too.
    */
-  void abandonRequest(PendingRequest request, Response.Refused refusal) {
-    failRequest(request, refusal);
-    if (request.caller.guard() instanceof RelayedCaller && request.isAttemptCommand()) {
-      failRelayedSuccessors(request);
-    }
-    PendingRequest last = requireNonNull(requests.peekLast());
-    if (!request.maybeApplied
-        || tracker.ownedByNode
-        || last.dispatched
-        || PREDECESSOR_ABANDONED.equals(last.finalResponse)) {
-      return;
-    }
-    boolean mayOvertake = false;
-    // A request that is still unsent follows this one, so the previous traversal can continue.
-    PendingRequest previous =
-        lastOrderedRequest != null
-                && !lastOrderedRequest.dispatched
-                && lastOrderedRequest.finalResponse == null
-            ? lastOrderedRequest
-            : request;
-    for (PendingRequest next = previous.nextInQueue; next != null; next = next.nextInQueue) {
-      mayOvertake |= !next.mayFollow(previous, /* independentCallers= */ false);
-      if (!mayOvertake) {
-        lastOrderedRequest = next;
-      } else if (!next.dispatched && next.finalResponse == null) {
-        tracker.completeRequest(next, PREDECESSOR_ABANDONED);
-      }
-      previous = next;
+  void deferRelayedSuccessors() {
+    if (tracker.role == ChannelRole.RELAY && state != State.RETURNING) {
+      state = State.RETURNING;
+      detachUnsentRequests();
     }
   }
 
-  private void failRelayedSuccessors(PendingRequest failed) {
-    if (failed.finalResponse instanceof Response.Refused refusal
-        && refusal.code() == ErrorCode.UNAVAILABLE) {
-      for (PendingRequest next = failed.nextInQueue; next != null; next = next.nextInQueue) {
-        if (next.finalResponse == null
-            && next.isAttemptCommand()
-            && next.caller.guard().equals(failed.caller.guard())) {
-          failRequest(next, refusal);
-        }
+  /** Must be called only once the leader has answered all transmissions, or they are abandoned. */
+  private void returnDetachedRequests() {
+    for (PendingRequest request : requests) {
+      if (request.finalResponse == null) {
+        tracker.completeRequest(request, request.qualifyFailure(WireProtocol.PREDECESSOR_DEFERRED));
       }
     }
   }
@@ -501,6 +576,7 @@ final class RequestPipeline {
   private NodeConnection detachRequest(PendingRequest request) {
     NodeConnection connection = requireNonNull(request.connection);
     connection.removeRequest(request);
+    unrepeatableBytes -= request.getUnrepeatableBytes();
     attachedCount--;
     return connection;
   }
@@ -510,10 +586,10 @@ final class RequestPipeline {
    * Returns whether it removed any request.
    */
   boolean removeFinishedRequests() {
-    boolean hasRemoved = requests.removeFinishedRequests(tracker);
-    if (lastOrderedRequest != null && lastOrderedRequest.finalResponse != null) {
-      lastOrderedRequest = null;
+    if (state == State.RETURNING && attachedCount == 0) {
+      returnDetachedRequests();
     }
+    boolean hasRemoved = requests.removeFinishedRequests();
     if (hasRemoved) {
       resendScheduler.stopPacing();
     }

@@ -13,29 +13,24 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests of one {@link RequestPipeline} in call order. It decides when a refusal is final.
- *
- * <p>A leader may reject an {@code open} and accept the pipelined append behind it, which it then
- * refuses as {@code NOT_OPEN}. So a success is final at once, but a refusal is final only when
- * every earlier request has its final response.
+ * The requests of one {@link RequestPipeline} in call order. It explains the refusal of one by the
+ * others.
  *
  * <p>Most appends create a queue, so it links the requests instead of allocating an array.
  */
 final class RequestQueue implements Iterable<PendingRequest> {
-  /** Receives each held refusal when it becomes final. */
-  interface Listener {
-    void completeRequest(PendingRequest request, Response response);
-  }
 
   private @Nullable PendingRequest first;
   private @Nullable PendingRequest last;
-  private int requestCount;
+
+  /** May wrap around, so indexes are compared by their difference. */
+  private int nextIndex;
 
   /** The retryable refusal that ended a request, which may explain the refusals behind it. */
   private Response.@Nullable Refused predecessorFailure;
 
-  /** The number of requests, from the first, that may inherit {@link #predecessorFailure}. */
-  private int successorCount;
+  /** The requests with a lower index may inherit {@link #predecessorFailure}. */
+  private int successorEndIndex;
 
   /** The attempts of the queued commits. Null until {@link #hasCommit} first needs it. */
   private @Nullable Multiset<AttemptId> committingAttempts;
@@ -59,11 +54,11 @@ final class RequestQueue implements Iterable<PendingRequest> {
       last.nextInQueue = request;
     }
     last = request;
-    requestCount++;
+    request.queueIndex = nextIndex++;
     indexCommit(request);
   }
 
-  boolean hasCommit(AttemptId attempt) {
+  private boolean hasCommit(AttemptId attempt) {
     if (committingAttempts == null) {
       committingAttempts = HashMultiset.create();
       forEach(this::indexCommit);
@@ -83,40 +78,39 @@ final class RequestQueue implements Iterable<PendingRequest> {
    */
   void recordFailure(Response.Refused failure) {
     predecessorFailure = failure;
-    successorCount = requestCount;
+    successorEndIndex = nextIndex;
+  }
+
+  /** Returns the latest failure that occurred while {@code request} was queued, or null. */
+  Response.@Nullable Refused findInheritedFailure(PendingRequest request) {
+    return request.queueIndex - successorEndIndex < 0 ? predecessorFailure : null;
   }
 
   /**
-   * Removes the leading requests that have a final response or a held refusal, and returns whether
-   * there were any.
+   * Removes the leading requests that have a final response, and returns whether there were any.
    */
-  boolean removeFinishedRequests(Listener listener) {
-    int initialCount = requestCount;
-    while (first != null) {
+  boolean removeFinishedRequests() {
+    boolean hasRemoved = false;
+    while (first != null && first.finalResponse != null) {
       PendingRequest request = first;
-      if (request.finalResponse == null) {
-        if (request.heldRefusal == null) {
-          break;
-        }
-        listener.completeRequest(request, chooseRefusal(request, request.heldRefusal));
-      }
       if (committingAttempts != null && request.getRequest() instanceof Command.Commit commit) {
         committingAttempts.remove(commit.attempt());
       }
       first = request.nextInQueue;
       request.nextInQueue = null;
-      requestCount--;
-      successorCount = Math.max(0, successorCount - 1);
+      hasRemoved = true;
     }
     if (first == null) {
       last = null;
     }
-    return requestCount < initialCount;
+    return hasRemoved;
   }
 
-  private Response.Refused chooseRefusal(PendingRequest request, Response.Refused ownRefusal) {
-    if (successorCount > 0 && indicatesMissingPredecessor(ownRefusal.code())) {
-      return request.qualifyFailure(requireNonNull(predecessorFailure));
+  /** Returns what to report for {@code request}, which the leader has refused permanently. */
+  Response.Refused chooseRefusal(PendingRequest request, Response.Refused ownRefusal) {
+    Response.Refused inherited = findInheritedFailure(request);
+    if (inherited != null && indicatesMissingPredecessor(ownRefusal.code())) {
+      return request.qualifyFailure(inherited);
     }
     return request.mayTakeEffectDespite(ownRefusal.code()) || mayHaveCommitted(request)
         ? request.qualifyFailure(ownRefusal)
@@ -134,7 +128,7 @@ final class RequestQueue implements Iterable<PendingRequest> {
         && hasCommit(command.attempt());
   }
 
-  private static boolean indicatesMissingPredecessor(ErrorCode code) {
+  static boolean indicatesMissingPredecessor(ErrorCode code) {
     return switch (code) {
       case NOT_OPEN, STREAM_NOT_FOUND, SEQUENCE_GAP, NOT_PREPARED -> true;
       default -> false;

@@ -60,7 +60,7 @@ final class RequestTimeouts {
   void failUnanswered(PendingRequest request) {
     RequestPipeline pipeline = request.pipeline;
     long waitMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - request.startNanos);
-    pipeline.abandonRequest(
+    pipeline.failRequest(
         request,
         request.lastOverload != null
             ? request.lastOverload
@@ -123,7 +123,9 @@ final class RequestTimeouts {
     pipeline.checkRetainedRequests();
     for (PendingRequest request : requests) {
       request.deferTimeouts(pipeline.getProgressNanos());
-      if (request.finalResponse == null
+      if (request.pendingFailure != null) {
+        pipeline.reportPendingFailure(request);
+      } else if (request.finalResponse == null
           && hasTimedOut(request, nowNanos)
           && !request.mayBeReceivingPage()) {
         failUnanswered(request);

@@ -15,26 +15,30 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Admits requests, assigns them to pipelines, and runs their callbacks. */
-final class RequestTracker implements RequestQueue.Listener {
+final class RequestTracker {
   /** Keeps a request within the transport's frame limit. Servers apply their own, lower limit. */
   private static final int MAX_PAYLOAD_BYTES = 60 << 20;
 
   private static final long MAX_PENDING_BYTES = 512L << 20;
   private static final int REQUEST_OVERHEAD_BYTES = 192;
 
+  private record OrderKey(Object caller, String stream) {}
+
   final EventLoop loop;
   final Topology topology;
   final ChannelOptions options;
 
-  /** See {@link RoutingChannel#createForGateway}. */
-  final boolean ownedByNode;
+  final ChannelRole role;
 
   final RelaySelector relays;
   final IncarnationBinder binder = new IncarnationBinder();
   final ResponseHandler responses = new ResponseHandler(this);
   final RequestTimeouts timeouts;
 
-  /** The non-empty pipelines, by stream name for ordered commands and otherwise by a unique key. */
+  /**
+   * The non-empty pipelines, by stream and caller for ordered commands, and otherwise by a unique
+   * key.
+   */
   private final Map<Object, RequestPipeline> pipelines = new LinkedHashMap<>();
 
   /** Callbacks may send again, so they run only once the pipelines are consistent. */
@@ -42,11 +46,11 @@ final class RequestTracker implements RequestQueue.Listener {
 
   private long pendingBytes;
 
-  RequestTracker(EventLoop loop, Topology topology, ChannelOptions options, boolean ownedByNode) {
+  RequestTracker(EventLoop loop, Topology topology, ChannelOptions options, ChannelRole role) {
     this.loop = loop;
     this.topology = topology;
     this.options = options;
-    this.ownedByNode = ownedByNode;
+    this.role = role;
     this.relays = new RelaySelector(loop);
     this.timeouts = new RequestTimeouts(loop, topology, relays);
   }
@@ -64,7 +68,9 @@ final class RequestTracker implements RequestQueue.Listener {
     // A renewal has no order with other commands, and a read may be waiting for it.
     Object key =
         request instanceof Command command && !(command instanceof Command.RenewTtl)
-            ? command.stream()
+            ? (caller.orderKey() == null
+                ? command.stream()
+                : new OrderKey(caller.orderKey(), command.stream()))
             : new Object();
     RequestPipeline pipeline = pipelines.get(key);
     if (pipeline == null) {
@@ -104,8 +110,7 @@ final class RequestTracker implements RequestQueue.Listener {
   }
 
   /** Records the final response. The caller must later call {@link #runCallbacks}. */
-  @Override
-  public void completeRequest(PendingRequest request, Response response) {
+  void completeRequest(PendingRequest request, Response response) {
     request.finalResponse = response;
     pendingBytes -= request.getPayloadBytes() + REQUEST_OVERHEAD_BYTES;
     completedRequests.add(request);

@@ -33,9 +33,15 @@ final class ResponseHandler {
       onRelayRefusal(request, response);
     } else if (response instanceof Response.NotLeader notLeader) {
       tracker.topology.onNotLeader(pipeline.getRoutingHash(), source);
-      retryRequest(request, notLeader.maybeApplied());
-    } else if (WireProtocol.PREDECESSOR_REFUSED.equals(response)) {
-      retryRequest(request, /* maybeApplied= */ false);
+      if (notLeader.maybeApplied()) {
+        // The copy is in a log, where it precedes every later command or never commits.
+        request.markMaybeApplied();
+      }
+      retryRequest(request);
+    } else if (WireProtocol.PREDECESSOR_DEFERRED.equals(response)) {
+      onPredecessorDeferred(request);
+    } else if (WireProtocol.TRANSMISSION_EXPIRED.equals(response)) {
+      onExpired(request);
     } else if (requiredIncarnation != IncarnationCommand.ANY) {
       rebindRequest(request, requiredIncarnation);
     } else if (response instanceof Response.Refused refusal) {
@@ -53,6 +59,9 @@ final class ResponseHandler {
       tracker.relays.offerLeader(source, request.startNanos);
     } else if (response instanceof Response.Written written) {
       tracker.binder.onWritten(written);
+    }
+    if (response instanceof Response.NotCreated) {
+      request.pipeline.deferRelayedSuccessors();
     }
     tracker.completeRequest(request, response);
   }
@@ -77,37 +86,69 @@ final class ResponseHandler {
     if (refusal == null) {
       request.pipeline.requireResend();
     } else {
+      // Every copy names an incarnation that is gone.
+      request.copyValidity = null;
       request.pipeline.failRequest(request, refusal);
     }
   }
 
-  private void onRefusal(PendingRequest request, Response.Refused refusal, NodeConnection source) {
-    if (refusal.code() == ErrorCode.UNAVAILABLE) {
-      tracker.topology.onUnavailable(request.pipeline.getRoutingHash(), source);
-      retryRequest(request, /* maybeApplied= */ true);
-    } else if (refusal.code() == ErrorCode.OVERLOADED
-        && tracker.loop.nanoTime() - request.startNanos
-            < tracker.options.overloadTimeout().toNanos()) {
-      request.lastOverload = refusal;
-      request.pipeline.onOverloaded(request);
-      // The queued commands are still sent, because their outcomes free the leader's memory.
-      request.pipeline.requireResendAfterBackoff(request);
-    } else if (refusal.code().isRetryable()) {
-      request.pipeline.abandonRequest(request, refusal);
+  private void onPredecessorDeferred(PendingRequest request) {
+    Response.Refused failure = request.pipeline.getRequests().findInheritedFailure(request);
+    if (failure != null
+        && request.addsData()
+        && (failure.code() == ErrorCode.STORAGE_FULL
+            || (failure.code() == ErrorCode.OVERLOADED && !mayAwaitOverload(request)))) {
+      request.pipeline.failRequest(request, failure);
     } else {
-      request.heldRefusal = refusal;
+      request.pipeline.onPredecessorDeferred();
     }
   }
 
-  private void retryRequest(PendingRequest request, boolean maybeApplied) {
-    if (maybeApplied) {
-      request.markUnanswered();
+  /** A relay has its client's deadline and term, which only that client can renew. */
+  private void onExpired(PendingRequest request) {
+    if (tracker.role == ChannelRole.RELAY) {
+      request.pipeline.failRequest(request, WireProtocol.TRANSMISSION_EXPIRED);
+    } else {
+      request.doubleValidity();
+      retryRequest(request);
     }
-    if (maybeApplied && !request.isIdempotent()) {
+  }
+
+  private void onRefusal(PendingRequest request, Response.Refused refusal, NodeConnection source) {
+    RequestPipeline pipeline = request.pipeline;
+    // Set if a copy was valid when this one was sent, so that it may have followed this one.
+    boolean mayBeOvertaken = request.copyValidity != null && tracker.role != ChannelRole.RELAY;
+    if (refusal.code() == ErrorCode.UNAVAILABLE) {
+      tracker.topology.onUnavailable(pipeline.getRoutingHash(), source);
+      request.markUnanswered();
+      retryRequest(request);
+    } else if (refusal.code().isRetryable()) {
+      if (mayBeOvertaken || (refusal.code() == ErrorCode.OVERLOADED && mayAwaitOverload(request))) {
+        request.lastOverload = refusal;
+        pipeline.onOverloaded(request);
+      } else {
+        pipeline.failRequest(request, refusal);
+      }
+    } else if (refusal.code() == ErrorCode.SEQUENCE_GAP
+        && !request.isAttemptCommand()
+        && request.copyValidity != null) {
+      // The other copy would succeed once the gap is filled, so this refusal is not final yet.
+      retryRequest(request);
+    } else {
+      pipeline.refuseRequest(request, refusal);
+    }
+  }
+
+  private boolean mayAwaitOverload(PendingRequest request) {
+    return tracker.loop.nanoTime() - request.startNanos
+        < tracker.options.overloadTimeout().toNanos();
+  }
+
+  private void retryRequest(PendingRequest request) {
+    if (request.maybeApplied && !request.isIdempotent()) {
       tracker.timeouts.failUnanswered(request);
     } else {
-      request.pipeline.requireResendAfterBackoff(request);
-      request.pipeline.detachUnsentRequests();
+      request.pipeline.requireResendAfterBackoff();
     }
   }
 }

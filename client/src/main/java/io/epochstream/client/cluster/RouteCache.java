@@ -5,6 +5,7 @@ import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.ShardTerm;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -26,9 +27,13 @@ import org.jspecify.annotations.Nullable;
 final class RouteCache {
   /** A shard's route, with what {@link Topology} knows about its leader. */
   static final class CachedShard {
+    final int id;
     List<Endpoint> replicas = List.of();
     @Nullable Endpoint leader;
     long term = -1;
+
+    /** The latest term whose leader has itself reported that it serves. */
+    @Nullable ShardTerm servingTerm;
 
     /** Whether {@link #leader} has answered that it does not lead. */
     boolean leaderRefused;
@@ -54,6 +59,10 @@ final class RouteCache {
 
     private long endHash;
     private long version = Long.MIN_VALUE;
+
+    CachedShard(int id) {
+      this.id = id;
+    }
 
     boolean hasUsableLeader() {
       return leader != null && !leaderRefused && !leader.hasFailed();
@@ -81,7 +90,7 @@ final class RouteCache {
     boolean changed = false;
     for (RoutingTable.Entry entry : table.entries()) {
       ShardRoute route = entry.route();
-      CachedShard shard = shardsById.computeIfAbsent(route.id(), unused -> new CachedShard());
+      CachedShard shard = shardsById.computeIfAbsent(route.id(), CachedShard::new);
       if (unservedHashes.values().removeIf(route::containsHash) && !isCached(entry, shard)) {
         forgetOverlappingRoutes(route, shard);
       }

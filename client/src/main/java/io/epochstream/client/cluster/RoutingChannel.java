@@ -53,10 +53,7 @@ public final class RoutingChannel implements ClusterChannel {
     this(loop, network, seeds, options, ChannelRole.CLIENT, null);
   }
 
-  /**
-   * Creates the channel for the HTTP clients of the node at {@code ownAddress}. Those clients order
-   * their own commands, so plain appends do not wait for each other.
-   */
+  /** Creates the channel for the HTTP clients of the node at {@code ownAddress}. */
   @InternalApi
   public static RoutingChannel createForGateway(
       EventLoop loop,
@@ -87,7 +84,7 @@ public final class RoutingChannel implements ClusterChannel {
     this.inputClock = inputClock;
     this.topology =
         new Topology(loop, network, List.copyOf(seeds), options, role, new TopologyListener());
-    this.requests = new RequestTracker(loop, topology, options, role != ChannelRole.CLIENT);
+    this.requests = new RequestTracker(loop, topology, options, role);
     this.subscriptions = new SubscriptionTracker(loop, topology, options);
   }
 

@@ -8,6 +8,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -184,6 +185,20 @@ final class Topology {
   boolean usesFollower(long hash) {
     CachedShard shard = routes.findShardByHash(hash);
     return shard != null && shard.relayingFollower != null;
+  }
+
+  /** Returns the term of the presumed leader for {@code hash}, or null if none is known. */
+  @Nullable ShardTerm findTerm(long hash) {
+    CachedShard shard = routes.findShardByHash(hash);
+    return shard == null || shard.term < 0 ? null : new ShardTerm(shard.id, shard.term);
+  }
+
+  /**
+   * Returns a term whose leader has committed an entry, so that no earlier one commits a new one.
+   */
+  @Nullable ShardTerm findServingTerm(long hash) {
+    CachedShard shard = routes.findShardByHash(hash);
+    return shard == null ? null : shard.servingTerm;
   }
 
   boolean isKnownLeader(long hash, NodeConnection connection) {
@@ -460,6 +475,9 @@ final class Topology {
       }
       shard.leader = leader;
       shard.term = report.term();
+      if (leader == source) {
+        shard.servingTerm = new ShardTerm(shard.id, report.term());
+      }
       shard.leaderRefused = false;
       shard.leaderOutage.reset();
       leader.resetBackoff();

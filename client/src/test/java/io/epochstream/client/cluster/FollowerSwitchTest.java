@@ -81,10 +81,14 @@ class FollowerSwitchTest {
         .containsExactly(ErrorCode.UNAVAILABLE);
   }
 
+  /** Its copy may still be in transit, and is valid for 3 s. */
   @Test
-  void plainAppendFailsOnceItsConnectionCloses() {
+  void plainAppendOnAClosedConnectionFailsOnceItsCopyIsInvalid() {
     sendToLateLeader(PLAIN_APPEND).close();
-    runWithResponsiveFollowers(100);
+
+    runWithResponsiveFollowers(400);
+    assertThat(shard.results).isEmpty();
+    runWithResponsiveFollowers(200);
 
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)

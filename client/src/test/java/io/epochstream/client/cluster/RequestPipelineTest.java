@@ -19,7 +19,6 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,12 +31,13 @@ class RequestPipelineTest {
   void collectsOutstandingResponsesBeforeResendingInOrder() {
     shard.sendRequests(OPEN, APPEND);
     ScriptedNode leader = shard.getLeader();
-    leader.sendResponses(createRefusal(ErrorCode.UNAVAILABLE));
+
+    leader.sendResponse(createRefusal(ErrorCode.UNAVAILABLE));
     shard.sendRequests(COMMIT);
     shard.awaitBackoff();
     assertThat(leader.getUnansweredRequests()).containsExactly(APPEND);
 
-    leader.sendResponses(createRefusal(ErrorCode.NOT_OPEN));
+    leader.sendResponses(WireProtocol.PREDECESSOR_DEFERRED);
     assertThat(leader.getUnansweredRequests()).containsExactly(OPEN, APPEND, COMMIT);
     assertThat(shard.results).isEmpty();
   }
@@ -60,8 +60,8 @@ class RequestPipelineTest {
     shard.runMillis(1);
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)
-        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
-    assertThat(shard.getLeader().getUnansweredRequests()).isEmpty();
+        .containsExactly(ErrorCode.UNAVAILABLE);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
   }
 
   @Test
@@ -70,10 +70,7 @@ class RequestPipelineTest {
     shard.sendRequests(delete, OPEN);
     ScriptedNode leader = shard.getLeader();
     leader.sendResponses(new Response.NotCreated(7));
-    assertThat(leader.getUnansweredRequests()).containsExactly(delete.withIncarnation(7));
-
-    leader.sendResponses(new Response.Done());
-    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
+    assertThat(leader.getUnansweredRequests()).containsExactly(delete.withIncarnation(7), OPEN);
   }
 
   @Test
@@ -92,17 +89,16 @@ class RequestPipelineTest {
 
   /** A leader that accepts the later open refuses the resent one as {@code FENCED}. */
   @Test
-  void openDoesNotOvertakeTheRefusedOpenOfAnEarlierTask() throws Exception {
+  void openDoesNotOvertakeTheRefusedOpenOfAnEarlierTask() {
     AttemptId laterAttempt =
         new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, 2, 1), "writer");
     shard.sendRequests(OPEN, new Command.Open(laterAttempt, 1, List.of(), 0, "text/plain", ""));
     ScriptedNode leader = shard.getLeader();
     leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
-    List<Request> overtakingRequests = leader.getUnansweredRequests();
-
-    KnownIssues.expectFailure(
-        "Under overload, a pipelined open can overtake an earlier one",
-        () -> assertThat(overtakingRequests).isEmpty());
+    assertThat(leader.getUnansweredRequests()).isEmpty();
+    shard.awaitBackoff();
+    assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
+    assertThat(shard.results).isEmpty();
   }
 
   /** After a split, the leader refuses the requests that it held, and accepts all later ones. */
@@ -131,8 +127,7 @@ class RequestPipelineTest {
     ScriptedNode leader = shard.getLeader();
     leader.sendResponses(
         new Response.Refused(
-            ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted"),
-        createRefusal(ErrorCode.NOT_OPEN));
+            ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted"));
     shard.awaitBackoff();
     assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
 
@@ -154,7 +149,7 @@ class RequestPipelineTest {
         new Response.Refused(
             ErrorCode.OVERLOADED, Response.Refused.STREAM_OVERLOAD_PREFIX + "scripted");
     ScriptedNode leader = shard.getLeader();
-    leader.sendResponses(overload, createRefusal(ErrorCode.NOT_OPEN), overload);
+    leader.sendResponses(overload);
     shard.awaitBackoff();
     assertThat(leader.getUnansweredRequests()).hasSize(2).contains(OPEN).doesNotContain(APPEND);
 
@@ -170,8 +165,8 @@ class RequestPipelineTest {
     shard.sendRequests(OPEN, APPEND, COMMIT, secondOpen);
     ScriptedNode leader = shard.getLeader();
     Response overload = createRefusal(ErrorCode.OVERLOADED);
-    Response notOpen = createRefusal(ErrorCode.NOT_OPEN);
-    leader.sendResponses(overload, notOpen, notOpen, overload);
+
+    leader.sendResponses(overload);
     shard.awaitBackoff();
     shard.sendRequests(thirdOpen);
     assertThat(leader.getUnansweredRequests()).containsExactly(OPEN);
@@ -218,7 +213,7 @@ class RequestPipelineTest {
 
   /** With one round trip per abort, a large HTTP batch exceeds the gateway's timeout. */
   @Test
-  void abortBehindItsCommitDelaysNoLaterTask() throws Exception {
+  void abortBehindItsCommitDelaysNoLaterTask() {
     AttemptId laterAttempt =
         new AttemptId(STREAM, OPEN.attempt().producer(), new Epoch(1, 2, 1), "writer");
     Command laterOpen = new Command.Open(laterAttempt, 1, List.of(), 0, "text/plain", "");
@@ -226,9 +221,67 @@ class RequestPipelineTest {
     List<Request> sentRequests = shard.getLeader().getUnansweredRequests();
     assertThat(sentRequests).startsWith(OPEN, APPEND, COMMIT);
 
-    KnownIssues.expectFailure(
-        "A batch with many aborts behind their commits times out",
-        () -> assertThat(sentRequests).contains(laterOpen));
+    assertThat(sentRequests).contains(laterOpen);
+  }
+
+  @Test
+  void commitPassesTheRefusedAppendOfAnotherAttempt() {
+    Command otherCommit =
+        new Command.Commit(new AttemptId(STREAM, "other", new Epoch(1, 1, 1), "writer"));
+    shard.sendRequests(APPEND, otherCommit);
+    ScriptedNode leader = shard.getLeader();
+
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    shard.awaitBackoff();
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+
+    assertThat(leader.getUnansweredRequests()).containsExactly(otherCommit);
+  }
+
+  @Test
+  void commandFollowsTheResentOneAndNotALaterOneThatHasFinished() {
+    Command otherCommit =
+        new Command.Commit(new AttemptId(STREAM, "other", new Epoch(1, 1, 1), "writer"));
+    shard.sendRequests(APPEND, otherCommit);
+    ScriptedNode leader = shard.getLeader();
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+    shard.awaitBackoff();
+    leader.sendResponses(createRefusal(ErrorCode.UNAVAILABLE), new Response.Committed(0, 0));
+    shard.awaitBackoff();
+    shard.sendRequests(COMMIT);
+    assertThat(leader.getUnansweredRequests()).containsExactly(APPEND, COMMIT);
+
+    leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
+
+    assertThat(leader.getUnansweredRequests()).isEmpty();
+  }
+
+  /** The caller would repeat the first open, which an accepted second one has fenced. */
+  @Test
+  void opensBehindOneThatFailedAsOverloadedFailToo() {
+    ScriptedShard gateway =
+        new ScriptedShard(ChannelOptions.DEFAULT.withOverloadTimeout(Duration.ZERO));
+    gateway.sendRequests(OPEN, APPEND, createTaskOpen(2, List.of()));
+
+    gateway.getLeader().sendResponses(createRefusal(ErrorCode.OVERLOADED));
+
+    assertThat(gateway.results).hasSize(3).containsOnly(createRefusal(ErrorCode.OVERLOADED));
+  }
+
+  @Test
+  void deferralsResendEachCommandABoundedNumberOfTimes() {
+    int commandCount = 2_000;
+    for (int i = 0; i < commandCount; i++) {
+      shard.sendRequests(new Command.Trim(STREAM, 7, i));
+    }
+    int transmissionCount = 0;
+
+    while (shard.results.size() < commandCount) {
+      transmissionCount += shard.getLeader().getUnansweredRequests().size();
+      shard.getLeader().sendResponses(createRefusal(ErrorCode.STREAM_REPLACED));
+    }
+
+    assertThat(transmissionCount).isLessThanOrEqualTo(65 * commandCount);
   }
 
   @Test
@@ -249,9 +302,7 @@ class RequestPipelineTest {
   void leavesRelayForCommandThatCannotBeRelayed() {
     sendOpenThroughRelay();
     shard.sendRequests(PLAIN_APPEND);
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN);
-    shard.getLeader().sendResponses(new Response.Opened(List.of()));
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(PLAIN_APPEND);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(OPEN, PLAIN_APPEND);
     assertThat(shard.getLeader().relayedRequestCount).isZero();
   }
 

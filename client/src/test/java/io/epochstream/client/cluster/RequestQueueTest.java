@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -18,29 +16,15 @@ class RequestQueueTest {
   private static final Response.Refused NOT_OPEN = createRefusal(ErrorCode.NOT_OPEN);
 
   private final RequestQueue queue = new RequestQueue();
-  private final List<Response> finalRefusals = new ArrayList<>();
   private final PendingRequest first = addRequest();
   private final PendingRequest second = addRequest();
-
-  @Test
-  void holdsRefusalUntilEarlierRequestsHaveFinished() {
-    second.heldRefusal = NOT_OPEN;
-    assertThat(removeFinishedRequests()).isFalse();
-    assertThat(finalRefusals).isEmpty();
-
-    first.finalResponse = APPENDED;
-    assertThat(removeFinishedRequests()).isTrue();
-    assertThat(finalRefusals).containsExactly(NOT_OPEN);
-    assertThat(queue.isEmpty()).isTrue();
-    assertThat(queue.peekLast()).isNull();
-  }
 
   @Test
   void keepsEverythingFromTheFirstUnfinishedRequestInOrder() {
     PendingRequest third = addRequest();
     first.finalResponse = APPENDED;
     third.finalResponse = APPENDED;
-    removeFinishedRequests();
+    queue.removeFinishedRequests();
     PendingRequest fourth = addRequest();
     assertThat(queue).containsExactly(second, third, fourth);
   }
@@ -48,38 +32,33 @@ class RequestQueueTest {
   @ParameterizedTest
   @EnumSource(names = {"NOT_OPEN", "STREAM_NOT_FOUND", "SEQUENCE_GAP", "NOT_PREPARED"})
   void reportsPredecessorFailureInsteadOfItsConsequence(ErrorCode code) {
-    second.heldRefusal = createRefusal(code);
     failFirstRequest();
-    removeFinishedRequests();
-    assertThat(finalRefusals).containsExactly(STORAGE_FULL);
+
+    assertThat(queue.chooseRefusal(second, createRefusal(code))).isEqualTo(STORAGE_FULL);
   }
 
   @Test
   void keepsRefusalThatNoMissingPredecessorExplains() {
-    second.heldRefusal = createRefusal(ErrorCode.FENCED);
     failFirstRequest();
-    removeFinishedRequests();
-    assertThat(finalRefusals).containsExactly(second.heldRefusal);
+
+    assertThat(queue.chooseRefusal(second, createRefusal(ErrorCode.FENCED)).code())
+        .isEqualTo(ErrorCode.FENCED);
   }
 
   @Test
   void requestQueuedAfterFailureDoesNotInheritIt() {
     failFirstRequest();
-    second.heldRefusal = NOT_OPEN;
-    addRequest().heldRefusal = NOT_OPEN;
-    removeFinishedRequests();
-    assertThat(finalRefusals).containsExactly(STORAGE_FULL, NOT_OPEN);
+
+    assertThat(queue.chooseRefusal(addRequest(), NOT_OPEN)).isEqualTo(NOT_OPEN);
+    assertThat(queue.chooseRefusal(second, NOT_OPEN)).isEqualTo(STORAGE_FULL);
   }
 
   @Test
   void inheritedFailureIsUnavailableIfRequestMayHaveBeenApplied() {
-    second.heldRefusal = NOT_OPEN;
     second.maybeApplied = true;
     failFirstRequest();
-    removeFinishedRequests();
-    assertThat(finalRefusals)
-        .map(TestMessages::getErrorCode)
-        .containsExactly(ErrorCode.UNAVAILABLE);
+
+    assertThat(queue.chooseRefusal(second, NOT_OPEN).code()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private PendingRequest addRequest() {
@@ -99,9 +78,5 @@ class RequestQueueTest {
   private void failFirstRequest() {
     first.finalResponse = STORAGE_FULL;
     queue.recordFailure(STORAGE_FULL);
-  }
-
-  private boolean removeFinishedRequests() {
-    return queue.removeFinishedRequests((request, refusal) -> finalRefusals.add(refusal));
   }
 }

@@ -16,10 +16,8 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -30,9 +28,9 @@ class ResendOrderPropertiesTest {
   private static final long NOW_MS = 1_000_000;
   private static final int TASK_COUNT = 5;
 
-  /** A stream that records the commits and aborts that it accepts. */
+  /** A stream that records the commits and aborts that it accepts, in order. */
   private static final class OutcomeRecorder {
-    final Set<Command> outcomes = new HashSet<>();
+    final List<Command> outcomes = new ArrayList<>();
     private final StreamState stream = new StreamState(STREAM);
     private final StreamStateMachine machine =
         new StreamStateMachine(new ShardState(), StreamEffects.NONE);
@@ -75,7 +73,7 @@ class ResendOrderPropertiesTest {
   }
 
   @Test
-  void abortBehindARelayedCommitIsSentToTheLeaderAfterTheCommitsResult() {
+  void abortBehindARelayedCommitIsResentBehindIt() {
     var shard = new ScriptedShard(ChannelOptions.DEFAULT.withSoftConnectionLimit(1));
     Command abort = new Command.Abort(TestMessages.OPEN.attempt(), 1);
     shard.runMillis(1000);
@@ -83,16 +81,16 @@ class ResendOrderPropertiesTest {
     ScriptedNode relay = shard.getLeader();
     relay.sendResponses(TestMessages.APPENDED);
     shard.electLeader(2);
-
     shard.sendRequests(TestMessages.COMMIT, abort);
-    assertThat(relay.relayedRequestCount).isEqualTo(1);
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(TestMessages.COMMIT);
 
-    shard.getLeader().sendResponses(new Response.Committed(0, 1));
-    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(abort);
+    relay.sendResponses(TestMessages.createRefusal(ErrorCode.OVERLOADED));
+
+    assertThat(relay.relayedRequestCount).isEqualTo(2);
+    assertThat(shard.getLeader().getUnansweredRequests())
+        .containsExactly(TestMessages.COMMIT, abort);
   }
 
-  private static Set<Command> executeUnderOverload(
+  private static List<Command> executeUnderOverload(
       List<Command> commands, SplittableRandom random) {
     var shard = new ScriptedShard(ChannelOptions.DEFAULT);
     var recorder = new OutcomeRecorder();
@@ -116,18 +114,20 @@ class ResendOrderPropertiesTest {
     return recorder.outcomes;
   }
 
-  /** Refuses all opens behind a refused one. That they can overtake it is a known issue. */
+  /** Refuses any open or append for which {@code isOverloaded} holds. */
   private static void answerRequests(
       ScriptedNode leader,
       OutcomeRecorder recorder,
       Response overload,
-      BooleanSupplier startsOverload) {
-    boolean overloaded = false;
-    for (Request request : leader.getUnansweredRequests()) {
-      boolean isOpen = request instanceof Command.Open;
-      overloaded |= isOpen && startsOverload.getAsBoolean();
-      leader.sendResponses(
-          isOpen && overloaded ? overload : recorder.executeCommand((Command) request));
+      BooleanSupplier isOverloaded) {
+    for (int count = leader.getUnansweredRequests().size();
+        count > 0 && !leader.getUnansweredRequests().isEmpty();
+        count--) {
+      Request request = leader.getUnansweredRequests().get(0);
+      boolean isRefused =
+          (request instanceof Command.Open || request instanceof Command.Append)
+              && isOverloaded.getAsBoolean();
+      leader.sendResponses(isRefused ? overload : recorder.executeCommand((Command) request));
     }
   }
 

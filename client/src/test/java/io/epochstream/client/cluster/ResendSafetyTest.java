@@ -17,6 +17,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.WireProtocol;
 import java.time.Duration;
 import java.util.List;
@@ -35,6 +36,7 @@ class ResendSafetyTest {
   private static final Command PREPARE =
       new Command.Prepare(OPEN.attempt(), /* recordCount= */ 1, /* close= */ true);
   private static final long INCARNATION = 7;
+  private static final String LARGE_RECORD = "a".repeat(1 << 20);
   private static final StreamInfo INFO =
       new StreamInfo(STREAM, INCARNATION, "text/plain", 0, 0, false, null, Expiry.NEVER, "", 0, 0);
   private static final Response WRITTEN = new Response.Written(INFO, false, null);
@@ -81,7 +83,7 @@ class ResendSafetyTest {
         .containsExactly(command.withIncarnation(INCARNATION));
   }
 
-  static Stream<Arguments> listPairsThatLeaderDoesNotOrder() {
+  static Stream<Arguments> listPairsWithoutAnOrderOfTheirOwn() {
     return Stream.of(
         arguments(createAppend("a", null), createAppend("b", null)),
         arguments(createAppend("p", 0, 0), createAppend("b", null)),
@@ -96,36 +98,87 @@ class ResendSafetyTest {
   }
 
   @ParameterizedTest(name = "{index}")
-  @MethodSource("listPairsThatLeaderDoesNotOrder")
-  void commandWaitsUntilItsPredecessorHasSucceeded(Command first, Command second) {
+  @MethodSource("listPairsWithoutAnOrderOfTheirOwn")
+  void commandIsPipelinedAndDoesNotOvertakeItsPredecessor(Command first, Command second) {
     shard.sendRequests(first, second);
     ScriptedNode leader = shard.getLeader();
-    assertThat(leader.getUnansweredRequests()).containsExactly(first);
+    assertThat(leader.getUnansweredRequests()).containsExactly(first, second);
 
     leader.sendResponses(createRefusal(ErrorCode.OVERLOADED));
     assertThat(leader.getUnansweredRequests()).isEmpty();
     shard.awaitBackoff();
-    assertThat(leader.getUnansweredRequests()).containsExactly(first);
+    assertThat(leader.getUnansweredRequests()).startsWith(first);
 
     leader.sendResponses(WRITTEN);
     assertThat(leader.getUnansweredRequests()).containsExactly(second);
   }
 
   @ParameterizedTest(name = "{index}")
-  @MethodSource("listPairsThatLeaderDoesNotOrder")
-  void commandBehindAbandonedOneIsNotSent(Command first, Command second) {
+  @MethodSource("listPairsWithoutAnOrderOfTheirOwn")
+  void unansweredCommandFailsOnlyAfterItsDeadline(Command first, Command unusedSecond) {
     shard.sendRequests(first);
-    shard.runMillis(700);
-    shard.sendRequests(second);
-    shard.runMillis(600);
+    long deadlineMs = shard.getLeader().getOldestOptions().deadlineMs();
 
-    assertThat(shard.nodes.values())
-        .flatMap(ScriptedNode::getUnansweredRequests)
-        .contains(first)
-        .doesNotContain(second);
+    shard.runMillis(999);
+    assertThat(shard.results).isEmpty();
+    shard.runMillis(100);
+
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)
-        .containsExactly(ErrorCode.UNAVAILABLE, ErrorCode.UNAVAILABLE);
+        .containsExactly(ErrorCode.UNAVAILABLE);
+    if (first instanceof Command.Append) {
+      assertThat(deadlineMs).isEqualTo(RequestOptions.NO_TIME);
+    } else {
+      assertThat(deadlineMs).isBetween(990L, 1000L);
+    }
+  }
+
+  @Test
+  void commandWaitsForTheDeadlineOfAnAbandonedOne() {
+    shard.sendRequests(createAppend("a", null));
+    shard.getLeader().close();
+    shard.runMillis(500);
+    shard.sendRequests(CLOSE);
+
+    shard.runMillis(450);
+    assertThat(shard.getLeader().getUnansweredRequests()).isEmpty();
+    shard.runMillis(100);
+
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(CLOSE);
+  }
+
+  @Test
+  void expiredTransmissionIsResentWithoutAnUnknownResult() {
+    shard.sendRequests(createAppend("a", null));
+
+    shard.getLeader().sendResponses(WireProtocol.TRANSMISSION_EXPIRED);
+    shard.awaitBackoff();
+    shard.getLeader().sendResponses(WRITTEN);
+
+    assertThat(shard.results).containsExactly(WRITTEN);
+  }
+
+  @Test
+  void gapIsDefiniteAtOnceAfterAnElection() {
+    shard.sendRequests(createAppend("p", 0, 1));
+    shard.electLeader(2);
+
+    shard.getLeader().sendResponses(createRefusal(ErrorCode.SEQUENCE_GAP));
+
+    assertThat(shard.results).containsExactly(createRefusal(ErrorCode.SEQUENCE_GAP));
+  }
+
+  @Test
+  void gapIsNotReportedWhileAnEarlierCopyIsValid() {
+    shard.sendRequests(createAppend("p", 0, 1));
+    shard.getLeader().close();
+    shard.runMillis(200);
+
+    shard.getLeader().sendResponses(createRefusal(ErrorCode.SEQUENCE_GAP));
+    shard.awaitBackoff();
+    shard.getLeader().sendResponses(WRITTEN);
+
+    assertThat(shard.results).containsExactly(WRITTEN);
   }
 
   /** A traversal of the queue for each abandoned append would block the loop for minutes. */
@@ -151,15 +204,15 @@ class ResendSafetyTest {
   @Test
   void ttlRenewalDoesNotWaitForAppends() {
     Command renewal = new Command.RenewTtl(STREAM);
-    shard.sendRequests(createAppend("a", null), createAppend("b", null), renewal);
-    assertThat(shard.getLeader().getUnansweredRequests())
-        .containsExactly(createAppend("a", null), renewal);
+    Command largeAppend = createAppend(LARGE_RECORD, null);
+    shard.sendRequests(largeAppend, createAppend("b", null), renewal);
+    assertThat(shard.getLeader().getUnansweredRequests()).containsExactly(largeAppend, renewal);
   }
 
   @Test
   void waitingCommandsDoNotTimeOutWhileTheirPredecessorsSucceed() {
     for (int index = 0; index < 5; index++) {
-      shard.sendRequests(createAppend("record" + index, null));
+      shard.sendRequests(createAppend(LARGE_RECORD + index, null));
     }
     for (int index = 0; index < 5; index++) {
       shard.runMillis(600);
@@ -181,7 +234,6 @@ class ResendSafetyTest {
         arguments(createAppend("p", 0, 0), ErrorCode.FENCED),
         arguments(createAppend("p", 0, 0), ErrorCode.STREAM_REPLACED),
         arguments(createAppend("p", 0, 0), ErrorCode.STREAM_NOT_FOUND),
-        arguments(createAppend("p", 0, 1), ErrorCode.SEQUENCE_GAP),
         arguments(CREATE, ErrorCode.STREAM_CONFLICT),
         arguments(CLOSE, ErrorCode.STREAM_NOT_FOUND),
         arguments(TRIM, ErrorCode.STREAM_REPLACED),
@@ -199,6 +251,8 @@ class ResendSafetyTest {
     shard.sendRequests(command);
     shard.electLeader(2);
     shard.getLeader().sendResponses(createRefusal(code));
+    // Only a plain command names its term, so the copy of a commit is valid until its deadline.
+    shard.runMillis(command instanceof Command.Commit ? 1100 : 0);
     assertThat(shard.results)
         .map(TestMessages::getErrorCode)
         .containsExactly(code, ErrorCode.UNAVAILABLE);

@@ -7,21 +7,26 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.RequestOptions;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Connection;
 import io.epochstream.testsupport.ManualLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The node's end of one connection. It records requests, and the test chooses the responses. */
 final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
-  private record Transmission(long requestId, Request request) {}
+  private record Transmission(
+      long requestId, Request request, long predecessorId, RequestOptions options) {}
 
   final NodeConnection client;
   int relayedRequestCount;
   int handleCount;
   private final ManualLoop loop;
+  private final Set<Long> deferredIds = new HashSet<>();
   private final ClientMessageDecoder decoder = new ClientMessageDecoder(this, Limits.DEFAULT);
   private final ArrayDeque<Transmission> unanswered = new ArrayDeque<>();
 
@@ -34,12 +39,31 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
     return unanswered.stream().map(Transmission::request).toList();
   }
 
-  /** Answers the oldest unanswered requests, one for each of {@code responses}. */
+  /**
+   * Answers the oldest unanswered requests, one for each of {@code responses}. Like a leader, it
+   * also defers their successors.
+   */
   void sendResponses(Response... responses) {
     for (Response response : responses) {
-      client.onResponse(unanswered.remove().requestId(), response);
+      sendResponse(response);
+      while (!unanswered.isEmpty() && deferredIds.contains(unanswered.element().predecessorId())) {
+        sendResponse(WireProtocol.PREDECESSOR_DEFERRED);
+      }
     }
     loop.runUntilIdle();
+  }
+
+  /** Answers only the oldest request. */
+  void sendResponse(Response response) {
+    long requestId = unanswered.remove().requestId();
+    if (WireProtocol.defersCommand(response)) {
+      deferredIds.add(requestId);
+    }
+    client.onResponse(requestId, response);
+  }
+
+  RequestOptions getOldestOptions() {
+    return unanswered.element().options();
   }
 
   @Override
@@ -65,7 +89,7 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   @Override
   public void onRequest(
       long requestId, Request request, int handle, long predecessorId, RequestOptions options) {
-    unanswered.add(new Transmission(requestId, request));
+    unanswered.add(new Transmission(requestId, request, predecessorId, options));
     relayedRequestCount += options.relayed() ? 1 : 0;
   }
 

@@ -87,6 +87,9 @@ final class AttemptEndpoint {
     for (JsonFields fields : operations) {
       batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
     }
+    if (exchange.acceptsMediaType(BatchResultStream.CONTENT_TYPE)) {
+      batch.enableStreaming();
+    }
     batch.scheduleTimeout();
     batch.start();
   }
@@ -115,6 +118,7 @@ final class AttemptEndpoint {
     private final Map<String, List<Step>> unknownStreams = new LinkedHashMap<>();
 
     private final Map<String, Response> descriptions = new HashMap<>();
+    private @Nullable BatchResultStream resultStream;
     private int answeredStepCount;
     private long listedBytes;
     private boolean timeoutScheduled;
@@ -123,6 +127,7 @@ final class AttemptEndpoint {
       this.exchange = exchange;
       this.deadlineNanos = deadlineNanos;
       this.onResults = onResults;
+      exchange.setCommandDeadline(deadlineNanos);
     }
 
     void addCommand(Supplier<Command.AttemptCommand> parser) {
@@ -154,6 +159,17 @@ final class AttemptEndpoint {
       return kind;
     }
 
+    /** Must follow the last {@link #addCommand}. */
+    @SuppressWarnings("ReferenceEquality")
+    void enableStreaming() {
+      resultStream = new BatchResultStream(exchange, results);
+      for (int index = 0; index < results.size(); index++) {
+        if (results.get(index) != UNANSWERED) {
+          resultStream.markReady(index);
+        }
+      }
+    }
+
     void start() {
       if (steps.isEmpty()) {
         reportIfComplete();
@@ -175,7 +191,7 @@ final class AttemptEndpoint {
     void scheduleTimeout() {
       if (!timeoutScheduled) {
         timeoutScheduled = true;
-        exchange.scheduleTimeoutResponse(deadlineNanos, () -> onResults.accept(results));
+        exchange.scheduleTimeoutResponse(deadlineNanos, this::reportResults);
       }
     }
 
@@ -264,6 +280,9 @@ final class AttemptEndpoint {
       }
       results.set(step.index(), admitResult(response));
       answeredStepCount++;
+      if (resultStream != null && answeredStepCount < steps.size()) {
+        resultStream.markReady(step.index());
+      }
       reportIfComplete();
     }
 
@@ -283,6 +302,14 @@ final class AttemptEndpoint {
 
     private void reportIfComplete() {
       if (answeredStepCount == steps.size()) {
+        reportResults();
+      }
+    }
+
+    private void reportResults() {
+      if (resultStream != null && resultStream.hasStarted()) {
+        resultStream.finish();
+      } else {
         onResults.accept(results);
       }
     }

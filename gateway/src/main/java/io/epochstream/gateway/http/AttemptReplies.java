@@ -3,12 +3,14 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstream.protocol.Response;
+import java.util.Arrays;
 import java.util.List;
 
 /** Encodes the replies of {@link AttemptEndpoint}. The frequent ones never become a JSON tree. */
 final class AttemptReplies {
   private static final int TYPICAL_RESULT_BYTES = 48;
   private static final byte[] RESULTS = "{\"results\":[".getBytes(UTF_8);
+  private static final byte[] INDEX = "{\"index\":".getBytes(UTF_8);
   private static final byte[] STATUS_OK = "\"status\":200}".getBytes(UTF_8);
   private static final byte[] PREPARED = "\"prepared\":".getBytes(UTF_8);
   private static final byte[] NEXT_SEQUENCE = "\"nextSequence\":".getBytes(UTF_8);
@@ -32,20 +34,30 @@ final class AttemptReplies {
       if (output.getSize() > RESULTS.length) {
         output.writeAscii(',');
       }
-      if (result instanceof Response.Refused refusal) {
-        output.writeRaw(
-            JsonReplies.serialize(
-                JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal)));
-        continue;
-      }
-      int fieldsIndex = output.writeAscii('{').getSize();
-      writeFields(output, result);
-      if (output.getSize() > fieldsIndex) {
-        output.writeAscii(',');
-      }
-      output.writeRaw(STATUS_OK);
+      writeResultFields(output.writeAscii('{'), result);
     }
     return output.writeAscii(']').writeAscii('}').toByteArray();
+  }
+
+  static void writeResultLine(JsonOutput output, int index, Response result) {
+    writeResultFields(output.writeRaw(INDEX).writeNumber(index).writeAscii(','), result);
+    output.writeAscii('\n');
+  }
+
+  /** Writes the members of a batch's result, and its closing brace. */
+  private static void writeResultFields(JsonOutput output, Response result) {
+    if (result instanceof Response.Refused refusal) {
+      byte[] problem =
+          JsonReplies.serialize(JsonReplies.createProblem(refusal.code().getHttpStatus(), refusal));
+      output.writeRaw(Arrays.copyOfRange(problem, 1, problem.length));
+      return;
+    }
+    int fieldsIndex = output.getSize();
+    writeFields(output, result);
+    if (output.getSize() > fieldsIndex) {
+      output.writeAscii(',');
+    }
+    output.writeRaw(STATUS_OK);
   }
 
   private static void writeFields(JsonOutput output, Response response) {

@@ -170,7 +170,7 @@ final class EventsResponse {
     if (readyCount < listeners.size()) {
       // An EventSource stops for good at any status but 200, so it gets a transient failure as an
       // event.
-      if (!refusal.code().isRetryable() || !exchange.acceptsEventStream()) {
+      if (!refusal.code().isRetryable() || !exchange.acceptsMediaType("text/event-stream")) {
         exchange.sendRefusal(refusal);
         return;
       }

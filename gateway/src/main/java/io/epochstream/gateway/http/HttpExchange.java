@@ -71,7 +71,7 @@ public final class HttpExchange {
   private final HttpGateway gateway;
   private final HttpConnection connection;
   private final IncomingRequest request;
-  private final Caller caller;
+  private Caller caller;
   private final List<Cancellable> resources = new ArrayList<>(0);
 
   /** Null before their first use, and while a response streams. */
@@ -82,7 +82,6 @@ public final class HttpExchange {
   private boolean hasDeadline;
   private boolean admittedToCluster;
   private int unansweredRequestCount;
-  private boolean hasUnknownResult;
   private long stateBytes;
   private @Nullable Cancellable abandonedCharge;
 
@@ -92,9 +91,10 @@ public final class HttpExchange {
     this.request = request;
     // HEAD restarts no TTL, so it need not be in time for one.
     this.caller =
-        request.getMethod().equals(HttpMethod.HEAD)
-            ? Caller.DEFAULT
-            : gateway.getChannel().createCaller();
+        (request.getMethod().equals(HttpMethod.HEAD)
+                ? Caller.DEFAULT
+                : gateway.getChannel().createCaller())
+            .withOrderKey(this);
   }
 
   public IncomingRequest getRequest() {
@@ -172,6 +172,10 @@ public final class HttpExchange {
     if (!isHead && status != 204 && status != 304) {
       getResponseHeaders().setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     }
+    if (hasUnresolvedWrite()) {
+      // A pipelined request, which may not have arrived yet, could overtake that write.
+      request.disableKeepAlive();
+    }
     setConnectionHeader();
     if (!isHead && !finished && body.readableBytes() > OutputBudget.EXEMPT_BYTES) {
       getContext()
@@ -228,16 +232,12 @@ public final class HttpExchange {
 
   /** Returns whether a command of this exchange can still reach its leader after the response. */
   boolean hasUnresolvedWrite() {
-    return (hasUnknownResult || unansweredRequestCount > 0)
+    return unansweredRequestCount > 0
         && !request.getMethod().equals(HttpMethod.GET)
         && !request.getMethod().equals(HttpMethod.HEAD);
   }
 
   private void setConnectionHeader() {
-    if (hasUnresolvedWrite()) {
-      // A pipelined request, which may not have arrived yet, could overtake that write.
-      request.disableKeepAlive();
-    }
     if (!request.isKeepAlive()) {
       getResponseHeaders().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.getHead().protocolVersion().isKeepAliveDefault()) {
@@ -320,8 +320,6 @@ public final class HttpExchange {
   Consumer<Response> trackClusterRequest(Consumer<Response> callback) {
     unansweredRequestCount++;
     return response -> {
-      hasUnknownResult |=
-          response instanceof Response.Refused refusal && refusal.code() == ErrorCode.UNAVAILABLE;
       if (--unansweredRequestCount == 0 && abandonedCharge != null) {
         abandonedCharge.cancel();
         abandonedCharge = null;
@@ -345,6 +343,11 @@ public final class HttpExchange {
     }
     stateBytes -= byteCount;
     return false;
+  }
+
+  /** Keeps this exchange's later commands from taking effect after {@code deadlineNanos}. */
+  void setCommandDeadline(long deadlineNanos) {
+    caller = caller.withDeadlineNanos(deadlineNanos);
   }
 
   Caller getCaller() {
@@ -523,17 +526,17 @@ public final class HttpExchange {
     abortHandler.accept(refusal);
   }
 
-  /** Returns whether the {@code Accept} header lists {@code text/event-stream}. */
-  boolean acceptsEventStream() {
+  /** Returns whether the {@code Accept} header lists {@code mediaType}. */
+  boolean acceptsMediaType(String mediaType) {
     return request.getHead().headers().getAll(HttpHeaderNames.ACCEPT).stream()
         .flatMap(Splitter.on(',')::splitToStream)
-        .anyMatch(type -> ContentKind.getMediaType(type).equals("text/event-stream"));
+        .anyMatch(type -> ContentKind.getMediaType(type).equals(mediaType));
   }
 
   private void abortBeforeResponse(Response.Refused refusal) {
     if (refusal.code().isRetryable()
         && request.getRawPath().equals("/v1/events")
-        && acceptsEventStream()) {
+        && acceptsMediaType("text/event-stream")) {
       // An EventSource reconnects only after status 200.
       getResponseHeaders().set(HttpHeaderNames.CACHE_CONTROL, "no-store");
       sendBytes(200, "text/event-stream", "retry: 1000\n".getBytes(UTF_8));

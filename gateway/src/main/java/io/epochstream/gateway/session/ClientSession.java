@@ -108,9 +108,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.output =
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
-    this.requests =
-        new SessionRequests(
-            group, output, UNAUTHENTICATED, account, /* acknowledgesRefusals= */ false);
+    this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
   }
 
   /**
@@ -186,8 +184,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       connection.close();
       return;
     }
-    requests =
-        new SessionRequests(group, output, granted, account, /* acknowledgesRefusals= */ true);
+    requests = new SessionRequests(group, output, granted);
     connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
     closeTimer.cancel();
     if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {
@@ -243,7 +240,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     } else {
       frameUrgent |= request instanceof Command;
     }
-    requests.submitRequest(requestId, request, handle, options, frameReceivedNanos);
+    requests.submitRequest(requestId, request, handle, predecessorId, options, frameReceivedNanos);
   }
 
   @Override
@@ -322,11 +319,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       account.releaseBytes(entry.sizeBytes());
     }
     return entry;
-  }
-
-  @Override
-  public void onRefusalAck(long requestId) {
-    requests.acknowledgeRefusal(requestId);
   }
 
   @Override

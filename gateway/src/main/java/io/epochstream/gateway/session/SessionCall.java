@@ -1,13 +1,17 @@
 package io.epochstream.gateway.session;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ShardTerm;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.AttemptHandle;
@@ -29,6 +33,8 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
   private final SessionGroup group;
   private final SessionRequests owner;
   private final Request request;
+  private final long predecessorId;
+  private final RequestOptions options;
   final long requestId;
   final long receivedNanos;
 
@@ -44,7 +50,6 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
   private long routingHash;
   private @Nullable AttemptHandle shardHandle;
   private boolean isValidatedJson;
-  private boolean addedToBarrier;
   private @Nullable Response response;
 
   SessionCall(
@@ -52,6 +57,8 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
       SessionRequests owner,
       long requestId,
       Request request,
+      long predecessorId,
+      RequestOptions options,
       long issuedNanos,
       long receivedNanos,
       int minPayloadBytes) {
@@ -59,6 +66,8 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
     this.owner = owner;
     this.requestId = requestId;
     this.request = request;
+    this.predecessorId = predecessorId;
+    this.options = options;
     this.receivedNanos = receivedNanos;
     this.issuedNanos = issuedNanos;
     costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
@@ -91,15 +100,6 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
     group.toShardLoop.execute(this);
   }
 
-  /** Returns whether a refusal of this request belongs in a {@link ResendBarrier}. */
-  boolean usesBarrier() {
-    return request instanceof Command.AttemptCommand && owner.acknowledgesRefusals;
-  }
-
-  long computeStreamKey() {
-    return ResendBarrier.computeStreamKey((Command) request);
-  }
-
   boolean isTtlRenewal() {
     return request instanceof Command.RenewTtl;
   }
@@ -127,35 +127,56 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
       submitToReplica();
     } else {
       group.responseBudget.finishHandOff(response);
-      if (addedToBarrier) {
-        owner.trackRefusal(this, /* relayed= */ false);
-      }
       finish(response);
     }
   }
 
   private void submitToReplica() {
     ShardService replica = group.directory.findReplica(routingHash);
-    if (replica == null) {
-      accept(ClientSession.NOT_LEADER);
-    } else if (owner.shardBarrier.blocksRequest(request)) {
-      accept(WireProtocol.PREDECESSOR_REFUSED);
+    Response refusal = replica == null ? ClientSession.NOT_LEADER : findOrderRefusal();
+    if (refusal != null) {
+      accept(refusal);
     } else {
-      replica.submit(request, routingHash, shardHandle, isValidatedJson, this, this);
+      requireNonNull(replica)
+          .submit(request, routingHash, shardHandle, isValidatedJson, this, this);
+    }
+  }
+
+  @Override
+  public Response.@Nullable Refused findOrderRefusal() {
+    if (predecessorId != WireProtocol.NO_PREDECESSOR
+        && owner.deferredByShard.containsId(predecessorId)) {
+      return WireProtocol.PREDECESSOR_DEFERRED;
+    }
+    ShardTerm term = options.term();
+    boolean hasExpired =
+        (options.deadlineMs() != RequestOptions.NO_TIME
+                && owner.hasClockReached(options.deadlineMs()))
+            || (term != null && group.directory.hasTermEnded(routingHash, term));
+    return hasExpired ? WireProtocol.TRANSMISSION_EXPIRED : null;
+  }
+
+  @Override
+  public void onExecuted(Response result) {
+    // The leader may continue a command for an absent plain name at that name's alias.
+    boolean mayContinue =
+        request instanceof Command.IncarnationCommand
+            && result instanceof Response.Refused refusal
+            && refusal.code() == ErrorCode.STREAM_NOT_FOUND;
+    if (mayContinue || (WireProtocol.defersCommand(result) && request instanceof Command)) {
+      owner.deferredByShard.addId(requestId);
     }
   }
 
   @Override
   public void accept(Response result) {
     checkState(response == null, "request %s was answered twice", requestId);
-    if ((result instanceof Response.NotLeader || WireProtocol.PREDECESSOR_REFUSED.equals(result))
-        && usesBarrier()) {
-      addedToBarrier = true;
-      owner.shardBarrier.addRefusal(computeStreamKey());
+    if (result instanceof Response.Appended) {
+      response = result;
+    } else {
+      onExecuted(result);
+      response = group.responseBudget.startHandOff(result);
     }
-
-    response =
-        result instanceof Response.Appended ? result : group.responseBudget.startHandOff(result);
     group.toIoLoop.execute(this);
   }
 

@@ -1,7 +1,8 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.client.cluster.BindingGuard;
 import io.epochstream.client.cluster.Caller;
-import io.epochstream.client.cluster.RelayedCaller;
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -14,10 +15,10 @@ import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
-import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.shard.overload.AttemptRateLimiter;
-import java.util.Map;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,22 +33,15 @@ final class SessionRequests {
   /** Responses for this many bytes are not delayed, because they free the client's buffer. */
   private static final int MAX_DELAYED_BYTES = 256 << 10;
 
-  /** The estimated size of an entry of {@link #unacknowledgedRefusals} and of its barrier. */
-  private static final int REFUSAL_BYTES = 192;
-
-  private record BarrierEntry(long streamKey, boolean relayed) {}
-
   /** Owned by the shard loop. */
-  final ResendBarrier shardBarrier = new ResendBarrier();
+  final DeferredCommands deferredByShard = new DeferredCommands();
 
-  final boolean acknowledgesRefusals;
-  private final ResendBarrier relayBarrier = new ResendBarrier();
-  private final RelayedCaller relayedCaller = new RelayedCaller();
+  /** The commands that this loop or its relay channel has refused. */
+  private final DeferredCommands deferredBySession = new DeferredCommands();
 
-  /** By request id. Unlike a hash table, it shrinks after a burst. */
-  private final Map<Long, BarrierEntry> unacknowledgedRefusals = new TreeMap<>();
+  /** The {@link Caller#orderKey} of each unanswered relayed command, which its successor shares. */
+  private final Long2ObjectMap<Object> relayOrderKeys = new Long2ObjectAVLTreeMap<>();
 
-  private final MemoryAccount account;
   private final SessionGroup group;
   private final SessionOutput output;
   private final Permissions permissions;
@@ -68,14 +62,7 @@ final class SessionRequests {
 
   private boolean closed;
 
-  SessionRequests(
-      SessionGroup group,
-      SessionOutput output,
-      Permissions permissions,
-      MemoryAccount account,
-      boolean acknowledgesRefusals) {
-    this.account = account;
-    this.acknowledgesRefusals = acknowledgesRefusals;
+  SessionRequests(SessionGroup group, SessionOutput output, Permissions permissions) {
     this.group = group;
     this.output = output;
     this.permissions = permissions;
@@ -105,16 +92,32 @@ final class SessionRequests {
   }
 
   void submitRequest(
-      long requestId, Request request, int handle, RequestOptions options, long receivedNanos) {
+      long requestId,
+      Request request,
+      int handle,
+      long predecessorId,
+      RequestOptions options,
+      long receivedNanos) {
     long issuedNanos =
         options.issuedMs() == RequestOptions.NO_TIME && request instanceof Query.Describe
             ? Caller.UNSET
             : output.toIssueNanos(options.issuedMs());
     SessionCall call =
         new SessionCall(
-            group, this, requestId, request, issuedNanos, receivedNanos, minPayloadBytes);
+            group,
+            this,
+            requestId,
+            request,
+            predecessorId,
+            options,
+            issuedNanos,
+            receivedNanos,
+            minPayloadBytes);
 
-    Response.Refused refusal = findRefusal(request, handle);
+    Response.Refused refusal =
+        deferredBySession.containsId(predecessorId)
+            ? WireProtocol.PREDECESSOR_DEFERRED
+            : findRefusal(request, handle);
     if (refusal == null && !tryAcquireBudget(call)) {
       refusal =
           new Response.Refused(
@@ -123,20 +126,19 @@ final class SessionRequests {
     }
     if (refusal != null) {
 
+      if (predecessorId == WireProtocol.NO_PREDECESSOR) {
+        recordIfDeferred(requestId, request, refusal);
+      } else {
+        // The shard loop, which knows whether the predecessor was deferred, never sees this link.
+        deferredBySession.addId(requestId);
+      }
       output.getUrgentEncoder().writeResponse(requestId, refusal);
       return;
     }
     inFlightCount++;
     inFlightBytes += call.costBytes;
     if (options.relayed() && group.relayChannel != null) {
-      if (relayBarrier.blocksRequest(request)) {
-        finishRelayedCall(call, WireProtocol.PREDECESSOR_REFUSED);
-      } else {
-        group.relayChannel.send(
-            request,
-            new Caller(call.issuedNanos, relayedCaller),
-            response -> finishRelayedCall(call, response));
-      }
+      relayRequest(group.relayChannel, call, request, predecessorId, options);
     } else if (handle == WireProtocol.NO_HANDLE) {
       call.sendToShard(request.getRoutingHash(), null);
     } else {
@@ -144,47 +146,39 @@ final class SessionRequests {
     }
   }
 
-  private void finishRelayedCall(SessionCall call, Response response) {
+  private void relayRequest(
+      ClusterChannel channel,
+      SessionCall call,
+      Request request,
+      long predecessorId,
+      RequestOptions options) {
+    Object orderKey = Objects.requireNonNullElseGet(relayOrderKeys.get(predecessorId), Object::new);
+    relayOrderKeys.put(call.requestId, orderKey);
+    long deadlineNanos =
+        options.deadlineMs() == RequestOptions.NO_TIME
+            ? Caller.UNSET
+            : output.toNanoTime(options.deadlineMs());
+    channel.send(
+        request,
+        new Caller(orderKey, call.issuedNanos, deadlineNanos, options.term(), BindingGuard.NONE),
+        response -> {
+          relayOrderKeys.remove(call.requestId);
+          recordIfDeferred(call.requestId, request, response);
+          finishCall(call, response);
+        });
+  }
 
-    if (WireProtocol.requiresRefusalAck(response) && call.usesBarrier()) {
-      relayBarrier.addRefusal(call.computeStreamKey());
-      trackRefusal(call, /* relayed= */ true);
+  private void recordIfDeferred(long requestId, Request request, Response response) {
+    if (request instanceof Command && WireProtocol.defersCommand(response)) {
+      deferredBySession.addId(requestId);
     }
-    finishCall(call, response);
   }
 
   /**
-   * Keeps the refusal of {@code call} in its barrier until {@link #acknowledgeRefusal}. A node
-   * whose connection memory is full removes it at once, as it keeps no order under any other
-   * overload.
+   * Returns whether the connection's clock has reached {@code timeMs}. May be called on any loop.
    */
-  void trackRefusal(SessionCall call, boolean relayed) {
-    if (closed) {
-      return;
-    }
-    BarrierEntry entry = new BarrierEntry(call.computeStreamKey(), relayed);
-    if (!unacknowledgedRefusals.containsKey(call.requestId) && account.tryAddBytes(REFUSAL_BYTES)) {
-      unacknowledgedRefusals.put(call.requestId, entry);
-    } else {
-      removeBarrierEntry(entry);
-    }
-  }
-
-  void acknowledgeRefusal(long requestId) {
-    BarrierEntry entry = unacknowledgedRefusals.remove(requestId);
-    if (entry != null) {
-      account.releaseBytes(REFUSAL_BYTES);
-      removeBarrierEntry(entry);
-    }
-  }
-
-  private void removeBarrierEntry(BarrierEntry entry) {
-    if (entry.relayed()) {
-      relayBarrier.removeRefusal(entry.streamKey());
-    } else {
-      // Runs after the requests that preceded the acknowledgement.
-      group.toShardLoop.execute(() -> shardBarrier.removeRefusal(entry.streamKey()));
-    }
+  boolean hasClockReached(long timeMs) {
+    return group.ioLoop.nanoTime() - output.toNanoTime(timeMs) >= 0;
   }
 
   private boolean tryAcquireBudget(SessionCall call) {

@@ -2,6 +2,7 @@ package io.epochstream.gateway.session;
 
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.ShardTerm;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.ShardService;
 import java.util.List;
@@ -25,6 +26,12 @@ public interface ShardDirectory {
    * requests.
    */
   List<ShardLeader> getLeaders();
+
+  /**
+   * Returns whether {@code term} is over for {@code hash}: the local replica knows of a later one,
+   * or belongs to another shard.
+   */
+  boolean hasTermEnded(long hash, ShardTerm term);
 
   Cancellable addListener(Listener listener);
 

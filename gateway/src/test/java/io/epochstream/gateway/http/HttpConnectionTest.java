@@ -42,7 +42,7 @@ class HttpConnectionTest extends HttpConnectionFixture {
 
   /** After {@code UNAVAILABLE}, a copy of the first append can still reach the leader. */
   @Test
-  void pipelinedAppendBehindAnAbandonedOneIsNotSent() {
+  void pipelinedAppendRunsOnlyOnceTheAbandonedOneCannotApply() {
     String head =
         "POST /v1/stream/s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 1\r\n\r\n";
     sendText(head + "1" + head + "2");
@@ -50,31 +50,37 @@ class HttpConnectionTest extends HttpConnectionFixture {
 
     cluster.sendResponse(new Response.Refused(ErrorCode.UNAVAILABLE, "no result after 3000 ms"));
 
-    assertThat(readText()).startsWith("HTTP/1.1 503").containsIgnoringCase("Connection: close");
-    assertThat(cluster.requests).hasSize(1);
+    assertThat(readText())
+        .startsWith("HTTP/1.1 503")
+        .doesNotContainIgnoringCase("Connection: close");
+    assertThat(cluster.requests).hasSize(2);
   }
 
-  /** A close with unread input resets the connection, and the client can lose the 503. */
+  /** A close with unread input resets the connection, and the client can lose the response. */
   @Test
-  void largeRequestBehindAnAbandonedAppendIsDrained() {
+  void largeRequestBehindAnUnansweredCommitIsDrained() {
     String head =
         "POST /v1/stream/s HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: ";
+    String body =
+        "{\"operations\":[{\"op\":\"commit\",\"stream\":\"s\",\"epoch\":[0,1,1],\"writer\":\"w\"}]}";
     sendText(
-        head
-            + "1\r\n\r\n1"
+        head.replace("stream/s", "attempts/batch")
+            + body.length()
+            + "\r\n\r\n"
+            + body
             + head
             + "1000000\r\n\r\n"
             + "2".repeat(ReceiveBudget.UNRESERVED_BYTES + 1));
     assertThat(socket.config().isAutoRead()).isFalse();
 
-    cluster.sendResponse(NO_LEADER);
+    cluster.advanceTime(Duration.ofSeconds(5));
 
-    assertThat(readText()).startsWith("HTTP/1.1 503");
+    assertThat(readText()).startsWith("HTTP/1.1 200").contains("UNAVAILABLE");
     assertThat(socket.config().isAutoRead()).isTrue();
   }
 
   @Test
-  void pipelinedDeleteBehindABatchWithAnAbandonedCommitIsNotSent() {
+  void pipelinedDeleteBehindABatchWithAnUnansweredCommitIsNotSent() {
     String body =
         """
         {"operations":[{"op":"commit","stream":"s","producer":"p","epoch":[0,1,1],"writer":"w"}]}""";
@@ -86,7 +92,7 @@ class HttpConnectionTest extends HttpConnectionFixture {
             + "DELETE /v1/stream/s HTTP/1.1\r\n\r\n");
     assertThat(cluster.requests).singleElement().isInstanceOf(Command.Commit.class);
 
-    cluster.sendResponse(new Response.Refused(ErrorCode.UNAVAILABLE, "no result after 3000 ms"));
+    cluster.advanceTime(Duration.ofSeconds(5));
 
     assertThat(readText()).startsWith("HTTP/1.1 200").containsIgnoringCase("Connection: close");
     assertThat(cluster.requests).hasSize(1);

@@ -29,9 +29,6 @@ public final class ClientMessageDecoder {
     /** Unbinds all handles, so that 0 is the next unused one. */
     void onResetHandles();
 
-    /** The client's later commands cannot overtake its resend of request {@code requestId}. */
-    default void onRefusalAck(long requestId) {}
-
     /**
      * Receives a request.
      *
@@ -107,7 +104,7 @@ public final class ClientMessageDecoder {
         case WireProtocol.UNSUBSCRIBE ->
             handler.onUnsubscribe(readVarLong(frame), readBoolean(frame));
         case WireProtocol.HEARTBEAT -> handler.onHeartbeat();
-        case WireProtocol.REFUSAL_ACK -> handler.onRefusalAck(readVarLong(frame));
+
         case WireProtocol.PING -> handler.onPing();
         case WireProtocol.ROUTE_REQUEST -> decodeRouteRequest(frame);
         case WireProtocol.HELLO -> decodeHello(frame);

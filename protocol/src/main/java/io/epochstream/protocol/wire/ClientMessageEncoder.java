@@ -167,10 +167,6 @@ public final class ClientMessageEncoder {
     return !frames.discardOversizedMessage(maxMessageBytes);
   }
 
-  public void writeRefusalAck(long requestId) {
-    writeVarLong(frames.startMessage(WireProtocol.REFUSAL_ACK), requestId);
-  }
-
   public void writeHeartbeat() {
     frames.startMessage(WireProtocol.HEARTBEAT);
   }

@@ -12,12 +12,15 @@ import io.epochstream.protocol.Response;
 public final class WireProtocol {
   public static final int VERSION = 3;
 
-  /**
-   * Answers an attempt command that would overtake the resend of an earlier one. It has no effect.
-   */
-  public static final Response.Refused PREDECESSOR_REFUSED =
+  /** Answers a command whose predecessor has not had its turn. It has no effect. */
+  public static final Response.Refused PREDECESSOR_DEFERRED =
       new Response.Refused(
           ErrorCode.UNAVAILABLE, "an earlier command for the stream must be resent first");
+
+  /** Answers a command that arrives after its deadline or its term. It has no effect. */
+  public static final Response.Refused TRANSMISSION_EXPIRED =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE, "the command arrived after its deadline or its leader's term");
 
   /** A sender starts a new frame once the current one has this size. */
   public static final int TARGET_FRAME_BYTES = 256 << 10;
@@ -55,7 +58,6 @@ public final class WireProtocol {
   static final int ROUTE_REQUEST = 8;
   static final int HEARTBEAT = 9;
   static final int RESET_HANDLES = 10;
-  static final int REFUSAL_ACK = 11;
 
   /** The type of a request is this bit, plus a flag for each optional field that follows. */
   static final int REQUEST = 0x80;
@@ -122,11 +124,16 @@ public final class WireProtocol {
   }
 
   /**
-   * Returns whether a client sends {@code REFUSAL_ACK} if an attempt command gets {@code response}.
+   * Returns whether the sender may resend a command that gets {@code response}, so that the
+   * commands behind it must not take effect first.
    */
-  public static boolean requiresRefusalAck(Response response) {
-    return response instanceof Response.NotLeader
-        || (response instanceof Response.Refused refusal
-            && refusal.code() == ErrorCode.UNAVAILABLE);
+  public static boolean defersCommand(Response response) {
+    if (response instanceof Response.Refused refusal) {
+      // A large refusal may be replaced by a retryable one on its way.
+      return refusal.code().isRetryable()
+          || refusal.code() == ErrorCode.STREAM_REPLACED
+          || ResponseSize.estimateBytes(refusal) > ResponseSize.MAX_SMALL_BYTES;
+    }
+    return response instanceof Response.NotLeader || response instanceof Response.NotCreated;
   }
 }

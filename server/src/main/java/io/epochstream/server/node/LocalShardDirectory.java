@@ -10,10 +10,10 @@ import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.ShardTerm;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.ShardReplica;
-import io.epochstream.shard.ShardService;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -98,10 +98,17 @@ final class LocalShardDirectory implements ShardDirectory {
 
   /** Uses the replicas' own ranges, because the routing table may be ahead of them or behind. */
   @Override
-  public @Nullable ShardService findReplica(long hash) {
+  public @Nullable ShardReplica findReplica(long hash) {
     int result = Arrays.binarySearch(startHashes, hash);
     int index = result >= 0 ? result : -result - 2;
     return index >= 0 && hash < replicas[index].getRoute().endHash() ? replicas[index] : null;
+  }
+
+  @Override
+  public boolean hasTermEnded(long hash, ShardTerm term) {
+    ShardReplica replica = findReplica(hash);
+    ShardLeader leader = replica == null ? null : leaders.get(replica.getRoute().id());
+    return leader != null && (leader.shardId() != term.shardId() || leader.term() > term.term());
   }
 
   @Override

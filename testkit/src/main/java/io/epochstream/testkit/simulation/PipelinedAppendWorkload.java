@@ -15,18 +15,19 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Issues the plain appends of one stream without waiting for their results, then reads and deletes
- * the stream, and repeats that with the next name. The acknowledged appends must be stored in call
- * order, and a command with a definite refusal must have had no effect.
+ * Issues the plain appends of one stream, then reads and deletes the stream, and repeats that with
+ * the next name. The appends are pipelined, or each follows the result of the previous one on
+ * another channel. They must be stored in call order, even those with an unknown result, and a
+ * command with a definite refusal must have had no effect.
  */
 final class PipelinedAppendWorkload {
   private static final String CONTENT_TYPE = "text/plain";
@@ -36,14 +37,12 @@ final class PipelinedAppendWorkload {
 
   private final EventLoop loop;
   private final ClusterChannel channel;
+  private final ClusterChannel otherChannel;
 
   /** The results of the current stream's appends, by call index, which is also the record. */
   private final Map<Integer, Response> results = new TreeMap<>();
 
-  /** By call index, the index of the last append that was issued before the result. */
-  private final int[] lastQueuedIndexes = new int[APPEND_COUNT];
-
-  private int lastIssuedIndex;
+  private boolean pipelining;
   private int streamCount;
   private String stream = "";
 
@@ -57,6 +56,12 @@ final class PipelinedAppendWorkload {
     loop = writer.loop;
     // The wait limit is for one command, and these also wait for their predecessors.
     channel = new RoutingChannel(loop, writer.network, cluster.seeds, ChannelOptions.DEFAULT);
+    otherChannel =
+        new RoutingChannel(
+            loop,
+            writer.network,
+            cluster.seeds,
+            ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofMillis(300)));
     loop.execute(this::createStream);
   }
 
@@ -73,10 +78,12 @@ final class PipelinedAppendWorkload {
     if (stopping) {
       stopped = true;
       channel.close();
+      otherChannel.close();
       return;
     }
     stream = "pipelined/" + streamCount++;
     appendsPerEpoch = loop.getRandom().nextInt(3) * APPEND_COUNT / 2;
+    pipelining = loop.getRandom().nextBoolean();
     results.clear();
     channel.send(
         new Command.Create(stream, CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, false),
@@ -91,19 +98,22 @@ final class PipelinedAppendWorkload {
   }
 
   private void sendAppend(int index) {
-    lastIssuedIndex = index;
+
     boolean isLast = index == APPEND_COUNT - 1;
     RecordBatch records = RecordBatch.ofStrings(Integer.toString(index));
-    channel.send(
+    ClusterChannel sender = pipelining || index % 2 == 1 ? channel : otherChannel;
+    sender.send(
         new Command.PlainAppend(stream, CONTENT_TYPE, records, isLast, null, findProducer(index)),
         response -> {
           results.put(index, response);
-          lastQueuedIndexes[index] = lastIssuedIndex;
+
           if (results.size() == APPEND_COUNT) {
             readStream();
+          } else if (!pipelining) {
+            sendAppend(index + 1);
           }
         });
-    if (!isLast) {
+    if (pipelining && !isLast) {
       loop.schedule(loop.getRandom().nextLong(MAX_GAP_NANOS), () -> sendAppend(index + 1));
     }
   }
@@ -133,24 +143,11 @@ final class PipelinedAppendWorkload {
     page.ranges().stream()
         .flatMap(range -> range.records().toList().stream())
         .forEach(record -> stored.add(Integer.valueOf(new String(record, UTF_8))));
-    List<Integer> acknowledged =
-        stored.stream().filter(index -> results.get(index) instanceof Response.Written).toList();
     checkState(
-        Comparators.isInOrder(acknowledged, Comparator.naturalOrder())
-            && Set.copyOf(stored).size() == stored.size(),
+        Comparators.isInStrictOrder(stored, Comparator.naturalOrder()),
         "violation: %s stores its appends in the order %s",
         stream,
         stored);
-    for (int offset = 0; offset < stored.size(); offset++) {
-      int index = stored.get(offset);
-      checkState(
-          stored.subList(0, offset).stream()
-              .noneMatch(other -> other > index && other <= lastQueuedIndexes[index]),
-          "violation: %s stores append %s after one that was queued behind it: %s",
-          stream,
-          index,
-          stored);
-    }
     results.forEach(
         (index, result) ->
             checkState(

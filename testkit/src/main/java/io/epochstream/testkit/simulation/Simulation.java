@@ -127,6 +127,8 @@ public final class Simulation {
     PipelinedAppendWorkload pipelinedAppends =
         seed % 4 == 1 ? new PipelinedAppendWorkload(cluster, writer) : null;
     GenerationWorkload generations = new GenerationWorkload(cluster, writer, reader);
+    PipelinedAttemptWorkload pipelinedAttempts =
+        seed % 4 == 3 ? new PipelinedAttemptWorkload(cluster, writer) : null;
     ExpiryWorkload expiry = new ExpiryWorkload(cluster);
     ReaderExpiryWorkload expiryReaders = new ReaderExpiryWorkload(cluster);
     FaultScheduler injector = new FaultScheduler(cluster, expiry);
@@ -141,6 +143,9 @@ public final class Simulation {
 
     plainStreams.requestStop();
     generations.requestStop();
+    if (pipelinedAttempts != null) {
+      pipelinedAttempts.requestStop();
+    }
     expiry.requestStop();
     expiryReaders.requestStop();
     if (pipelinedAppends != null) {
@@ -156,6 +161,9 @@ public final class Simulation {
     cluster.awaitCondition("the writer and the readers of generations", generations::isStopped);
     if (pipelinedAppends != null) {
       cluster.awaitCondition("the writer of pipelined appends", pipelinedAppends::isStopped);
+    }
+    if (pipelinedAttempts != null) {
+      cluster.awaitCondition("the writer of pipelined attempts", pipelinedAttempts::isStopped);
     }
     cluster.awaitCondition("the last check of the expiring streams", expiry::isStopped);
     cluster.awaitCondition("the readers of the expiring streams", expiryReaders::isStopped);

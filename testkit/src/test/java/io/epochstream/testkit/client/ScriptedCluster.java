@@ -25,6 +25,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
@@ -34,6 +35,7 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
+import io.epochstream.shard.AttemptHandle;
 import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import io.epochstream.testsupport.simulation.Scheduler;
@@ -267,6 +269,17 @@ final class ScriptedCluster {
 
     @Override
     public void submit(Request request, Consumer<Response> callback) {
+      submit(request, 0, null, false, RequestContext.IMMEDIATE, callback);
+    }
+
+    @Override
+    public void submit(
+        Request request,
+        long routingHash,
+        @Nullable AttemptHandle handle,
+        boolean isValidatedJson,
+        RequestContext context,
+        Consumer<Response> callback) {
       if (leader.nodeId() != id) {
         callback.accept(new Response.NotLeader(false));
         return;
@@ -276,6 +289,7 @@ final class ScriptedCluster {
       Response scripted = script.apply(request);
       if (!NO_RESPONSE.equals(scripted)) {
         Response response = scripted != null ? scripted : applyRequest(request);
+        context.onExecuted(response);
         // Refusals may overtake, or be overtaken by, other responses.
         long delayNanos =
             response instanceof Response.Refused
@@ -316,6 +330,11 @@ final class ScriptedCluster {
     @Override
     public ShardService findReplica(long hash) {
       return this;
+    }
+
+    @Override
+    public boolean hasTermEnded(long hash, ShardTerm term) {
+      return leader.term() > term.term();
     }
 
     @Override

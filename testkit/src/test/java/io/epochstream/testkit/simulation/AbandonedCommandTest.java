@@ -12,11 +12,11 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client gives up on an append whose packets are delayed, and appends through a follower. */
 class AbandonedCommandTest {
@@ -27,15 +27,17 @@ class AbandonedCommandTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(scheduler, trace, SimulationSettings.drawSettings(scheduler, 3, 3, 1));
   private final SimulatedClient client = cluster.addClient("writer");
-  private final ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
+  private ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
 
   @AfterEach
   void closeTrace() {
     trace.close();
   }
 
-  @Test
-  void failedAppendDoesNotApplyAfterTheNextOne() throws Exception {
+  /** With {@code changesChannel}, nothing links the two appends, as with two HTTP gateways. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedAppendDoesNotApplyAfterTheNextOne(boolean changesChannel) {
     new ScriptedClient(cluster).commitRecord(1);
     sendRequest(new Command.Create(STREAM, "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false));
     cluster.runFor(Duration.ofSeconds(3));
@@ -45,15 +47,16 @@ class AbandonedCommandTest {
 
     link.setConditions(1, 0);
     assertThat(((Response.Refused) appendRecord("1")).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    if (changesChannel) {
+      channel = client.openChannel(ChannelOptions.DEFAULT);
+    }
     long expectedOffset = ((Response.Written) appendRecord("2")).stream().nextOffset();
     link.setConditions(0, 0);
     cluster.runFor(Duration.ofSeconds(20));
     long nextOffset =
         ((Response.Described) sendRequest(new Query.Describe(STREAM))).stream().nextOffset();
 
-    KnownIssues.expectFailure(
-        "A command with an unknown result can apply after the caller's next one",
-        () -> assertThat(nextOffset).isEqualTo(expectedOffset));
+    assertThat(nextOffset).isEqualTo(expectedOffset);
   }
 
   private Response appendRecord(String record) {

@@ -97,6 +97,16 @@ record PlantedBug(
             "getTtlDeadlineMs",
             removeCalls("getLatestEndMs")),
         new PlantedBug(
+            "a command overtakes its deferred predecessor",
+            "gateway.session.DeferredCommands",
+            "containsId",
+            Advice.to(ReturnFalse.class)),
+        new PlantedBug(
+            "a command has no deadline",
+            "gateway.session.SessionCall",
+            "findOrderRefusal",
+            removeCalls("hasClockReached")),
+        new PlantedBug(
             "acknowledgement before the majority",
             "replication.Leadership",
             "computeQuorumValue",
@@ -146,6 +156,14 @@ record PlantedBug(
     @Advice.OnMethodExit
     static void replaceResult(@Advice.Return(readOnly = false) boolean result) {
       result = true;
+    }
+  }
+
+  @SuppressWarnings("UnusedVariable") // Advice reads the assigned parameter.
+  static final class ReturnFalse {
+    @Advice.OnMethodExit
+    static void replaceResult(@Advice.Return(readOnly = false) boolean result) {
+      result = false;
     }
   }
 

@@ -1,0 +1,41 @@
+# A fixed expiry passes early, or late by earlier downtime
+
+Both are open. [The rule for fixed expiries](../fixed-expiry.md) cannot avoid either, and no other rule can. A node's inputs are its disk, its messages, its wall clock,
+and a monotonic clock that restarts with its machine. A client names a date, but not the time at which it asks. In each pair below, all those inputs are equal.
+
+## Early, if the clocks were ahead at the founding
+
+| | History A | History B |
+| --- | --- | --- |
+| Real time at the founding | 10:00 | 12:00 |
+| All wall clocks | 12:00, and always two hours ahead | 12:00, and always right |
+| A client at once creates a stream that expires at | 12:01 | 12:01 |
+| Two minutes later, the stream must | exist | be gone |
+
+The nodes answer both alike. To keep the stream in A for every error, they must never expire one in B.
+
+A brief right reading does not help. In A, the clocks read 10:00 for a minute and then return to their error. In B, they are wrong for that minute. A rule that believes the reading is late by
+its error in B, which for a boot in 1970 disables fixed expiries. Any finite bound on the believed error leaves an A just beyond it. The bound is one hour.
+
+## Late by all earlier downtime
+
+| | History A | History B |
+| --- | --- | --- |
+| The clocks at the founding | Right | Right |
+| All machines power off, and boot after | One minute | Two days and one minute |
+| All wall clocks then show, and keep | A time two days ahead | The right time |
+| A client creates a stream that expires at what the clocks show in | One hour | One hour |
+| Two hours later, the stream must | exist, because the clocks were right at the founding | be gone |
+
+Only the guarantee for A forces the delay in B. Requiring right clocks at the stream's creation or expiry would end it, by deleting acknowledged records early in A. That was rejected.
+`--max-clock-error-ms` lets an operator exclude A.
+
+## Witnesses
+
+| Witness | Effect | State |
+| --- | --- | --- |
+| An object store's `Date` header | Separates both pairs, unless that clock has the same error | Not built, because no node uses an object store yet |
+| The kernel's boot id and uptime | Would count the downtime of a process, but not of a machine. Both pairs remain | Not built |
+| A client's `Date` header | Browsers cannot send it, and workers often share the nodes' time source | Rejected |
+
+**Tests.** `DeadlineTest.fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksHoursAhead` and `fixedExpiryOfANewStreamIgnoresEarlierDowntime`, as expected failures.
