@@ -1,6 +1,6 @@
 import { createUnavailableError, EpochStreamError } from "./error.js";
 import { getUtf8Length } from "./json.js";
-import { createUnknownResultError, isAccessRefusal, type NodePool } from "./node-pool.js";
+import { createUnknownResultError, isAccessRefusal, LINE_STREAM_TYPE, type NodePool } from "./node-pool.js";
 
 interface PendingAppend {
   /** The JSON members of the operation, without braces. */
@@ -21,7 +21,7 @@ const ISOLATES_INVOCATIONS =
 /**
  * Lets the appends of a client's attempts share requests, since a `fetch` costs far more than a record.
  * An idle client sends at once. A busy one sends about one request per `BATCH_INTERVAL_MS`, without
- * waiting for earlier replies, so a stalled stream delays only the appends that share its request.
+ * waiting for earlier replies. A node sends each result when it is ready, so a stalled stream delays no other.
  */
 export class AppendBatcher {
   readonly #pool: NodePool;
@@ -66,34 +66,44 @@ export class AppendBatcher {
     void this.#sendAppends(appends);
   }
 
-  /** Settles each append. `previousStatus` is 503 if all of them got that status in an earlier batch. */
-  async #sendAppends(appends: PendingAppend[], previousStatus?: number): Promise<void> {
+  /** Settles each append. Every resend has only those without a result, or with 503. */
+  async #sendAppends(appends: PendingAppend[]): Promise<void> {
     const remaining = new Set(appends);
-    const settleAppend = (append: PendingAppend, status?: number) => {
-      if (remaining.delete(append)) {
+    let sent: PendingAppend[] = [];
+    let copyCount = 0;
+    const settleAppend = (append: PendingAppend | undefined, status?: number) => {
+      if (append !== undefined && status !== 503 && remaining.delete(append)) {
         // A refused append is sent alone, and gets its own resends or error.
-        append.settle(status === 200 || this.#sendAlone(append.fields, previousStatus));
+        append.settle(status === 200 || this.#sendAlone(append.fields, copyCount > 1));
       }
     };
-    const handleReply = (text: string) => {
-      const { results } = JSON.parse(text) as { results: { status: number }[] };
-      for (const [index, append] of appends.entries()) {
-        if (results[index]?.status !== 503) {
-          settleAppend(append, results[index]?.status);
-        }
+    const encodeBody = () => {
+      sent = [...remaining];
+      copyCount++;
+      return `{"operations":[${sent.map(({ fields }) => `{"op":"append",${fields}}`).join(",")}]}`;
+    };
+    const onLine = (line: string) => {
+      const { index, status } = JSON.parse(line) as { index: number; status: number };
+      settleAppend(sent[index], status);
+    };
+    const onEnd = (text: string) => {
+      if (text !== "") {
+        const { results } = JSON.parse(text) as { results: { status: number }[] };
+        sent.forEach((append, index) => settleAppend(append, results[index]?.status));
       }
-      if (previousStatus === 503 && remaining.size > 0) {
+      if (remaining.size > 0) {
         throw createUnavailableError("the append got 503 in a batch, and its result is unknown");
       }
     };
 
     try {
       if (appends.length > 1) {
-        const operations = appends.map(({ fields }) => `{"op":"append",${fields}}`).join(",");
-        const body = `{"operations":[${operations}]}`;
-        await this.#pool.sendRequest("POST", "/v1/attempts/batch", body, {}, [], handleReply);
         // Separate resends would time out in the queue for a browser's 6 connections.
-        return await this.#sendAppends([...remaining], 503);
+        const headers = { Accept: `${LINE_STREAM_TYPE}, application/json` };
+        await this.#pool.sendRequest("POST", "/v1/attempts/batch", encodeBody, headers, [], {
+          onLine,
+          onEnd,
+        });
       }
     } catch (error) {
       // A single append may have caused a refusal of the request. Any other error applies to all.
@@ -105,12 +115,12 @@ export class AppendBatcher {
     appends.forEach((append) => settleAppend(append));
   }
 
-  /** A copy whose `batchStatus` was 503 may have taken effect. */
-  async #sendAlone(fields: string, batchStatus?: number): Promise<unknown> {
+  /** With `maybeApplied`, a copy in a batch has no definite result. */
+  async #sendAlone(fields: string, maybeApplied = false): Promise<unknown> {
     try {
       return await this.#pool.postJson("/v1/attempts/append", `{${fields}}`);
     } catch (error) {
-      throw batchStatus === 503 && isAccessRefusal(error) ? createUnknownResultError(error) : error;
+      throw maybeApplied && isAccessRefusal(error) ? createUnknownResultError(error) : error;
     }
   }
 }

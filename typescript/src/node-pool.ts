@@ -23,6 +23,16 @@ export interface Target {
   slowerUrl?: string;
 }
 
+/** Reads one copy's response. If a method throws, that response counts as a failure. */
+export interface ReplyHandler {
+  /** Gets each line of a response of `LINE_STREAM_TYPE` as it arrives. */
+  onLine: (line: string) => void;
+  /** Gets the text that `onLine` did not. */
+  onEnd: (text: string) => void;
+}
+
+export const LINE_STREAM_TYPE = "application/x-ndjson";
+
 /**
  * A request's timeout starts short and grows slowly, because a proxy may send several resends in a row
  * to the same silent node. The maximum exceeds the 5 s after which a node reports `UNAVAILABLE` itself.
@@ -134,18 +144,17 @@ export class NodePool {
 
   /**
    * Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response.
-   * If `checkReply` throws, the response counts as a failure.
+   * A `body` that is a function is called for each copy.
    */
   async sendRequest(
     method: string,
     path: string,
-    body?: string,
+    body?: string | (() => string),
     extraHeaders: Record<string, string> = {},
     ambiguousCodes: string[] = [],
-    checkReply?: (text: string) => void,
+    handler?: ReplyHandler,
   ): Promise<{ headers: Headers; text: string }> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
-    const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
     let maybeApplied = false;
@@ -156,20 +165,23 @@ export class NodePool {
       try {
         target = await this.getTarget();
         const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
+        const bodyText = typeof body === "function" ? body() : body;
+        const uploadMs = getUtf8Length(bodyText ?? "") / MIN_UPLOAD_BYTES_PER_MS;
         const startMs = performance.now();
         const restartTimer = () => timer.restart(Math.min(timeoutMs + uploadMs, MAX_REQUEST_TIMEOUT_MS));
         restartTimer();
         const probeDeadlineMs = Math.min(deadlineMs, startMs + uploadMs * MAX_UPLOAD_SLOWDOWN);
         const stopProbes = startProbes(target.url, probeDeadlineMs, restartTimer);
-        const request = { method, headers, body, signal: timer.signal };
+        const request = { method, headers, body: bodyText, signal: timer.signal };
         const response = await fetch(target.url + path, request).finally(stopProbes);
         if (!response.ok || !isNodeResponse(response)) {
           throw await readResponseError(response);
         }
         this.#lastLatencyMs = performance.now() - startMs;
-        const text = await readText(response, () => timer.restart(timeoutMs));
+        const onLine = isLineStream(response) ? handler?.onLine : undefined;
+        const text = await readText(response, () => timer.restart(timeoutMs), onLine);
         this.handleSuccess(target);
-        checkReply?.(text);
+        handler?.onEnd(text);
         return { headers: response.headers, text };
       } catch (cause) {
         try {
@@ -219,18 +231,34 @@ function startProbes(url: string, deadlineMs: number, onResponse: () => void): (
   return () => controller.abort();
 }
 
-/** Like `response.text()`, but calls `onProgress` at the start and after each chunk. */
-async function readText({ body }: Response, onProgress: () => void): Promise<string> {
+/**
+ * Like `response.text()`, but calls `onProgress` at the start and after each chunk. `onLine` gets each
+ * complete line as it arrives, and the result then has only the text after the last one.
+ */
+async function readText(
+  { body }: Response,
+  onProgress: () => void,
+  onLine?: (line: string) => void,
+): Promise<string> {
   const reader = body?.getReader();
   const decoder = new TextDecoder();
   for (let text = ""; ;) {
     onProgress();
     const chunk = (await reader?.read())?.value;
     text += decoder.decode(chunk, { stream: chunk !== undefined });
+    if (onLine !== undefined) {
+      const lines = text.split("\n");
+      text = lines.pop()!;
+      lines.forEach((line) => onLine(line));
+    }
     if (chunk === undefined) {
       return text;
     }
   }
+}
+
+function isLineStream({ headers }: Response): boolean {
+  return headers.get("Content-Type")?.startsWith(LINE_STREAM_TYPE) ?? false;
 }
 
 export function isAccessRefusal(error: unknown): boolean {
@@ -246,9 +274,11 @@ export function createUnknownResultError(refusal: unknown): EpochStreamError {
   return createUnavailableError(`the result is unknown after ${String(refusal)}`, refusal);
 }
 
-function isNodeResponse({ status, headers }: Response): boolean {
+function isNodeResponse(response: Response): boolean {
+  const { status, headers } = response;
   return (
     status === 204 ||
+    isLineStream(response) ||
     headers.has("Stream-Next-Offset") ||
     /^application\/json/.test(headers.get("Content-Type") ?? "")
   );

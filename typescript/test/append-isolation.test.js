@@ -1,9 +1,7 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
-import { expectFailure } from "./support/known-issues.js";
 
 const WRITE_TIMEOUT_MS = 30_000;
-const SHARD_OUTAGE_ISSUE = "One unavailable shard delays a TypeScript client's appends to other shards";
 
 beforeEach(() => vi.useFakeTimers());
 afterEach(() => {
@@ -12,7 +10,39 @@ afterEach(() => {
 });
 
 /** Answers like a node that has no leader for the stream `unavailable`. */
-async function respondDuringOutage({ body, signal }) {
+function respondDuringOutage(request) {
+  const { operations = [] } = JSON.parse(request.body);
+  const listLines = (status) =>
+    operations
+      .map(({ stream }, index) => ({ index, status: stream === "unavailable" ? 503 : 200 }))
+      .filter((result) => result.status === status)
+      .map((result) => `${JSON.stringify(result)}\n`);
+  const [promptLines, lateLines] = [200, 503].map(listLines);
+  if (promptLines.length === 0 || lateLines.length === 0) {
+    return respondAtOnce(request);
+  }
+  expect(request.headers.get("Accept")).toContain("application/x-ndjson");
+  const body = new ReadableStream({
+    start(controller) {
+      // A proxy may split a line anywhere.
+      const enqueueLines = (lines) =>
+        [...lines.join("")].forEach((text) => controller.enqueue(Buffer.from(text)));
+      enqueueLines(promptLines);
+      const timer = setTimeout(() => {
+        enqueueLines(lateLines);
+        controller.close();
+      }, 5_000);
+      request.signal.addEventListener("abort", () => {
+        clearTimeout(timer);
+        controller.error(request.signal.reason);
+      });
+    },
+  });
+  return new Response(body, { headers: { "Content-Type": "application/x-ndjson" } });
+}
+
+/** Answers like that node behind a proxy that buffers the response. */
+async function respondAtOnce({ body, signal }) {
   if (body.includes("unavailable")) {
     await new Promise((resolve, reject) => {
       setTimeout(resolve, 5_000);
@@ -46,15 +76,15 @@ async function appendInBatch(streams, respond) {
   return Promise.all(results.slice(1));
 }
 
-test("an unavailable shard delays the other appends of its batch by one request", async () => {
-  const [unavailable, available] = await appendInBatch(["unavailable", "available"], respondDuringOutage);
+test("an unavailable shard delays no other append of its batch, and only its append is resent", async () => {
+  const respond = vi.fn(respondDuringOutage);
+  const [unavailable, available] = await appendInBatch(["unavailable", "available"], respond);
   expect(available.error).toBeUndefined();
-  await expectFailure(SHARD_OUTAGE_ISSUE, () => expect(available.durationMs).toBeLessThan(1_600));
+  expect(available.durationMs).toBeLessThan(100);
+  expect(respond.mock.calls.filter(([{ body }]) => body.includes('"available"'))).toHaveLength(1);
   expect(unavailable.error.isRetryable).toBe(true);
   expect(unavailable.durationMs).toBeGreaterThanOrEqual(WRITE_TIMEOUT_MS);
-  await expectFailure(SHARD_OUTAGE_ISSUE, () =>
-    expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000),
-  );
+  expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
 });
 
 test("a batch is resent whole after immediate failures, which count towards writeTimeoutMs", async () => {
@@ -69,9 +99,7 @@ test("a batch is resent whole after immediate failures, which count towards writ
   });
   expect(refusedBodies.size).toBe(1);
   expect(available.error).toBeUndefined();
-  await expectFailure(SHARD_OUTAGE_ISSUE, () =>
-    expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000),
-  );
+  expect(unavailable.durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
 });
 
 test("a batch that a proxy routes to a silent node three times is acknowledged within 6.5 s", async () => {
@@ -88,7 +116,7 @@ test("a batch that a proxy routes to a silent node three times is acknowledged w
 });
 
 test("a 403 after an unanswered batch leaves the result unknown", async () => {
-  const respond = vi.fn(() => Response.json({}, { status: 403 })).mockImplementationOnce(respondDuringOutage);
+  const respond = vi.fn(() => Response.json({}, { status: 403 })).mockImplementationOnce(respondAtOnce);
   const results = await appendInBatch(["unavailable", "available"], respond);
   expect(results.map(({ error }) => error.code)).toEqual(["UNAVAILABLE", "UNAVAILABLE"]);
 });
@@ -160,7 +188,12 @@ test("appends that got 503 are resent together, and each ends with its first oth
     return Response.json({ results: request.operations.map(getResult) });
   });
 
-  expect([...batches]).toEqual(["available,recovered,fenced,unavailable", "recovered,fenced,unavailable"]);
+  expect([...batches]).toEqual([
+    "available,recovered,fenced,unavailable",
+    "recovered,fenced,unavailable",
+    "recovered,unavailable",
+    "unavailable",
+  ]);
   expect(results.map(({ error }) => error?.problem.status)).toEqual([undefined, undefined, 409, 503]);
   expect(results.map(({ durationMs }) => durationMs < WRITE_TIMEOUT_MS)).toEqual([true, true, true, false]);
   expect(results[3].durationMs).toBeLessThan(WRITE_TIMEOUT_MS + 10_000);
