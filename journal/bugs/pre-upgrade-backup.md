@@ -19,4 +19,8 @@ shards. A suspended voter completes no quorum, so its copy hides no commit, and 
 and was then restored. All three disks are equal in both runs, and continuing loses commits in the second. One part could be narrowed: B
 returns while suspended, is reinstated, and A loses its disk before B has recovered. B would have to report what its first round of probes proved. That was not tried.
 
+**A witness was rejected too.** C could report that B's current boot is the first that it has seen since its own upgrade. That loses commits whenever an earlier
+boot of B voted without a session with C: C restarted during B's suspension, C joined the group later, or C was a suspended one of five voters. A rule with these
+exceptions needs upgrades in `RecoveryModel` first. Until then `cluster rebuild --accept-data-loss` ends the wait.
+
 **Test.** `CopiedDirectoryTest`, and `SuspendedCopyTest`, which has an expected failure for the wait.

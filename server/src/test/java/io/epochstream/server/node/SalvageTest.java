@@ -36,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SalvageTest {
   private static final String RECORD_FILE = "store/0000000000.chunks";
   private static final List<String> EXPECTED_RECORDS = listExpectedRecords("own");
+  private static final String RECOVERED_RELEASE = "0.3.0-recovered";
+  private static final int RECOVERED_STREAM_COUNT = 12;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @TempDir static Path originals;
@@ -156,6 +158,32 @@ class SalvageTest {
           .allMatch(range -> range.source().kind() == Rebuild.SourceKind.SALVAGE);
       assertThat(listStreamEnds(cluster.getUrl())).isNotEmpty().containsAll(expected);
     }
+  }
+
+  @Test
+  void directoriesAfterAForcedRecoveryAndASalvageAreServed() throws IOException {
+    try (EmbeddedCluster cluster = ReleasedData.startCluster(RECOVERED_RELEASE, directory)) {
+      assertRecoveredStreamsAreServed(cluster.getUrls().get(0));
+    }
+  }
+
+  @Test
+  void directoriesAfterAForcedRecoveryAndASalvageAreRebuilt() throws IOException {
+    List<Path> nodes = ReleasedData.extractArchive(RECOVERED_RELEASE, directory);
+    ReleasedData.relocateToFreePorts(nodes);
+    for (Path node : nodes) {
+      RebuildFixture.markStoreCorrupt(node);
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertRecoveredStreamsAreServed(cluster.getUrl());
+    }
+  }
+
+  private static void assertRecoveredStreamsAreServed(URI url) {
+    assertThat(readStreams(url).subList(0, RECOVERED_STREAM_COUNT))
+        .containsOnly("[\"founded\",\"forced\",\"salvaged\"]");
   }
 
   private static List<String> listStreamEnds(URI url) throws IOException {
