@@ -23,9 +23,10 @@ and `replication/` no longer knows of TTLs. Entries of earlier releases apply as
 
 ## What it costs
 
-- A reader that fails keeps its stream for up to 10 s, where it was 5 s. Six tests of that bound now wait 5 to 10 s longer.
+- A reader that fails keeps its stream for up to 10 s, where it was 5 s. Seven tests of that bound now wait 5 to 10 s longer.
 - A request by another client expires a stream under a read that is delayed, where the grace period covered some of those. A tail has its lease for that.
 - A stream that nobody asks about stays for a minute, also in listings.
+- The timer is not visible in idle CPU: 2.1% of a core per node before and after, in one run of a minute.
 - A tail of a stream with a TTL of 2 s logs 8 entries in 20 s instead of 20, and one more at its end.
 
 ## Wrong guesses
