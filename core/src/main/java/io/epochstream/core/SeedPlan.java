@@ -54,7 +54,7 @@ public record SeedPlan(List<Part> parts, int partIndex, long offset) {
    * Returns the plan after the next {@code recordCount} records of the part, or null if it is
    * complete.
    */
-  @Nullable SeedPlan skipRecords(long recordCount) {
+  public @Nullable SeedPlan skipRecords(long recordCount) {
     return offset + recordCount < getPart().range().toOffset()
         ? new SeedPlan(parts, partIndex, offset + recordCount)
         : startPart(parts, partIndex + 1);

@@ -65,7 +65,10 @@ final class SeedPlanner {
   /** The conversation that has the replaced generation and will get the new one, or 0. */
   private long conversationIncarnation;
 
-  private @Nullable String contentType;
+  /** Saves a listing for each of many short ranges. */
+private Response.@Nullable CommitPage lastPage;
+
+private @Nullable String contentType;
   private Expiry expiry = Expiry.NEVER;
   private long firstOffset;
 
@@ -145,14 +148,25 @@ final class SeedPlanner {
         () -> planRange(0));
   }
 
-  private void planRange(int index) {
-    if (index == seed.ranges().size()) {
-      beginSeed();
-      return;
-    }
-    SeedRange range = seed.ranges().get(index);
-    listCommits(range, page -> addParts(range, index, page), () -> planRange(index + 1));
-  }
+private void planRange(int firstIndex) {
+for (int index = firstIndex; index < seed.ranges().size(); index++) {
+SeedRange range = seed.ranges().get(index);
+int rangeIndex = index;
+if (lastPage == null || !containsRange(lastPage, range)) {
+listCommits(range, page -> addParts(range, rangeIndex, page), () -> planRange(rangeIndex + 1));
+return;
+}
+Refused refusal = addParts(range, index, lastPage);
+if (refusal != null) { callback.accept(refusal); return; }
+}
+beginSeed();
+}
+
+private static boolean containsRange(Response.CommitPage page, SeedRange range) {
+List<CommitInfo> commits = page.commits();
+return page.stream().incarnation() == range.incarnation() && page.stream().name().equals(range.stream()) && !commits.isEmpty()
+ && commits.get(0).offset() <= range.fromOffset() && range.toOffset() <= commits.get(commits.size() - 1).getEndOffset();
+}
 
   private @Nullable Refused addParts(SeedRange range, int rangeIndex, Response.CommitPage page) {
     Refused refusal = checkSource(range, page.stream());
@@ -170,7 +184,8 @@ final class SeedPlanner {
       if (listed.offset() >= range.toOffset() || range.fromOffset() == range.toOffset()) {
         break;
       }
-      CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
+      if (listed.getEndOffset() <= range.fromOffset()) { continue; }
+CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
       boolean isInConversation =
           commit.conversationOffset() != CommitInfo.NO_OFFSET
               && discardedOffsets.encloses(getConversationRange(commit));
@@ -227,7 +242,8 @@ final class SeedPlanner {
             }
             return;
           }
-          Refused refusal = onPage.apply(page);
+          lastPage = page;
+Refused refusal = onPage.apply(page);
           if (refusal != null) {
             callback.accept(refusal);
             return;

@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import java.util.ArrayList;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -212,6 +213,21 @@ class GenerationTest {
   }
 
   @Test
+void seedOfManyShortRangesTakesFewEntries() {
+List<Command> commands = new ArrayList<>();
+IntStream.range(0, 2_000).forEach(task -> commands.addAll(new TestAttempt(FIRST, task, 1).writeAll("r" + task)));
+shard.execute(commands);
+long incarnation = shard.describeStream(FIRST).incarnation();
+shard.execute(new Command.Supersede(FIRST, SECOND));
+int entryCount = shard.log.size();
+
+shard.execute(createSeed(SECOND, FIRST, START_MS, IntStream.range(0, 1_000).mapToObj(index -> new SeedRange(FIRST, incarnation, 2L * index, 2L * index + 1)).toArray(SeedRange[]::new)));
+
+assertThat(shard.readStream(SECOND, 1 << 20)).isEqualTo(IntStream.range(0, 1_000).mapToObj(index -> "r" + 2 * index).toList());
+assertThat(shard.log.size() - entryCount).isLessThan(10);
+}
+
+@Test
   void invalidSeedChangesNothing() {
     write(FIRST, "workflow", 1, START_MS, "a");
 
