@@ -62,7 +62,7 @@ public final class GenerationCoordinator {
       return !stream.exists() || stream.header.lineage.startedAtMs() == 0;
     }
     if (command instanceof Command.Commit || command instanceof Command.PlainAppend) {
-      return stream.isInConversation() && !stream.isLinked();
+      return !stream.isLinked() && stream.isInConversation();
     }
     if (command == null) {
       return stream.exists() || stream.getNext() != null;

@@ -1,5 +1,6 @@
 package io.epochstream.testkit.scenario;
 
+import io.epochstream.protocol.StreamNames;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -246,7 +247,9 @@ public final class AgentScenario {
     private Workflow workflow = startWorkflow();
 
     private Workflow startWorkflow() {
-      Workflow started = engine.startWorkflow(streamPrefix + streamCount++);
+      String name = streamPrefix + streamCount;
+// Half of the streams are generations, in a cycle that differs from that of the closed ones.
+Workflow started = engine.startWorkflow(streamCount++ % 4 < 2 ? name : StreamNames.pinGeneration(name, "run"));
       child =
           random.nextDouble() < CHILD_WORKFLOW_SHARE ? engine.startChild(started, "child") : null;
       replacesChild = child != null && random.nextDouble() < REPLACED_CHILD_SHARE;
