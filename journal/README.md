@@ -11,6 +11,7 @@ that a later one has replaced in whole or in part.
 | Entry | Decision |
 | --- | --- |
 | [bounded-fence-state](bounded-fence-state.md) | Keep fences apart from outcomes, and retain eight outcomes per producer, so that a row has a constant size |
+| [generations](generations.md) | Give each execution its own stream under one name, with an alias, forks that copy, fences by chain, and one conversation |
 | [lazy-expiry](lazy-expiry.md) | Commit the end of a TTL when a later request observes it. Requests carry their issue time, and tails hold leases. It replaces the grace period and the standbys of several bug entries |
 | [speculative-state](speculative-state.md) | Check commands against an overlay that copies each producer on first access |
 | [delayed-copies](delayed-copies.md) | Name an incarnation in every transmission of a plain command. **Partly replaced** by [shard-time](shard-time.md), which fences a deleted name from its delete, not its close |

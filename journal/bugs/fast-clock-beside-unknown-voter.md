@@ -26,4 +26,6 @@ the substitute clock [without ever confirming it](slow-clock-after-majority-erro
 One clock that is 60 s ahead gives the same readings as 60 s of downtime with the other clock 60 s behind. A `startedAtMs` between the two readings at the delete
 is valid in the first case and a zombie in the second, so no rule on these readings answers both correctly.
 
-**Test.** `UnknownVoterClockTest.fastClockDoesNotReplaceALoggedCorrection` and `fastClockDoesNotReplaceAnUnloggedCorrection`, both expected failures.
+**Fixed for generations.** The tombstone of a [generation](../generations.md) reads no clock. For a plain name, the equal readings above make it a limit.
+
+**Tests.** `ChainFenceTest`, and `UnknownVoterClockTest` for plain names.

@@ -18,4 +18,6 @@ minus that margin, its start time is ahead by at most the margin. It then has th
 whose clock is within the margin, which must be accepted. The epoch does not help, because engines
 may restart it for a reused name, and the zombie's can be above every epoch that the deleted stream saw.
 
-**Tests.** `DeletedNameClockTest`, with the remaining case as an expected failure.
+**Fixed for generations.** A [generation](../generations.md) names its chain, so its tombstone decides by epochs. For a plain name the remaining case is a limit.
+
+**Tests.** `ChainFenceTest`, and `DeletedNameClockTest` for plain names.

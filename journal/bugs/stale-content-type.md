@@ -9,4 +9,6 @@ A cursor reported the type only once, so the gateway copied unvalidated records 
 **Fix.** `TailCursor` reports the configured type before the first record, whether the snapshot or its own description arrives first.
 A `live=sse` response ends if the type turns out to be binary, because its headers did not announce base64. It costs that reader one reconnect.
 
+**Replaced.** [A content type no longer changes](empty-json-page-enters-text.md) within an incarnation.
+
 **Test.** `ContentTypeChangeTest`.

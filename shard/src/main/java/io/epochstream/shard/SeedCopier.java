@@ -111,24 +111,42 @@ final class SeedCopier {
         });
   }
 
-/** Both lists start at the plan's offset, and have one element for each commit. They serve all the next parts that lie in them. */
-private List<StreamUpdate> createCopies(SeedPlan start, List<CommittedRecords> ranges, List<CommitInfo> commits) {
-List<StreamUpdate> copies = new ArrayList<>();
-long incarnation = start.getPart().range().incarnation();
-SeedPlan plan = start;
-for (int index = 0; index < Math.min(ranges.size(), commits.size()); index++) {
-long firstOffset = ranges.get(index).offset();
-RecordBatch records = ranges.get(index).records();
-long endOffset = firstOffset + records.getRecordCount();
-while (plan != null && plan.getPart().range().incarnation() == incarnation && plan.offset() >= firstOffset && plan.offset() < endOffset) {
-CommitInfo source = commits.get(index).slice(plan.offset(), Math.min(plan.getPart().range().toOffset(), endOffset));
-copies.add(new StreamUpdate.CopyCommit(stream, plan.partIndex(), source, records.slice((int) (source.offset() - firstOffset), (int) (source.getEndOffset() - firstOffset))));
-plan = plan.skipRecords(source.recordCount());
-}
-}
-checkState(!copies.isEmpty(), "the source of %s has no record at offset %s", stream, start.offset());
-return copies;
-}
+  /**
+   * Both lists start at the plan's offset, and have one element for each commit. They serve all the
+   * next parts that lie in them.
+   */
+  private List<StreamUpdate> createCopies(
+      SeedPlan start, List<CommittedRecords> ranges, List<CommitInfo> commits) {
+    List<StreamUpdate> copies = new ArrayList<>();
+    long incarnation = start.getPart().range().incarnation();
+    SeedPlan plan = start;
+    for (int index = 0; index < Math.min(ranges.size(), commits.size()); index++) {
+      long firstOffset = ranges.get(index).offset();
+      RecordBatch records = ranges.get(index).records();
+      long endOffset = firstOffset + records.getRecordCount();
+      while (plan != null
+          && plan.getPart().range().incarnation() == incarnation
+          && plan.offset() >= firstOffset
+          && plan.offset() < endOffset) {
+        CommitInfo source =
+            commits
+                .get(index)
+                .slice(plan.offset(), Math.min(plan.getPart().range().toOffset(), endOffset));
+        copies.add(
+            new StreamUpdate.CopyCommit(
+                stream,
+                plan.partIndex(),
+                source,
+                records.slice(
+                    (int) (source.offset() - firstOffset),
+                    (int) (source.getEndOffset() - firstOffset))));
+        plan = plan.skipRecords(source.recordCount());
+      }
+    }
+    checkState(
+        !copies.isEmpty(), "the source of %s has no record at offset %s", stream, start.offset());
+    return copies;
+  }
 
   private void skipRecords(SeedPlan plan, long toOffset) {
     CommitInfo skipped =

@@ -66,9 +66,9 @@ final class SeedPlanner {
   private long conversationIncarnation;
 
   /** Saves a listing for each of many short ranges. */
-private Response.@Nullable CommitPage lastPage;
+  private Response.@Nullable CommitPage lastPage;
 
-private @Nullable String contentType;
+  private @Nullable String contentType;
   private Expiry expiry = Expiry.NEVER;
   private long firstOffset;
 
@@ -148,25 +148,32 @@ private @Nullable String contentType;
         () -> planRange(0));
   }
 
-private void planRange(int firstIndex) {
-for (int index = firstIndex; index < seed.ranges().size(); index++) {
-SeedRange range = seed.ranges().get(index);
-int rangeIndex = index;
-if (lastPage == null || !containsRange(lastPage, range)) {
-listCommits(range, page -> addParts(range, rangeIndex, page), () -> planRange(rangeIndex + 1));
-return;
-}
-Refused refusal = addParts(range, index, lastPage);
-if (refusal != null) { callback.accept(refusal); return; }
-}
-beginSeed();
-}
+  private void planRange(int firstIndex) {
+    for (int index = firstIndex; index < seed.ranges().size(); index++) {
+      SeedRange range = seed.ranges().get(index);
+      int rangeIndex = index;
+      if (lastPage == null || !containsRange(lastPage, range)) {
+        listCommits(
+            range, page -> addParts(range, rangeIndex, page), () -> planRange(rangeIndex + 1));
+        return;
+      }
+      Refused refusal = addParts(range, index, lastPage);
+      if (refusal != null) {
+        callback.accept(refusal);
+        return;
+      }
+    }
+    beginSeed();
+  }
 
-private static boolean containsRange(Response.CommitPage page, SeedRange range) {
-List<CommitInfo> commits = page.commits();
-return page.stream().incarnation() == range.incarnation() && page.stream().name().equals(range.stream()) && !commits.isEmpty()
- && commits.get(0).offset() <= range.fromOffset() && range.toOffset() <= commits.get(commits.size() - 1).getEndOffset();
-}
+  private static boolean containsRange(Response.CommitPage page, SeedRange range) {
+    List<CommitInfo> commits = page.commits();
+    return page.stream().incarnation() == range.incarnation()
+        && page.stream().name().equals(range.stream())
+        && !commits.isEmpty()
+        && commits.get(0).offset() <= range.fromOffset()
+        && range.toOffset() <= commits.get(commits.size() - 1).getEndOffset();
+  }
 
   private @Nullable Refused addParts(SeedRange range, int rangeIndex, Response.CommitPage page) {
     Refused refusal = checkSource(range, page.stream());
@@ -184,8 +191,10 @@ return page.stream().incarnation() == range.incarnation() && page.stream().name(
       if (listed.offset() >= range.toOffset() || range.fromOffset() == range.toOffset()) {
         break;
       }
-      if (listed.getEndOffset() <= range.fromOffset()) { continue; }
-CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
+      if (listed.getEndOffset() <= range.fromOffset()) {
+        continue;
+      }
+      CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
       boolean isInConversation =
           commit.conversationOffset() != CommitInfo.NO_OFFSET
               && discardedOffsets.encloses(getConversationRange(commit));
@@ -243,7 +252,7 @@ CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
             return;
           }
           lastPage = page;
-Refused refusal = onPage.apply(page);
+          Refused refusal = onPage.apply(page);
           if (refusal != null) {
             callback.accept(refusal);
             return;

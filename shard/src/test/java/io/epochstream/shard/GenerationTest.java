@@ -1,6 +1,5 @@
 package io.epochstream.shard;
 
-import java.util.ArrayList;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
@@ -20,6 +19,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -213,21 +213,30 @@ class GenerationTest {
   }
 
   @Test
-void seedOfManyShortRangesTakesFewEntries() {
-List<Command> commands = new ArrayList<>();
-IntStream.range(0, 2_000).forEach(task -> commands.addAll(new TestAttempt(FIRST, task, 1).writeAll("r" + task)));
-shard.execute(commands);
-long incarnation = shard.describeStream(FIRST).incarnation();
-shard.execute(new Command.Supersede(FIRST, SECOND));
-int entryCount = shard.log.size();
+  void seedOfManyShortRangesTakesFewEntries() {
+    List<Command> commands = new ArrayList<>();
+    IntStream.range(0, 2_000)
+        .forEach(task -> commands.addAll(new TestAttempt(FIRST, task, 1).writeAll("r" + task)));
+    shard.execute(commands);
+    long incarnation = shard.describeStream(FIRST).incarnation();
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    int entryCount = shard.log.size();
 
-shard.execute(createSeed(SECOND, FIRST, START_MS, IntStream.range(0, 1_000).mapToObj(index -> new SeedRange(FIRST, incarnation, 2L * index, 2L * index + 1)).toArray(SeedRange[]::new)));
+    shard.execute(
+        createSeed(
+            SECOND,
+            FIRST,
+            START_MS,
+            IntStream.range(0, 1_000)
+                .mapToObj(index -> new SeedRange(FIRST, incarnation, 2L * index, 2L * index + 1))
+                .toArray(SeedRange[]::new)));
 
-assertThat(shard.readStream(SECOND, 1 << 20)).isEqualTo(IntStream.range(0, 1_000).mapToObj(index -> "r" + 2 * index).toList());
-assertThat(shard.log.size() - entryCount).isLessThan(10);
-}
+    assertThat(shard.readStream(SECOND, 1 << 20))
+        .isEqualTo(IntStream.range(0, 1_000).mapToObj(index -> "r" + 2 * index).toList());
+    assertThat(shard.log.size() - entryCount).isLessThan(10);
+  }
 
-@Test
+  @Test
   void invalidSeedChangesNothing() {
     write(FIRST, "workflow", 1, START_MS, "a");
 

@@ -1,6 +1,5 @@
 package io.epochstream.testkit.scenario;
 
-import io.epochstream.protocol.StreamNames;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -8,6 +7,7 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.testkit.engine.EngineCounters;
@@ -248,8 +248,10 @@ public final class AgentScenario {
 
     private Workflow startWorkflow() {
       String name = streamPrefix + streamCount;
-// Half of the streams are generations, in a cycle that differs from that of the closed ones.
-Workflow started = engine.startWorkflow(streamCount++ % 4 < 2 ? name : StreamNames.pinGeneration(name, "run"));
+      // Half of the streams are generations, in a cycle that differs from that of the closed ones.
+      Workflow started =
+          engine.startWorkflow(
+              streamCount++ % 4 < 2 ? name : StreamNames.pinGeneration(name, "run"));
       child =
           random.nextDouble() < CHILD_WORKFLOW_SHARE ? engine.startChild(started, "child") : null;
       replacesChild = child != null && random.nextDouble() < REPLACED_CHILD_SHARE;
