@@ -1,0 +1,39 @@
+"""The epochstream client. `epochstream.temporal` has the Temporal plugin."""
+
+from . import events
+from ._client import Client
+from ._errors import EpochStreamError
+from ._node_pool import ClientOptions
+from ._stream_state import StreamState
+from ._sync import SyncAttemptWriter, SyncClient
+from ._token import Grant, create_token
+from ._types import (
+    AttemptDescription,
+    CommitResult,
+    Epoch,
+    RecordPage,
+    SeedPolicy,
+    StreamDescription,
+    WriterId,
+)
+from ._writer import AttemptWriter
+
+__all__ = [
+    "AttemptDescription",
+    "AttemptWriter",
+    "Client",
+    "ClientOptions",
+    "CommitResult",
+    "Epoch",
+    "EpochStreamError",
+    "Grant",
+    "RecordPage",
+    "SeedPolicy",
+    "StreamDescription",
+    "StreamState",
+    "SyncAttemptWriter",
+    "SyncClient",
+    "WriterId",
+    "create_token",
+    "events",
+]

@@ -1,0 +1,81 @@
+"""Converts records and replies between Python values and the JSON of the HTTP API."""
+
+import base64
+import functools
+import json
+import re
+from collections.abc import Mapping
+from typing import Any, TypeVar
+
+T = TypeVar("T")
+
+JSON_CONTENT_TYPE = "application/json"
+JSON_LINES_CONTENT_TYPE = "application/x-ndjson"
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
+
+def encode_json(value: object) -> bytes:
+    return _ENCODER.encode(value).encode()
+
+
+def get_record_type(content_type: str) -> type:
+    """Returns `object` for a stream of JSON values, `str` for text, and otherwise `bytes`."""
+    media_type = content_type.partition(";")[0].strip().lower()
+    if media_type == JSON_CONTENT_TYPE:
+        return object
+    return str if media_type.startswith("text/") else bytes
+
+
+def encode_record(record: object, record_type: type = object) -> bytes:
+    if not isinstance(record, record_type):
+        raise TypeError(
+            f"record has type {type(record).__name__}, "
+            f"but the stream's content type needs {record_type.__name__}"
+        )
+    if record_type is bytes and isinstance(record, bytes):
+        record = base64.b64encode(record).decode()
+    try:
+        encoded_record = encode_json(record)
+        _check_keys(record)
+    except TypeError as error:
+        raise TypeError(f"record must be a JSON value: {error}") from None
+    except (ValueError, RecursionError) as error:
+        raise ValueError(f"record must be a JSON value: {error}") from None
+    return encoded_record
+
+
+def _check_keys(value: object) -> None:
+    """The encoder converts the key 1 to "1", so a reader would get another value."""
+    if isinstance(value, dict):
+        for key, item in value.items():
+            if not isinstance(key, str):
+                raise TypeError(f"the key {key!r} has type {type(key).__name__}, expected str")
+            _check_keys(item)
+    elif isinstance(value, list | tuple):
+        for item in value:
+            _check_keys(item)
+
+
+@functools.cache
+def _convert_to_camel_case(name: str) -> str:
+    return re.sub(r"_(.)", lambda match: match[1].upper(), name)
+
+
+def create_fields(**values: object) -> dict[str, Any]:
+    """Returns the values other than None, under the HTTP API's names."""
+    return {
+        _convert_to_camel_case(name): value for name, value in values.items() if value is not None
+    }
+
+
+def decode_dataclass(result_type: type[T], fields: Mapping[str, Any]) -> T:
+    """Ignores unknown fields, which a newer server may add."""
+    values = {
+        name: fields[key]
+        for name in vars(result_type)["__dataclass_fields__"]
+        if (key := _convert_to_camel_case(name)) in fields
+    }
+    if "epoch" in values:
+        values["epoch"] = tuple(values["epoch"])
+    return result_type(**values)

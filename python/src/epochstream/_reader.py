@@ -1,0 +1,164 @@
+import asyncio
+import base64
+import json
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from dataclasses import dataclass
+from typing import Any
+
+from . import events
+from ._encoding import create_fields, decode_dataclass, get_record_type
+from ._errors import EpochStreamError, create_unavailable_error
+from ._event_parser import EventParser
+from ._node_pool import (
+    TRANSPORT_ERRORS,
+    NodePool,
+    Target,
+    add_query,
+    apply_timeout,
+    read_chunk,
+    wait_for_backoff,
+)
+from ._read_position import ReadPosition
+
+_MIN_IDLE_TIMEOUT_SECONDS = 0.3
+_MAX_IDLE_TIMEOUT_SECONDS = 300
+# The wait for a response doubles up to this, which an overloaded node may need.
+_MAX_RESPONSE_TIMEOUT_SECONDS = 16
+_KEEP_ALIVES_PER_TIMEOUT = 1.5
+
+_EVENT_TYPES: dict[str, type[events.Event]] = {
+    "records": events.Records,
+    "provisional": events.Provisional,
+    "commit": events.Commit,
+    "withdraw": events.Withdraw,
+    "reset": events.Reset,
+    "caught-up": events.CaughtUp,
+    "generation": events.Generation,
+    "superseded": events.Superseded,
+    "omitted": events.Omitted,
+    "end": events.End,
+}
+
+
+@dataclass(frozen=True)
+class ReadOptions:
+    view: str
+    offset: str | None
+    last: int | None
+    conversation: bool
+    caught_up: bool
+    idle_timeout_seconds: float
+    on_retry: Callable[[EpochStreamError], object] | None
+
+    def __post_init__(self) -> None:
+        if not _MIN_IDLE_TIMEOUT_SECONDS <= self.idle_timeout_seconds <= _MAX_IDLE_TIMEOUT_SECONDS:
+            raise ValueError(
+                f"idle_timeout_seconds is {self.idle_timeout_seconds}, "
+                f"expected {_MIN_IDLE_TIMEOUT_SECONDS} to {_MAX_IDLE_TIMEOUT_SECONDS}"
+            )
+
+
+class Reader:
+    """One read, across connections, nodes and generations."""
+
+    def __init__(
+        self, pool: NodePool, stream: str, last_event_id: str | None, options: ReadOptions
+    ) -> None:
+        self._pool = pool
+        self._stream = stream
+        self._options = options
+        self._position = ReadPosition(stream, last_event_id)
+        self._record_type: type = object
+        self._failure_count = 0
+        self._response_timeout_seconds = options.idle_timeout_seconds
+
+    async def read_events(self) -> AsyncGenerator[events.Event, None]:
+        while True:
+            target = await self._pool.get_target()
+            try:
+                async with aclosing(self._read_response(target)) as response_events:
+                    event = None
+                    async for event in response_events:
+                        yield event
+                if not isinstance(event, events.Superseded):
+                    return
+            except (EpochStreamError, *TRANSPORT_ERRORS) as cause:
+                error = self._pool.handle_failure(target, cause)
+                if self._options.on_retry is not None:
+                    self._options.on_retry(error)
+                await wait_for_backoff(self._failure_count)
+                self._failure_count += 1
+
+    async def _read_response(self, target: Target) -> AsyncGenerator[events.Event, None]:
+        """Returns only at the end of the current generation. No timeout spans a `yield`."""
+        idle_timeout_seconds = self._options.idle_timeout_seconds
+        try:
+            async with apply_timeout(self._response_timeout_seconds):
+                response = await self._pool.start_request(
+                    target, "GET", self._create_path(), {"Accept": "text/event-stream"}
+                )
+        except asyncio.TimeoutError:
+            self._response_timeout_seconds = max(
+                idle_timeout_seconds,
+                min(2 * self._response_timeout_seconds, _MAX_RESPONSE_TIMEOUT_SECONDS),
+            )
+            raise
+        self._response_timeout_seconds = idle_timeout_seconds
+        async with response:
+            if response.status == 204:
+                return
+            parser = EventParser()
+            while chunk := await read_chunk(response, idle_timeout_seconds):
+                for fields in parser.parse_chunk(chunk):
+                    event = self._decode_event(fields, target)
+                    if event is not None:
+                        yield event
+                        if fields["event"] == "end":
+                            return
+        raise create_unavailable_error(f"the response of {target.url} ended before the end marker")
+
+    def _decode_event(self, fields: dict[str, str], target: Target) -> events.Event | None:
+        name = fields.get("event", "")
+        data: dict[str, Any] = json.loads(fields.get("data", "{}"))
+        if name == "failure":
+            raise EpochStreamError(data)
+        position = self._position
+        # The node has accepted the token, so a later 401 means that it has expired.
+        target.is_token_new = False
+        position.node_event_id = fields.get("id", position.node_event_id)
+        # A response's first events are not progress: a node that fails after them needs backoff.
+        if not fields or name not in ("", "start", "reset", "generation", "content-type"):
+            self._failure_count = 0
+        if name == "content-type":
+            self._record_type = get_record_type(data["contentType"])
+        elif name == "superseded":
+            data.setdefault("discarded", [])
+        elif name == "end" and data["reason"] == "superseded" and data.get("next"):
+            name = "superseded"
+            position.start_successor(data["next"])
+        if name not in _EVENT_TYPES:
+            return None
+        if "records" in data and (self._record_type is bytes or data.get("encoding") == "base64"):
+            data["records"] = [base64.b64decode(record) for record in data["records"]]
+        data |= {"stream": self._stream, "id": position.format_id()}
+        event = decode_dataclass(_EVENT_TYPES[name], data)
+        position.apply_event(event)
+        return event
+
+    def _create_path(self) -> str:
+        options, position = self._options, self._position
+        query = create_fields(
+            stream=position.current_stream,
+            view=options.view,
+            last_event_id=position.node_event_id,
+            conversation=options.conversation or None,
+            caught_up=options.caught_up or None,
+            content_type=True,
+            keep_alive_ms=int(options.idle_timeout_seconds * 1000 / _KEEP_ALIVES_PER_TIMEOUT),
+        )
+        if not position.is_in_successor:
+            query |= create_fields(offset=options.offset, last=options.last)
+        if options.view == "provisional":
+            query |= create_fields(provisional=position.format_provisional_parameter())
+        return add_query("/v1/events", query)

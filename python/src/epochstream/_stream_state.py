@@ -1,0 +1,47 @@
+from typing import Any
+
+from . import events
+from ._types import Epoch
+
+
+class StreamState:
+    """The records that a reader should show, after the events of one read."""
+
+    def __init__(self) -> None:
+        self.end_reason: str | None = None
+        self._records_by_offset: dict[int, Any] = {}
+        self._records_by_attempt: dict[tuple[str, Epoch], list[Any]] = {}
+
+    def get_committed_records(self) -> list[Any]:
+        return list(self._records_by_offset.values())
+
+    def get_provisional_records(self) -> list[Any]:
+        return [record for records in self._records_by_attempt.values() for record in records]
+
+    def apply_event(self, event: events.Event) -> None:
+        attempts = self._records_by_attempt
+        match event:
+            case events.Provisional():
+                attempts.setdefault((event.producer, event.epoch), []).extend(event.records)
+            case events.Records():
+                attempts.pop((event.producer, event.epoch), None)
+                self._records_by_offset.update(enumerate(event.records, event.offset))
+            case events.Commit():
+                records = attempts.pop((event.producer, event.epoch))
+                self._records_by_offset.update(enumerate(records, event.offset))
+            case events.Withdraw():
+                attempts.pop((event.producer, event.epoch), None)
+            case events.Reset():
+                attempts.clear()
+            case events.Superseded(discarded=None):
+                attempts.clear()
+                self._records_by_offset.clear()
+            case events.Superseded(discarded=ranges) if ranges:
+                self._records_by_offset = {
+                    offset: record
+                    for offset, record in self._records_by_offset.items()
+                    if not any(first <= offset < end for first, end in ranges)
+                }
+            case events.End():
+                attempts.clear()
+                self.end_reason = event.reason

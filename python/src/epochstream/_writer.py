@@ -1,0 +1,186 @@
+import asyncio
+import dataclasses
+import enum
+import secrets
+from collections import deque
+from collections.abc import Mapping
+from typing import Any
+
+from ._append_batcher import MAX_BATCH_BYTES, AppendBatcher
+from ._encoding import (
+    create_fields,
+    decode_dataclass,
+    encode_json,
+    encode_record,
+    get_record_type,
+)
+from ._errors import EpochStreamError
+from ._node_pool import NodePool
+from ._types import CommitResult, Epoch, WriterId
+
+# Ends a cycle of streams that name each other as `next`.
+_MAX_REDIRECT_COUNT = 64
+# A delete erases the evidence of an outcome that an unanswered copy delivered.
+_AMBIGUOUS_OUTCOME_CODES = ("STREAM_NOT_FOUND", "NOT_OPEN")
+
+
+class _State(enum.Enum):
+    OPEN = enum.auto()
+    SEALED = enum.auto()
+    ABORTED = enum.auto()
+
+
+def encode_writer_id(writer_id: WriterId) -> dict[str, Any]:
+    return {field.name: getattr(writer_id, field.name) for field in dataclasses.fields(WriterId)}
+
+
+class AttemptWriter:
+    """Writes one attempt. `Client.open_attempt` creates it.
+
+    One append is in flight at a time, with the records that accumulated during the previous one.
+    After an append has failed, `append`, `flush` and `prepare` raise its error.
+    """
+
+    def __init__(
+        self,
+        pool: NodePool,
+        batcher: AppendBatcher,
+        writer_id: WriterId,
+        open_fields: Mapping[str, Any],
+    ) -> None:
+        self.id = writer_id
+        """Store `id.writer` atomically with the engine's completion."""
+        self._pool = pool
+        self._batcher = batcher
+        self._open_fields = open_fields
+        self._record_type = get_record_type(open_fields["contentType"])
+        self._state = _State.OPEN
+        self._unsent_records: deque[bytes] = deque()
+        self._unacknowledged_bytes = 0
+        self._acknowledged_count = 0
+        self._sender: asyncio.Task[None] | None = None
+        self._error: Exception | None = None
+
+    async def append(self, record: object) -> None:
+        """Queues a copy of `record`, and waits only if the queue is full."""
+        await self.append_encoded(encode_record(record, self._record_type))
+
+    async def append_encoded(self, encoded_record: bytes) -> None:
+        """Like `append`, for a record that is already JSON text in UTF-8."""
+        if self._error is not None:
+            raise self._error
+        if self._state is not _State.OPEN:
+            raise RuntimeError(f"append to {self.id.stream!r} after prepare or abort")
+        self._unsent_records.append(encoded_record)
+        self._unacknowledged_bytes += len(encoded_record)
+        if self._sender is None:
+            self._sender = asyncio.create_task(self._send_queue())
+        if self._unacknowledged_bytes > 2 * MAX_BATCH_BYTES:
+            await self.flush()
+
+    async def flush(self) -> None:
+        """Waits until the cluster has acknowledged all appended records."""
+        if self._sender is not None:
+            await asyncio.shield(self._sender)
+        if self._error is not None:
+            raise self._error
+
+    async def prepare(self, *, close: bool = False) -> None:
+        """Seals the attempt. Report its completion to the engine only after this returns.
+
+        It waits for the outcomes of earlier prepared attempts. With `close`, the commit also
+        closes the stream.
+        """
+        if self._state is _State.ABORTED:
+            raise RuntimeError(f"prepare of {self.id.stream!r} after abort")
+        self._state = _State.SEALED
+        await self.flush()
+        fields = create_fields(record_count=self._acknowledged_count, close=close, ordered=True)
+        await self._pool.post_until_resolved(
+            "/v1/attempts/prepare", encode_writer_id(self.id) | fields
+        )
+
+    async def commit(self) -> CommitResult:
+        """Publishes the records. Call it only after the engine has accepted the completion."""
+        return decode_dataclass(CommitResult, await self._send_outcome("commit", {}))
+
+    async def abort(self) -> None:
+        """Withdraws the records. Call it only if the attempt certainly did not complete."""
+        self._state = _State.ABORTED
+        self._unsent_records.clear()
+        fields = {name: self._open_fields[name] for name in ("startedAtMs", "contentType")}
+        await self._send_outcome("abort", fields)
+
+    async def _send_outcome(self, operation: str, fields: dict[str, Any]) -> Any:
+        return await self._pool.post_json(
+            f"/v1/attempts/{operation}",
+            encode_writer_id(self.id) | fields,
+            _AMBIGUOUS_OUTCOME_CODES,
+        )
+
+    async def _send_queue(self) -> None:
+        try:
+            while self._unsent_records:
+                await self._send_records(self._take_records())
+        except Exception as error:  # noqa: BLE001 - The next call raises it.
+            self._error = error
+            self._unsent_records.clear()
+        finally:
+            self._sender = None
+
+    def _take_records(self) -> list[bytes]:
+        records = [self._unsent_records.popleft()]
+        size_bytes = len(records[0])
+        while self._unsent_records:
+            size_bytes += len(self._unsent_records[0]) + len(b",")
+            if size_bytes > MAX_BATCH_BYTES:
+                break
+            records.append(self._unsent_records.popleft())
+        return records
+
+    async def _send_records(self, records: list[bytes]) -> None:
+        """Splits a request that exceeds the limit of a node or a proxy."""
+        fields = encode_json(encode_writer_id(self.id) | {"sequence": self._acknowledged_count})
+        try:
+            await self._batcher.send_append(
+                b'%b,"records":[%b]' % (fields[1:-1], b",".join(records))
+            )
+        except EpochStreamError as error:
+            if error.status != 413 or len(records) == 1:
+                raise
+            await self._send_records(records[: len(records) // 2])
+            await self._send_records(records[len(records) // 2 :])
+        else:
+            self._acknowledged_count += len(records)
+            self._unacknowledged_bytes -= sum(map(len, records))
+
+
+async def open_attempt(
+    pool: NodePool,
+    batcher: AppendBatcher,
+    stream: str,
+    producer: str,
+    epoch: Epoch,
+    fields: dict[str, Any],
+) -> AttemptWriter:
+    """Follows the redirects of superseded generations."""
+    writer_id = WriterId(stream, producer, epoch, secrets.token_hex(16))
+    redirect_count = 0
+    while True:
+        try:
+            await pool.post_until_resolved(
+                "/v1/attempts/open", encode_writer_id(writer_id) | fields
+            )
+            return AttemptWriter(pool, batcher, writer_id, fields)
+        except EpochStreamError as error:
+            is_redirect = error.code == "SUPERSEDED" and error.problem.get("next")
+            if not is_redirect or redirect_count == _MAX_REDIRECT_COUNT:
+                raise
+            writer_id = WriterId(
+                error.problem["next"],
+                error.problem.get("producer", writer_id.producer),
+                (error.problem.get("run", writer_id.epoch[0]), epoch[1], epoch[2]),
+                writer_id.writer,
+            )
+        fields = {name: value for name, value in fields.items() if name != "seed"}
+        redirect_count += 1

@@ -1,0 +1,94 @@
+"""The events of `read_events`."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from ._types import Epoch
+
+
+@dataclass(frozen=True)
+class Event:
+    stream: str
+    """The name that the read requested."""
+    id: str
+    """Pass it as `last_event_id` to resume after this event, on any node."""
+
+
+@dataclass(frozen=True)
+class AttemptEvent(Event):
+    producer: str
+    epoch: Epoch
+
+
+@dataclass(frozen=True)
+class Records(AttemptEvent):
+    """Committed records. They replace any provisional records of their attempt."""
+
+    offset: int
+    records: list[Any]
+    generation: str | None = None
+
+
+@dataclass(frozen=True)
+class Provisional(AttemptEvent):
+    """Records of an undecided attempt."""
+
+    sequence: int
+    records: list[Any]
+
+
+@dataclass(frozen=True)
+class Commit(AttemptEvent):
+    """The attempt's provisional records are now committed."""
+
+    offset: int
+    record_count: int
+
+
+@dataclass(frozen=True)
+class Withdraw(AttemptEvent):
+    """The attempt's provisional records are void."""
+
+
+@dataclass(frozen=True)
+class Reset(Event):
+    """All provisional records are void. The surviving ones follow."""
+
+
+@dataclass(frozen=True)
+class CaughtUp(Event):
+    offset: int
+
+
+@dataclass(frozen=True)
+class Generation(Event):
+    generation: str
+
+
+@dataclass(frozen=True)
+class Superseded(Event):
+    """All earlier records are void, and `next` follows from its start.
+
+    In a conversation, only the offset ranges in `discarded` are void. A range excludes its end.
+    """
+
+    offset: int
+    next: str
+    discarded: Sequence[Sequence[int]] | None = None
+
+
+@dataclass(frozen=True)
+class Omitted(Event):
+    """Stands for the deleted or trimmed records of a conversation."""
+
+    offset: int
+    generation: str
+    record_count: int
+
+
+@dataclass(frozen=True)
+class End(Event):
+    offset: int
+    reason: str
+    next: str | None = None

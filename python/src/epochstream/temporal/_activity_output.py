@@ -1,0 +1,173 @@
+"""The functions that activities call, and the rules for every destination of their records."""
+
+import asyncio
+import threading
+from collections.abc import Awaitable, Callable, Generator, Mapping
+from concurrent.futures import Future
+from contextvars import ContextVar
+from typing import Any, Generic, Protocol, TypeVar
+
+from temporalio import activity
+from temporalio.api.common.v1 import Payload
+from temporalio.exceptions import ApplicationError
+from temporalio.worker import ActivityInboundInterceptor, ExecuteActivityInput, Interceptor
+
+from .._encoding import encode_record
+
+
+class Attempt(Protocol):
+    """The destination of one activity attempt's records."""
+
+    def append_record(self, encoded_record: bytes) -> "Future[None] | None":
+        """Any thread may call it. If the queue is full, the future completes once it is not."""
+
+    async def complete(self, result: object) -> object:
+        """Called when the activity has returned. Its own outcome replaces the activity's."""
+
+    async def fail(self, error: BaseException) -> BaseException:
+        """Called when the activity has raised `error`. Returns the error for Temporal."""
+
+
+AttemptType = TypeVar("AttemptType", bound=Attempt)
+
+_current_output: ContextVar["ActivityOutput[Any]"] = ContextVar("epochstream_output")
+
+
+def write(record: object) -> Awaitable[None]:
+    """Writes a copy of `record`, as one JSON value, from an activity.
+
+    The record is committed if and only if Temporal records the completion of the calling attempt.
+    In an async activity, await the result for backpressure. In a threaded one, ignore it: the
+    call itself blocks while the queue is full.
+    """
+    return get_writer()(record)
+
+
+def get_writer() -> Callable[[object], Awaitable[None]]:
+    """Returns `write` bound to the calling activity, for threads that lack its context."""
+    output = _current_output.get(None)
+    if output is not None:
+        return output.write_record
+    if activity.in_activity():
+        raise RuntimeError(
+            "write needs an async or threaded activity of a worker with EpochStreamPlugin; "
+            "in a test, run InMemoryOutput().wrap_activity(function)"
+        )
+    raise RuntimeError(
+        "write was called outside an activity; workflow code cannot write, "
+        "and a thread that an activity starts needs the result of get_writer()"
+    )
+
+
+class _WriteResult:
+    """Unlike a coroutine, it need not be awaited."""
+
+    def __init__(self, capacity: "Future[None] | None") -> None:
+        self._capacity = capacity
+
+    def __await__(self) -> Generator[Any, None, None]:
+        if self._capacity is None:
+            # Lets the event loop send the record even if the activity awaits nothing else.
+            yield from asyncio.sleep(0).__await__()
+        else:
+            yield from asyncio.shield(asyncio.wrap_future(self._capacity)).__await__()
+
+
+class ActivityOutput(Generic[AttemptType]):
+    """Receives the calls of `write` within its `with` block.
+
+    The first write starts the attempt, so an activity without output needs no cluster.
+    """
+
+    def __init__(self, start_attempt: Callable[[activity.Info], AttemptType]) -> None:
+        self.attempt: AttemptType | None = None
+        self._start_attempt = start_attempt
+        self._info = activity.info()
+        self._lock = threading.Lock()
+        self._has_returned = False
+
+    def __enter__(self) -> None:
+        self._context_token = _current_output.set(self)
+
+    def __exit__(self, *exception_info: object) -> None:
+        _current_output.reset(self._context_token)
+        with self._lock:
+            self._has_returned = True
+
+    def write_record(self, record: object) -> Awaitable[None]:
+        name = self._info.activity_type
+        if self._info.is_local:
+            raise _create_usage_error(
+                f"the local activity {name} cannot write; call it with execute_activity"
+            )
+        if not self._info.workflow_id:
+            raise _create_usage_error(
+                f"the standalone activity {name} has no stream; call it from a workflow"
+            )
+        encoded_record = encode_record(record)
+        with self._lock:
+            if self._has_returned:
+                raise RuntimeError(f"write after the activity {name} returned")
+            if self.attempt is None:
+                self.attempt = self._start_attempt(self._info)
+            capacity = self.attempt.append_record(encoded_record)
+        if capacity is not None and not _is_in_event_loop():
+            capacity.result()
+        return _WriteResult(capacity)
+
+    async def run_activity(self, execute_activity: Callable[[], Awaitable[object]]) -> object:
+        try:
+            with self:
+                result = await execute_activity()
+        except BaseException as error:
+            if self.attempt is None:
+                raise
+            failure = await self.attempt.fail(convert_activity_error(error))
+            if failure is error:
+                raise
+            raise failure from error
+        return result if self.attempt is None else await self.attempt.complete(result)
+
+
+class OutputInterceptor(Interceptor):
+    def __init__(
+        self, start_attempt: Callable[[activity.Info, Mapping[str, Payload]], Attempt]
+    ) -> None:
+        self._start_attempt = start_attempt
+
+    def intercept_activity(self, next: ActivityInboundInterceptor) -> ActivityInboundInterceptor:
+        return _InboundInterceptor(next, self._start_attempt)
+
+
+class _InboundInterceptor(ActivityInboundInterceptor):
+    def __init__(
+        self,
+        next: ActivityInboundInterceptor,
+        start_attempt: Callable[[activity.Info, Mapping[str, Payload]], Attempt],
+    ) -> None:
+        super().__init__(next)
+        self._start_attempt = start_attempt
+
+    async def execute_activity(self, input: ExecuteActivityInput) -> Any:
+        headers = input.headers
+        output = ActivityOutput(lambda info: self._start_attempt(info, headers))
+        return await output.run_activity(lambda: self.next.execute_activity(input))
+
+
+def convert_activity_error(error: BaseException) -> BaseException:
+    """Returns the error of an activity that has written, and then raised `error`."""
+    if isinstance(error, activity._CompleteAsyncError):
+        return _create_usage_error("an activity that writes cannot complete asynchronously")
+    return error
+
+
+def _create_usage_error(message: str) -> ApplicationError:
+    return ApplicationError(message, type="EpochStreamUnsupportedWrite", non_retryable=True)
+
+
+def _is_in_event_loop() -> bool:
+    try:
+        asyncio.get_running_loop()
+    except RuntimeError:
+        return False
+    return True

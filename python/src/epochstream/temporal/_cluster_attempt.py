@@ -1,0 +1,206 @@
+import asyncio
+import contextlib
+from collections.abc import Mapping
+from concurrent.futures import Future
+from typing import NoReturn
+
+from temporalio import activity
+from temporalio.api.common.v1 import Payload, Payloads
+from temporalio.converter import ActivitySerializationContext
+from temporalio.exceptions import ApplicationError
+from temporalio.service import RPCError, RPCStatusCode
+
+from .._errors import EpochStreamError, has_code
+from .._writer import AttemptWriter
+from ._headers import POSITION_HEADER, SCOPE_HEADER
+from ._position import TASKS_PER_ACTIVITY, TaskPosition, decode_position
+from ._record_queue import RecordQueue
+from ._scope import Run, Scope, compute_activity_scope, convert_to_unix_ms
+from ._stream_address import compute_address, hash_text
+from ._worker_session import WorkerSession
+
+_ATTEMPTS_PER_MILLISECOND = 1_000
+# An operator can extend an activity's timeout but not an attempt's, so the resolver applies it.
+_ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000
+# Temporal answers OK to a result above its limit, and records a failure.
+_MAX_TRUSTED_RESULT_BYTES = 64 * 1024
+# After any other error, Temporal may still record the completion.
+_DEFINITE_REFUSALS = (RPCStatusCode.INVALID_ARGUMENT, RPCStatusCode.NOT_FOUND)
+
+
+class ClusterAttempt:
+    """Writes one activity attempt to the cluster, sends its completion, and commits on the reply.
+
+    Any thread may create it and append. All else runs on the worker's event loop.
+    """
+
+    def __init__(
+        self, session: WorkerSession, info: activity.Info, headers: Mapping[str, Payload]
+    ) -> None:
+        self._session = session
+        self._info = info
+        self._headers = headers
+        self._run = Run(info.workflow_id or "", info.workflow_run_id or "")
+        self._queue = RecordQueue(session.loop)
+        self._stream: str | None = None
+        self._writer: AttemptWriter | None = None
+        self._refusal: Exception | None = None
+        self._timeout_timer: asyncio.TimerHandle | None = None
+        self._forwarding = asyncio.run_coroutine_threadsafe(self._forward_records(), session.loop)
+
+    def append_record(self, encoded_record: bytes) -> "Future[None] | None":
+        if self._refusal is not None:
+            raise self._refusal
+        return self._queue.add_record(encoded_record)
+
+    async def complete(self, result: object) -> NoReturn:
+        # Like the SDK, it reports a returned result despite a cancellation of the activity.
+        task = asyncio.create_task(self._report_result(result))
+        while not task.done():
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.wait([task])
+        task.result()
+        activity.raise_complete_async()
+
+    async def fail(self, error: BaseException) -> BaseException:
+        self._queue.close(discard=True)
+        self._session.start_task(self._run, self._abort_writer())
+        for cause in (error, self._refusal):
+            if has_code(cause, "STREAM_CLOSED") and await self._is_stream_closed_permanently():
+                return ApplicationError(str(cause), type="EpochStreamClosed", non_retryable=True)
+        return error
+
+    async def _forward_records(self) -> None:
+        try:
+            writer = self._writer = await self._open_writer()
+            self._start_timeout_timer(writer)
+            while records := await self._queue.take_records():
+                for record in records:
+                    await writer.append_encoded(record)
+        except Exception as error:  # noqa: BLE001 - The next write or the completion raises it.
+            self._refusal = error
+        finally:
+            self._queue.close(discard=True)
+            if self._timeout_timer is not None:
+                self._timeout_timer.cancel()
+
+    async def _open_writer(self) -> AttemptWriter:
+        session = self._session
+        scope = compute_activity_scope(self._run, self._headers.get(SCOPE_HEADER))
+        producer, position = self._compute_position(scope)
+        namespace = await session.calls.describe_namespace()
+        address = compute_address(session.naming, namespace, self._run, scope)
+        self._stream = address.stream
+        scheduled_at_ms = convert_to_unix_ms(self._info.current_attempt_scheduled_time)
+        # An activity reset restarts the attempt counter, so the counter only breaks ties.
+        attempt_number = (
+            scheduled_at_ms * _ATTEMPTS_PER_MILLISECOND
+            + self._info.attempt % _ATTEMPTS_PER_MILLISECOND
+        )
+        return await session.client.open_attempt(
+            address.stream,
+            seed=address.seed,
+            reference=address.reference,
+            producer=producer,
+            epoch=(scope.run, position.task, attempt_number),
+            concurrent_tasks=position.concurrent_tasks,
+            started_at_ms=convert_to_unix_ms(self._info.started_time),
+            chain_started_at_ms=scope.started_at_ms,
+            timeout_ms=_ATTEMPT_TIMEOUT_MS,
+        )
+
+    def _compute_position(self, scope: Scope) -> tuple[str, TaskPosition]:
+        """Returns the producer, and the attempt's position within it."""
+        header = self._headers.get(POSITION_HEADER)
+        if header is None:
+            # The workflow's worker lacks the plugin.
+            producer = f"activity/{self._run.run_id}/{hash_text(self._info.activity_id)}"
+            return producer, TaskPosition(convert_to_unix_ms(self._info.scheduled_time), [])
+        position = decode_position(header)
+        if scope.detached:
+            producer = f"{scope.producer}#{scope.run}.{position.task // TASKS_PER_ACTIVITY}"
+            return producer, TaskPosition(position.task, [])
+        return scope.producer, position
+
+    def _start_timeout_timer(self, writer: AttemptWriter) -> None:
+        """The resolver's scan finds only idle attempts, and a timed-out one may keep writing."""
+
+        def handle_timeout() -> None:
+            self._request_resolution(writer, reported=False)
+            self._start_timeout_timer(writer)
+
+        if timeout := self._info.start_to_close_timeout:
+            loop = self._session.loop
+            self._timeout_timer = loop.call_later(timeout.total_seconds(), handle_timeout)
+
+    async def _report_result(self, result: object) -> None:
+        session = self._session
+        try:
+            # Encoding precedes the prepare, so that an unusable result leaves nothing in doubt.
+            payloads = await self._encode_result(result)
+            writer = await self._finish_forwarding()
+            max_result_bytes = (await session.calls.describe_namespace()).max_result_bytes
+            if payloads.ByteSize() > max_result_bytes:
+                raise ValueError(
+                    f"the result has {payloads.ByteSize()} bytes, "
+                    f"above the namespace's limit of {max_result_bytes}"
+                )
+            await writer.prepare()
+        except Exception as error:  # noqa: BLE001 - `fail` returns it or its replacement.
+            raise await self.fail(error) from error.__cause__
+
+        # From here on, an abort could withdraw an attempt that has completed.
+        identity = f"{session.identity} epochstream1:{writer.id.writer}"
+        try:
+            await session.calls.send_completion(self._info.task_token, payloads, identity)
+        except Exception as error:
+            # The SDK resends calls, so even NOT_FOUND can follow an accepted completion.
+            is_definite = isinstance(error, RPCError) and error.status in _DEFINITE_REFUSALS
+            self._request_resolution(writer, reported=is_definite)
+            # Temporal ignores the failure unless this attempt is still running.
+            raise
+        if payloads.ByteSize() <= min(_MAX_TRUSTED_RESULT_BYTES, max_result_bytes):
+            session.start_task(self._run, writer.commit())
+        else:
+            self._request_resolution(writer, reported=True)
+
+    async def _encode_result(self, result: object) -> Payloads:
+        info = self._info
+        context = ActivitySerializationContext(
+            namespace=info.namespace,
+            workflow_id=info.workflow_id,
+            workflow_type=info.workflow_type,
+            activity_type=info.activity_type,
+            activity_id=info.activity_id,
+            activity_task_queue=info.task_queue,
+            is_local=False,
+        )
+        converter = self._session.worker.client.data_converter.with_context(context)
+        return await converter.encode_wrapper([result])
+
+    async def _finish_forwarding(self) -> AttemptWriter:
+        self._queue.close(discard=False)
+        await asyncio.wrap_future(self._forwarding)
+        if self._refusal is not None:
+            raise self._refusal
+        assert self._writer is not None
+        return self._writer
+
+    async def _abort_writer(self) -> None:
+        await asyncio.wrap_future(self._forwarding)
+        if self._writer is not None:
+            await self._writer.abort()
+
+    def _request_resolution(self, writer: AttemptWriter, *, reported: bool) -> None:
+        request = self._session.client.request_attempt_resolution(writer.id, reported=reported)
+        self._session.start_task(self._run, request)
+
+    async def _is_stream_closed_permanently(self) -> bool:
+        """An expiry also closes a stream, but then deletes it, after which a retry succeeds."""
+        client = self._session.client
+        with contextlib.suppress(EpochStreamError):
+            description = await client.describe_stream(self._stream) if self._stream else None
+            if description is not None and description.next:
+                description = await client.describe_stream(description.next)
+            return bool(description and description.closed and description.end_reason != "expired")
+        return False

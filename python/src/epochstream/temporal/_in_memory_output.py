@@ -1,0 +1,104 @@
+import enum
+import functools
+import inspect
+import json
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+from temporalio.plugin import SimplePlugin
+
+from ._activity_output import ActivityOutput, OutputInterceptor, convert_activity_error
+from ._sandbox import add_passthrough_module
+
+Activity = TypeVar("Activity", bound=Callable[..., Any])
+
+
+class _Outcome(enum.Enum):
+    RUNNING = enum.auto()
+    COMPLETED = enum.auto()
+    FAILED = enum.auto()
+
+
+class _InMemoryAttempt:
+    def __init__(self, attempts: list["_InMemoryAttempt"]) -> None:
+        self.encoded_records: list[bytes] = []
+        self.outcome = _Outcome.RUNNING
+        self._attempts = attempts
+        attempts.append(self)
+
+    def append_record(self, encoded_record: bytes) -> None:
+        self.encoded_records.append(encoded_record)
+
+    async def complete(self, result: object) -> object:
+        self.set_outcome(_Outcome.COMPLETED)
+        return result
+
+    async def fail(self, error: BaseException) -> BaseException:
+        self.set_outcome(_Outcome.FAILED)
+        return error
+
+    def set_outcome(self, outcome: _Outcome) -> None:
+        self._attempts.remove(self)
+        self.outcome = outcome
+        self._attempts.append(self)
+
+
+class InMemoryOutput(SimplePlugin):
+    """Collects what activities write, for tests without a cluster.
+
+    It refuses the same uses as the plugin. Use `wrap_activity` with an `ActivityEnvironment`, or
+    pass the object in `plugins` instead of an `EpochStreamPlugin`.
+    """
+
+    def __init__(self) -> None:
+        self._attempts: list[_InMemoryAttempt] = []
+        interceptor = OutputInterceptor(lambda _info, _headers: _InMemoryAttempt(self._attempts))
+        super().__init__(
+            "io.epochstream.in-memory",
+            interceptors=[interceptor],
+            workflow_runner=add_passthrough_module,
+        )
+
+    def wrap_activity(self, function: Activity) -> Activity:
+        """Returns the function to pass to `ActivityEnvironment.run`. Each call is an attempt."""
+
+        def create_output() -> ActivityOutput[_InMemoryAttempt]:
+            return ActivityOutput(lambda _info: _InMemoryAttempt(self._attempts))
+
+        @functools.wraps(function)
+        async def run_async_activity(*args: Any, **kwargs: Any) -> object:
+            return await create_output().run_activity(lambda: function(*args, **kwargs))
+
+        @functools.wraps(function)
+        def run_threaded_activity(*args: Any, **kwargs: Any) -> object:
+            output = create_output()
+            try:
+                with output:
+                    result = function(*args, **kwargs)
+            except BaseException as error:
+                if output.attempt is None:
+                    raise
+                output.attempt.set_outcome(_Outcome.FAILED)
+                raise convert_activity_error(error) from error.__cause__
+            if output.attempt is not None:
+                output.attempt.set_outcome(_Outcome.COMPLETED)
+            return result
+
+        is_async = any(map(inspect.iscoroutinefunction, (function, type(function).__call__)))
+        return cast(Activity, run_async_activity if is_async else run_threaded_activity)
+
+    def get_records(self) -> list[Any]:
+        """Returns the records of the attempts that returned, in the order of those returns."""
+        return self._decode_records(_Outcome.COMPLETED)
+
+    def get_withdrawn_records(self) -> list[Any]:
+        """Returns the records of the attempts that raised."""
+        return self._decode_records(_Outcome.FAILED)
+
+    def get_provisional_records(self) -> list[Any]:
+        """Returns the records of the attempts that are still running."""
+        return self._decode_records(_Outcome.RUNNING)
+
+    def _decode_records(self, outcome: _Outcome) -> list[Any]:
+        attempts = [attempt for attempt in self._attempts if attempt.outcome is outcome]
+        return [json.loads(record) for attempt in attempts for record in attempt.encoded_records]

@@ -1,0 +1,111 @@
+"""Workflows and activities in one module, which the sandbox imports again with `write`."""
+
+import asyncio
+import threading
+from datetime import timedelta
+
+from temporalio import activity, workflow
+from temporalio.common import RetryPolicy
+
+from epochstream.temporal import get_writer, write
+
+TIMEOUT = timedelta(seconds=30)
+
+
+@activity.defn
+async def write_async(text: str) -> str:
+    await write([text, activity.info().attempt])
+    if activity.info().attempt == 1:
+        raise RuntimeError("injected failure")
+    return text
+
+
+@activity.defn
+def write_threaded(text: str) -> str:
+    write([text, activity.info().attempt])
+    if activity.info().attempt == 1:
+        raise RuntimeError("injected failure")
+    return text
+
+
+@activity.defn
+async def write_while_blocking_loop(record_count: int) -> None:
+    write_record = get_writer()
+    thread = threading.Thread(target=lambda: list(map(write_record, range(record_count))))
+    thread.start()
+    thread.join()
+
+
+@activity.defn
+def write_large_threaded(record_count: int) -> None:
+    for index in range(record_count):
+        write([index, "x" * 100_000])
+
+
+@activity.defn
+async def write_large_async(record_count: int) -> None:
+    for index in range(record_count):
+        await write([index, "x" * 100_000])
+
+
+@activity.defn
+async def write_and_return_text(length: int) -> str:
+    await write("record")
+    return "x" * length
+
+
+@activity.defn
+async def misuse_output(kind: str) -> object:
+    await write("record")
+    if kind == "record":
+        await write({"not JSON"})
+    if kind == "completion":
+        activity.raise_complete_async()
+    return threading.Lock()
+
+
+@activity.defn
+async def write_until_canceled(_argument: None) -> None:
+    await write("record")
+    while True:
+        activity.heartbeat()
+        await asyncio.sleep(0.05)
+
+
+ACTIVITIES = [
+    write_async,
+    write_threaded,
+    write_while_blocking_loop,
+    write_large_threaded,
+    write_large_async,
+    write_and_return_text,
+    misuse_output,
+    write_until_canceled,
+]
+
+
+@workflow.defn
+class StepWorkflow:
+    @workflow.run
+    async def run(self, steps: list[list]) -> list:
+        return [await self.run_step(*step) for step in steps]
+
+    async def run_step(self, name: str, argument: object) -> object:
+        if name == "child":
+            return await workflow.execute_child_workflow(StepWorkflow.run, argument)
+        if name == "continue_as_new":
+            workflow.continue_as_new(argument)
+        if name == "sleep":
+            return await workflow.sleep(argument)
+        if name == "local":
+            return await workflow.execute_local_activity(
+                "write_async", argument, start_to_close_timeout=TIMEOUT
+            )
+        return await workflow.execute_activity(
+            name,
+            argument,
+            start_to_close_timeout=TIMEOUT,
+            heartbeat_timeout=timedelta(seconds=2) if name == "write_until_canceled" else None,
+            cancellation_type=workflow.ActivityCancellationType.WAIT_CANCELLATION_COMPLETED,
+            retry_policy=RetryPolicy(timedelta(milliseconds=10), maximum_attempts=2),
+        )

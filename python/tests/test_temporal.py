@@ -1,0 +1,202 @@
+import contextlib
+import dataclasses
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import temporalio.client
+from attempts import read_state, read_until
+from step_workflows import ACTIVITIES, StepWorkflow
+from temporalio.api.common.v1 import Payload
+from temporalio.common import HeaderCodecBehavior
+from temporalio.converter import DataConverter, PayloadCodec
+from temporalio.worker import ActivityInboundInterceptor, Interceptor, Replayer, Worker
+
+from epochstream import Client, events
+from epochstream.temporal import EpochStreamPlugin, InMemoryOutput, get_stream_name
+
+
+@dataclasses.dataclass
+class System:
+    temporal_client: temporalio.client.Client
+    client: Client
+    task_queue: str
+
+    async def start_steps(self, *steps, workflow_id=None):
+        return await self.temporal_client.start_workflow(
+            StepWorkflow.run,
+            list(steps),
+            id=workflow_id or str(uuid.uuid4()),
+            task_queue=self.task_queue,
+        )
+
+    async def read_output(self, handle):
+        state = await read_state(self.client, await get_stream_name(self.temporal_client, handle))
+        return state.get_committed_records(), state.end_reason
+
+
+@pytest.fixture
+def run_system(temporal_address, temporal_cluster):
+    @contextlib.asynccontextmanager
+    async def run_system(worker_options=None, **client_options):
+        client_options.setdefault("plugins", [EpochStreamPlugin(temporal_cluster.urls)])
+        temporal_client = await temporalio.client.Client.connect(temporal_address, **client_options)
+        task_queue = str(uuid.uuid4())
+        with ThreadPoolExecutor(100) as executor:
+            worker = Worker(
+                temporal_client,
+                task_queue=task_queue,
+                workflows=[StepWorkflow],
+                activities=ACTIVITIES,
+                activity_executor=executor,
+                **(worker_options or {}),
+            )
+            async with worker, Client(temporal_cluster.urls) as client:
+                yield System(temporal_client, client, task_queue)
+
+    return run_system
+
+
+@pytest.fixture
+async def system(run_system):
+    async with run_system() as system:
+        yield system
+
+
+async def get_root_cause(handle) -> BaseException:
+    with pytest.raises(temporalio.client.WorkflowFailureError) as failure:
+        await handle.result()
+    return failure.value.cause.cause
+
+
+async def test_commits_only_completed_attempts_in_order(system):
+    handle = await system.start_steps(
+        ["write_async", "async"],
+        ["child", [["write_threaded", "child"]]],
+        ["continue_as_new", [["write_threaded", "successor"]]],
+    )
+    assert await handle.result() == ["successor"]
+    expected_records = [["async", 2], ["child", 2], ["successor", 2]]
+    assert await system.read_output(handle) == (expected_records, "completed")
+    assert await system.read_output(handle.id) == (expected_records, "completed")
+
+
+async def test_thread_writes_while_event_loop_is_blocked(system):
+    handle = await system.start_steps(["write_while_blocking_loop", 1000])
+    assert await system.read_output(handle) == (list(range(1000)), "completed")
+
+
+@pytest.mark.parametrize("name", ["write_large_async", "write_large_threaded"])
+async def test_keeps_order_under_backpressure(system, name):
+    records, _ = await system.read_output(await system.start_steps([name, 50]))
+    assert [index for index, _ in records] == list(range(50))
+
+
+async def test_resolver_commits_attempt_with_large_result(system):
+    handle = await system.start_steps(["write_and_return_text", 100_000])
+    assert await system.read_output(handle) == (["record"], "completed")
+
+
+@pytest.mark.parametrize(
+    ("step", "message"),
+    [
+        (["misuse_output", "record"], "record must be a JSON value"),
+        (["misuse_output", "completion"], "cannot complete asynchronously"),
+        (["misuse_output", "result"], "not JSON serializable"),
+        (["write_and_return_text", 3_000_000], "limit"),
+    ],
+)
+async def test_misuse_fails_activity_and_commits_nothing(system, step, message):
+    handle = await system.start_steps(step)
+    assert message in str(await get_root_cause(handle))
+    assert await system.read_output(handle) == ([], "failed")
+
+
+async def test_local_activity_cannot_write(system):
+    handle = await system.start_steps(["local", "text"])
+    with pytest.raises(temporalio.client.WorkflowFailureError) as failure:
+        await handle.result()
+    error = failure.value.cause
+    assert "local activity write_async cannot write" in str(error.cause or error)
+
+
+async def test_cancellation_withdraws_live_records(system):
+    handle = await system.start_steps(["write_until_canceled", None])
+    stream = await get_stream_name(system.temporal_client, handle)
+    reader = system.client.read_events(stream, view="provisional")
+    assert (await read_until(reader, events.Provisional))[-1].records == ["record"]
+    await handle.cancel()
+    withdrawal, end = [event async for event in reader]
+    assert isinstance(withdrawal, events.Withdraw)
+    assert end.reason == "canceled"
+
+
+async def test_closed_stream_fails_activity_without_retry(system):
+    handle = await system.start_steps(["write_async", "a"], ["sleep", 2], ["write_async", "b"])
+    stream = await get_stream_name(system.temporal_client, handle)
+    async with contextlib.aclosing(system.client.read_events(stream)) as reader:
+        await read_until(reader, events.Records)
+    await system.client.close_stream(await system.client.describe_stream(stream), "operator")
+    error = await get_root_cause(handle)
+    assert (error.type, error.non_retryable) == ("EpochStreamClosed", True)
+
+
+async def test_shortens_invalid_stream_name(system):
+    workflow_id = f"{uuid.uuid4()}\n" + "é" * 475
+    handle = await system.start_steps(["write_async", "a"], workflow_id=workflow_id)
+    assert await system.read_output(handle) == ([["a", 2]], "completed")
+
+
+class WrappingCodec(PayloadCodec):
+    async def encode(self, payloads):
+        return [
+            Payload(metadata={"encoding": b"wrapped"}, data=payload.SerializeToString())
+            for payload in payloads
+        ]
+
+    async def decode(self, payloads):
+        assert all(payload.metadata["encoding"] == b"wrapped" for payload in payloads)
+        return [Payload.FromString(payload.data) for payload in payloads]
+
+
+class UppercaseInterceptor(temporalio.client.Interceptor, Interceptor):
+    def intercept_activity(self, next):
+        class Inbound(ActivityInboundInterceptor):
+            async def execute_activity(self, input):
+                return (await self.next.execute_activity(input)).upper()
+
+        return Inbound(next)
+
+
+async def test_result_passes_interceptors_and_codec(run_system):
+    converter = DataConverter(payload_codec=WrappingCodec())
+    async with run_system(
+        data_converter=converter, interceptors=[UppercaseInterceptor()]
+    ) as system:
+        handle = await system.start_steps(["write_async", "a"])
+        assert await handle.result() == ["A"]
+        assert await system.read_output(handle) == ([["a", 2]], "completed")
+
+
+async def test_replays_history_from_worker_without_plugin(run_system, temporal_cluster):
+    output = InMemoryOutput()
+    async with run_system(plugins=[output]) as system:
+        handle = await system.start_steps(["write_async", "a"], ["write_threaded", "b"])
+        await handle.result()
+        with pytest.raises(ValueError, match="client has no EpochStreamPlugin"):
+            await get_stream_name(system.temporal_client, handle)
+    assert output.get_records() == [["a", 2], ["b", 2]]
+    assert output.get_withdrawn_records() == [["a", 1], ["b", 1]]
+    replayer = Replayer(
+        workflows=[StepWorkflow], plugins=[EpochStreamPlugin(temporal_cluster.urls)]
+    )
+    result = await replayer.replay_workflow(await handle.fetch_history())
+    assert result.replay_failure is None
+
+
+async def test_refuses_invalid_configuration(run_system, temporal_cluster):
+    with pytest.raises(ValueError, match="header_codec_behavior is CODEC"):
+        await run_system(header_codec_behavior=HeaderCodecBehavior.CODEC).__aenter__()
+    with pytest.warns(UserWarning, match="same plugin type"):  # noqa: SIM117
+        with pytest.raises(ValueError, match="pass EpochStreamPlugin once"):
+            await run_system({"plugins": [EpochStreamPlugin(temporal_cluster.urls)]}).__aenter__()
