@@ -41,3 +41,8 @@ In simulation the successor commits within 500 ms beside 40,000 idle prepared at
 power loss it commits within 1.5 s, which includes the election. The simulated engine orders half of its streams this way, and 300 new seeds passed.
 
 A member takes another's request only once it is repeated, and at most 16 at a time. Otherwise four members that are all behind would each do all the work.
+
+## Wrong guess
+
+The leader first held each copy of the request for 2 s. A resend after a partition started that time again, and about one simulation seed in 400 exceeded the
+bound on a request's wait. The hold now counts from the request's issue time.

@@ -28,6 +28,20 @@ and its start, Temporal may start it again with the same header.
 **Many abandoned activities get producers of their own.** The alternative was a command with which the resolver prunes the concurrent tasks. The order
 across producers already covers them, so only the prompt withdrawal of a timed-out attempt moves to the resolver.
 
+## Upgrade results
+
+Each release's cluster and worker ran random workflows with children, parallel activities and continue-as-new. The worker was killed mid-run, everything was
+upgraded, and every fifth workflow was then reset. The conformance suite's oracle checked each stream under its old name.
+
+| Release | Java | TypeScript |
+| --- | --- | --- |
+| 0.1.0 | 30 of 30 exact | It had no plugin |
+| 0.2.0 | 35 of 35 | 35 of 35 |
+| 0.3.0 | 35 of 35 | 35 of 35 |
+
+`UpgradeTest` repeats the stored formats with scripted workers. The background pass was run with 20 streams. At one request each, two million would take about 17 minutes
+with one resolver and 42 with four, whose first member has two fifths of the default rate.
+
 ## What remains
 
 - A prepared attempt of a surviving child blocks the seed, and the seed blocks that attempt's retry. There alone, a later attempt counts as its failure. That is

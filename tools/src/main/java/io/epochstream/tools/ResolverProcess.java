@@ -22,6 +22,7 @@ final class ResolverProcess implements AutoCloseable {
     checkState(launcher != null, "a resolver needs dev to be started by bin/epochstream");
     List<String> command = new ArrayList<>(List.of(launcher, "resolver"));
     command.addAll(options);
+    command.add("--exit-with-pid=" + ProcessHandle.current().pid());
     this.logFile = logFile;
     process =
         new ProcessBuilder(command)

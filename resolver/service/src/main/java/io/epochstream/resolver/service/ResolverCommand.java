@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +71,10 @@ public final class ResolverCommand implements Callable<Integer> {
           "Bound on the requests to Temporal, in total for all resolvers of this namespace and prefix.")
   int maxRequestsPerSecond = ResolverOptions.DEFAULT.maxRequestsPerSecond();
 
+  /** For {@code dev}, whose resolver must not outlive it even after SIGKILL. */
+  @Option(names = "--exit-with-pid", hidden = true)
+  @Nullable Long parentPid;
+
   private volatile String fileToken = "";
 
   public static void main(String[] arguments) {
@@ -79,6 +84,13 @@ public final class ResolverCommand implements Callable<Integer> {
   /** Runs until the process ends or the thread is interrupted. */
   @Override
   public Integer call() throws IOException {
+    if (parentPid != null) {
+      var unused =
+          ProcessHandle.of(parentPid)
+              .map(ProcessHandle::onExit)
+              .orElse(CompletableFuture.completedFuture(ProcessHandle.current()))
+              .thenRun(() -> System.exit(0));
+    }
     ResolverOptions options =
         ResolverOptions.DEFAULT.withMaxRequestsPerSecond(maxRequestsPerSecond);
     EpochStreamClient.Builder builder = cluster.createClientBuilder();
