@@ -83,7 +83,7 @@ class BadInputTest {
       409 STREAM_CONFLICT  | open    | RETRY, "contentType": "text/plain"
       413 LIMIT_EXCEEDED   | open    | RETRY, "stream": TEXT(1025)
       413 LIMIT_EXCEEDED   | open    | RETRY, "producer": TEXT(1025)
-      413 LIMIT_EXCEEDED   | open    | RETRY, "reference": TEXT(4097)
+      413 LIMIT_EXCEEDED   | open    | RETRY, "reference": TEXT(65537)
       400 INVALID_REQUEST  | prepare | "close": true
       400 INVALID_REQUEST  | prepare | "recordCount": 0
       400 INVALID_REQUEST  | prepare | "recordCount": 1, "close": "yes"

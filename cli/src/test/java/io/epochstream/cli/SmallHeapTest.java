@@ -100,8 +100,8 @@ class SmallHeapTest {
         arguments(
             "producer has 1025", createBatch(createOpen("s", 1, 1, ",\"producer\":" + longName))),
         arguments(
-            "reference has 4097",
-            createBatch(createOpen("s", 1, 1, ",\"reference\":" + createJsonString(4097 + 2)))),
+            "reference has 65537",
+            createBatch(createOpen("s", 1, 1, ",\"reference\":" + createJsonString(65_537 + 2)))),
         arguments(
             "4194304",
             createRequest("PUT /v1/stream/s", createJsonString(LIMITS.maxRecordBytes() + 1))),
