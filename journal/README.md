@@ -115,6 +115,7 @@ that a later one has replaced in whole or in part.
 | [mass-terminations](mass-terminations.md) | Exclude running workflows from the list, and let ended ones use ten times the rate of polling |
 | [resolver-wake-up](resolver-wake-up.md) | Queue what writers wait for in the leader's memory, and order producers without a list of children |
 | [temporal-forks](temporal-forks.md) | Let the resolver fork, redirect or bind each generation once, without a cutover time |
+| [thin-java-plugin](thin-java-plugin.md) | Compute the Java plugin's stream from its run's first event, and leave every history to the resolver |
 | [resolver-listings](resolver-listings.md) | Share one snapshot among the pages of tailed streams, and sweep in larger pages |
 
 ## Overload and security

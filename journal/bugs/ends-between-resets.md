@@ -51,3 +51,5 @@ The test resets only the current run, looks up no child, has no waiting reader a
 Its seed 77095 fails, and no fix was attempted. An execution without output is reset, ends, and its stream is deleted. `getStreamName` of its first run returns
 a new stream, and later throws `FENCED` although that stream exists. By the code, `checkStreamNotReplacedByReset` refuses only once a stream exists.
 `lookupKeepsTheStreamThatReplacedADeletedEmptyOne` expects that failure.
+
+**Fixed since** by [computed streams](../thin-java-plugin.md). Each reset run now starts a generation that is named by its run id, so no lookup looks for ends.

@@ -6,6 +6,6 @@
 
 **Cause.** `HistoryReader` numbers a run by the task id of its first event. That server sets none, and does not implement `ListWorkflowExecutions`.
 
-**Open.** No fix was tried. `setUseExternalService(true)` with a development server works.
+**Fix.** A run's number now [counts continue-as-new](../thin-java-plugin.md), and needs no task id.
 
-**Test.** `MissingTaskIdTest`, an expected failure, removes the task ids from a real server's responses.
+**Test.** `InMemoryServerTest`.

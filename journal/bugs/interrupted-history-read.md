@@ -15,3 +15,5 @@ The TypeScript plugin does not interrupt its reads.
 **Limits.** By the code, two reads still restart: the search for output in a descendant that is running, and the search for a child's stamp of release 0.2.0 after a reset.
 
 **Test.** `InterruptedHistoryReadTest`.
+
+**Fixed since** by [computed streams](../thin-java-plugin.md). The two searches were deleted. `HistoryReadTest` replaces the test above, for the seed's read.

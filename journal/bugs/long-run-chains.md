@@ -31,3 +31,5 @@ The other one fences earlier runs, so either the close is refused or the writer 
 
 `LongRunChainTest` counts the requests to a real server, and has expected failures for the first two items. `temporal-long-chain.test.js` uses a mock with 3,000 runs.
 Three request counts in each failed before the fix. The count for a deleted stream is an expected failure since the removal of [tombstone owners](tombstone-owner.md). The TypeScript case for two lookups fails if the close does not store the ended run.
+
+**Fixed since** by [computed streams](../thin-java-plugin.md). A lookup now reads one event, and a write none. `TemporalCallCountTest` and `StreamOwnershipTest` replace the tests above.

@@ -7,4 +7,6 @@ returns a new name, although its record is in the shared stream (2 of 2 runs). I
 
 **Likely cause.** Release 0.1.0 let both executions write to one stream. Its reference names only one, and later releases treat that one as the only owner.
 
-**Open.** No fix was tried, and no test in the repository shows it.
+**Fix.** The resolver [binds](../temporal-forks.md) a running execution to its id's open stream of that release.
+
+**Test.** `UpgradeTest`.

@@ -19,3 +19,5 @@ for every deleted stream, without a bound. Another independent model-run test al
 No release had the row field, the query or the endpoint.
 
 **Test.** `StreamOwnershipTest` and `temporal-ownership.test.js` have expected failures for both symptoms, and a case for each regression.
+
+**Fixed since** by [computed streams](../thin-java-plugin.md). Each generation now has its own tombstone, so a delete concerns one execution. The expected failures became plain assertions.

@@ -155,15 +155,22 @@ public final class AttemptWriter {
    * reply from the engine.
    */
   public void abort() {
-    thread.runOperation(
-        () -> {
-          synchronized (lock) {
-            sealed = true;
-            hasDiscardedRecords |= !queuedBatches.isEmpty();
-            clearQueue();
-          }
-          return getDelegate().abort();
-        });
+    thread.runOperation(this::startAbort);
+  }
+
+  /** Like {@link #abort}, without waiting. */
+  public CompletableFuture<Void> abortAsync() {
+    return CompletableFuture.completedFuture(this)
+        .thenComposeAsync(AttemptWriter::startAbort, thread);
+  }
+
+  private CompletableFuture<Void> startAbort() {
+    synchronized (lock) {
+      sealed = true;
+      hasDiscardedRecords |= !queuedBatches.isEmpty();
+      clearQueue();
+    }
+    return getDelegate().abort();
   }
 
   private void awaitQueueDrained(boolean seal) {

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.protobuf.ByteString;
+import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
-import io.epochstream.client.EpochStreamException;
-import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Response;
+import io.epochstream.client.StreamClosedException;
+import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.activity.ActivityExecutionContext;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
@@ -16,6 +18,7 @@ import io.temporal.common.interceptors.ActivityInboundCallsInterceptor;
 import io.temporal.common.interceptors.ActivityInboundCallsInterceptorBase;
 import io.temporal.common.interceptors.Header;
 import io.temporal.failure.ApplicationFailure;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Writes the output of one activity attempt, and prepares it before the SDK reports completion. */
 final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   private static final int ATTEMPTS_PER_MILLISECOND = 1000;
+
+  /** An operator can extend an activity's timeout, so the resolver applies it, not the cluster. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofDays(3650);
 
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
@@ -38,7 +44,6 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   // Guarded by this.
   private @Nullable AttemptWriter writer;
   private @Nullable RuntimeException writeFailure;
-  private boolean hasTimedOut;
   private final CompletableFuture<Void> returned = new CompletableFuture<>();
 
   ActivityInterceptor(
@@ -67,10 +72,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     Map<String, Payload> header = requireNonNullElse(localHeader, input.getHeader()).getValues();
     if (info.isLocal()) {
       // Displaces the output of a timed-out attempt, even if this attempt throws.
-      outputs.addLocalAttempt(getRun(info).runId(), header, info, new RecordBuffer());
+      outputs.addLocalAttempt(getRunId(info), header, info, new RecordBuffer());
       RecordBuffer buffer = new RecordBuffer();
       ActivityOutput output = executeWithSink(input, buffer::addRecord);
-      outputs.addLocalAttempt(getRun(info).runId(), header, info, buffer);
+      outputs.addLocalAttempt(getRunId(info), header, info, buffer);
       return output;
     }
     try {
@@ -80,6 +85,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       return output;
     } catch (RuntimeException | Error e) {
       abortOutput();
+      throwIfStreamIsClosed();
       throw e;
     }
   }
@@ -97,10 +103,6 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   private synchronized void writeRecord(Consumer<byte[]> sink, byte[] record) {
     checkState(!returned.isDone(), "write after the activity method returned");
-    // The abort may not have reached the cluster yet.
-    if (hasTimedOut) {
-      throw createTimeoutException();
-    }
     try {
       sink.accept(record);
     } catch (RuntimeException e) {
@@ -115,29 +117,36 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     if (writer == null) {
       checkState(
           info.isInWorkflow(), "the standalone activity %s has no stream", info.getActivityType());
-      // An activity reset restarts the attempt counter, so the counter only breaks ties.
-      long attemptNumber =
-          info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
-              + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
-
-      writer = streams.openActivityAttempt(getRun(info), info, header, attemptNumber);
-      streams.scheduleActivityTimeout(getRun(info), info, returned, this::abortAfterTimeout);
+      writer = streams.openAttempt(createAttemptSpec(info, header).timeout(ATTEMPT_TIMEOUT));
+      streams.watchTimeout(writer, info.getStartToCloseTimeout(), returned);
     }
     return writer;
   }
 
-  /** Sets {@link #writeFailure}, so that no {@code prepare} can overtake the abort. */
-  private synchronized void abortAfterTimeout() {
-    if (!returned.isDone()) {
-      hasTimedOut = true;
-      writeFailure = createTimeoutException();
-      streams.abortWithRetries(requireNonNull(writer).getId());
-    }
-  }
+  private AttemptSpec.Builder createAttemptSpec(ActivityInfo info, Map<String, Payload> header) {
+    String workflowId = requireNonNull(info.getWorkflowId());
+    RunScope scope = RunScope.computeForActivity(workflowId, getRunId(info), header);
+    var task = new WorkflowStreams.Task(info.getNamespace(), workflowId, getToken(info), scope);
+    // An activity reset restarts the attempt counter, so the counter only breaks ties.
+    long attemptNumber =
+        info.getCurrentAttemptScheduledTimestamp() * ATTEMPTS_PER_MILLISECOND
+            + info.getAttempt() % ATTEMPTS_PER_MILLISECOND;
 
-  private static EpochStreamException createTimeoutException() {
-    return EpochStreamException.fromRefusal(
-        new Response.Refused(ErrorCode.FENCED, "the attempt exceeded its start-to-close timeout"));
+    TaskPosition position = TaskPosition.fromHeader(header).orElse(null);
+    String producer;
+    if (position == null) {
+      // A worker without the plugin scheduled it. The run's other tasks must not fence it.
+      producer = RunScope.getUnnumberedProducer(scope.runId(), info.getActivityId());
+      position = new TaskPosition(info.getScheduledTimestamp(), ImmutableRangeSet.of());
+    } else {
+      producer = scope.getActivityProducer(position);
+      if (scope.detached()) {
+        position = new TaskPosition(position.task(), ImmutableRangeSet.of());
+      }
+    }
+    return streams
+        .createAttemptSpec(task, position, attemptNumber, info.getStartedTimestamp())
+        .producer(producer);
   }
 
   /** Throws if a record was lost, even if the activity caught the exception from its write. */
@@ -153,24 +162,36 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
           "an activity that writes to a stream cannot complete asynchronously",
           "EpochStreamAsyncCompletion");
     }
-    writer.prepare();
-    activities.addActivity(
-        ByteString.copyFrom(info.getTaskToken()),
-        getRun(info),
-        writer.getId(),
-        info.getStartToCloseTimeout());
+    try {
+      activities.addAttempt(getToken(info), streams.prepareAttempt(writer));
+    } catch (RuntimeException e) {
+      writeFailure = e;
+      throw e;
+    }
   }
 
   private synchronized void abortOutput() {
     if (writer != null) {
-      streams.abortWithRetries(writer.getId());
+      streams.abortAttempt(writer);
     }
   }
 
-  private static RunReference getRun(ActivityInfo info) {
-    return new RunReference(
-        info.getNamespace(),
-        requireNonNull(info.getWorkflowId()),
-        requireNonNull(info.getWorkflowRunId()));
+  /** Every retry would repeat the activity's work and then be refused. */
+  private synchronized void throwIfStreamIsClosed() {
+    if (writeFailure instanceof StreamClosedException
+        && streams.isPermanentlyClosed(requireNonNull(writer).getId().stream())) {
+      throw ApplicationFailure.newNonRetryableFailureWithCause(
+          "the activity cannot write, because its stream is closed",
+          "EpochStreamClosed",
+          writeFailure);
+    }
+  }
+
+  private static String getRunId(ActivityInfo info) {
+    return requireNonNull(info.getWorkflowRunId());
+  }
+
+  private static ByteString getToken(ActivityInfo info) {
+    return ByteString.copyFrom(info.getTaskToken());
   }
 }

@@ -12,6 +12,8 @@ import io.grpc.ForwardingClientCallListener;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
@@ -24,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stamps task completions and commits after them. It intercepts gRPC calls because the SDK has no
  * hook around a task's completion. Thread-safe.
- *
- * <p>A failed completion call decides nothing: even NOT_FOUND can answer the resend of a call that
- * succeeded. The outcome is then read from Temporal.
  */
 final class CompletionInterceptor implements ClientInterceptor {
   /** Temporal limits a workflow task's timeout to 2 minutes. */
@@ -44,6 +43,8 @@ final class CompletionInterceptor implements ClientInterceptor {
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
   private final PreparedActivities activities;
+
+  private final AcknowledgmentIndex acknowledgments = new AcknowledgmentIndex();
 
   /** Keyed by task token. */
   private final Cache<ByteString, PolledWorkflowTask> workflowTasks =
@@ -88,7 +89,7 @@ final class CompletionInterceptor implements ClientInterceptor {
           .asRuntimeException();
     }
     try {
-      return task.prepareCompletion(completion, outputs, streams);
+      return task.prepareCompletion(completion, acknowledgments);
     } catch (RuntimeException e) {
       // The SDK does not retry this status. It evicts the workflow, and the task times out.
       workflowTasks.invalidate(completion.getTaskToken());
@@ -110,9 +111,12 @@ final class CompletionInterceptor implements ClientInterceptor {
       var completed = (RespondWorkflowTaskCompletedResponse) response;
       PolledWorkflowTask task = workflowTasks.asMap().remove(completion.getTaskToken());
       registerWorkflowTask(completed.getWorkflowTask());
-      return task != null && task.deliverOutcome(completion.getNamespace(), completed, streams);
+      return task != null && task.deliverOutcome(completion, completed);
     } else if (request instanceof RespondActivityTaskCompletedRequest completion) {
       activities.onCompletionAccepted(completion);
+    } else if (request instanceof GetWorkflowExecutionHistoryRequest read) {
+      acknowledgments.addEvents(
+          read.getExecution(), ((GetWorkflowExecutionHistoryResponse) response).getHistory());
     }
     return false;
   }
@@ -122,14 +126,21 @@ final class CompletionInterceptor implements ClientInterceptor {
       activities.onCompletionFailed(completion.getTaskToken(), status.getCode());
     } else if (request instanceof RespondActivityTaskFailedRequest failure
         && (status.isOk() || status.getCode() == Status.Code.NOT_FOUND)) {
-      // The SDK fails a prepared attempt whose result is unserializable or too large.
-      activities.onReportingEnded(failure.getTaskToken());
+      activities.onFailureReported(failure.getTaskToken());
+    } else if (request instanceof RespondWorkflowTaskCompletedRequest completion
+        && !completion.getIntermediatePage()
+        && !status.isOk()) {
+      PolledWorkflowTask task = workflowTasks.getIfPresent(completion.getTaskToken());
+      if (task != null) {
+        task.onCompletionFailed(status.getCode());
+      }
     }
   }
 
   private void registerWorkflowTask(PollWorkflowTaskQueueResponse task) {
     if (!task.getTaskToken().isEmpty() && !task.hasQuery()) {
-      workflowTasks.put(task.getTaskToken(), new PolledWorkflowTask(task));
+      acknowledgments.addEvents(task.getWorkflowExecution(), task.getHistory());
+      workflowTasks.put(task.getTaskToken(), new PolledWorkflowTask(task, outputs, streams));
     }
   }
 
@@ -166,7 +177,15 @@ final class CompletionInterceptor implements ClientInterceptor {
     @SuppressWarnings("unchecked") // stampRequest returns a message of its argument's type.
     public void sendMessage(Q message) {
       request = message;
-      super.sendMessage((Q) stampRequest(message));
+      Q stamped = (Q) stampRequest(message);
+      try {
+        super.sendMessage(stamped);
+      } catch (RuntimeException e) {
+        // A blocking stub does not deliver the close of a call whose request throws.
+        request = null;
+        handleClose(message, Status.UNKNOWN);
+        throw e;
+      }
     }
   }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.ResolverOptions;
+import io.epochstream.resolver.temporal.TemporalResolverSource;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.client.WorkflowClient;
 import io.temporal.common.SimplePlugin;
@@ -50,17 +51,14 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   private EpochStreamPlugin(PluginBuilder builder) {
     super(NAME);
     var earlyResumption = builder.earlyResumption.get();
-    HistoryReader history = new HistoryReader(this::getService);
-    TemporalOutcomeSource outcomes = new TemporalOutcomeSource(history);
-    client = builder.clientBuilder.outcomeSource(outcomes).build();
+    client = builder.clientBuilder.build();
     resolverOptions = builder.resolverOptions;
     runResolver = builder.runResolver;
     streamNamer = builder.streamNamer;
     streams =
-        new WorkflowStreams(
-            client, history, outcomes, builder.streamNamer, builder.separateChildStreams);
+        new WorkflowStreams(client, this::getService, streamNamer, builder.separateChildStreams);
     OutputRegistry outputs = new OutputRegistry();
-    PreparedActivities activities = new PreparedActivities(streams);
+    PreparedActivities activities = new PreparedActivities();
     completions = new CompletionInterceptor(streams, outputs, activities);
     outputInterceptor =
         new OutputInterceptor(
@@ -77,7 +75,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     return builder(EpochStreamClient.builder().url(url));
   }
 
-  /** Starts a builder with custom client settings. The plugin sets the outcome source. */
+  /** Starts a builder with custom client settings, such as a token. */
   public static PluginBuilder builder(EpochStreamClient.Builder clientBuilder) {
     return new PluginBuilder(clientBuilder);
   }
@@ -88,21 +86,21 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
   }
 
   /**
-   * Returns the name of the stream that {@code execution} writes to, and creates that stream if
-   * necessary. Each execution of a workflow id has its own stream, which its later runs continue.
-   * The call blocks, needs write access to the stream, and does not need a worker.
+   * Returns the name of the stream that {@code execution} writes to. No other execution of its
+   * workflow id has that name. The call blocks, creates nothing, and needs write access but no
+   * worker. After a later reset or workflow retry, the stream ends with a link to its successor.
    *
-   * @param workflowClient supplies the namespace
+   * @param workflowClient supplies the connection to Temporal and the namespace
    * @param execution the result of starting the workflow. Without a run id, it selects the latest
    *     run
-   * @throws io.epochstream.client.FencedException if the workflow has ended and its stream is
-   *     deleted
+   * @throws io.epochstream.client.FencedException if the stream has ended and was deleted
    * @throws io.grpc.StatusRuntimeException with {@code NOT_FOUND} if Temporal has no such run
    */
   public String getStreamName(WorkflowClient workflowClient, WorkflowExecution execution) {
-    bindService(workflowClient);
     return streams.getStreamName(
-        new RunReference(workflowClient.getOptions().getNamespace(), execution));
+        workflowClient.getWorkflowServiceStubs(),
+        workflowClient.getOptions().getNamespace(),
+        execution);
   }
 
   /**
@@ -116,18 +114,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
             + " addGrpcClientInterceptor instead of setGrpcClientInterceptors");
   }
 
-  /** Stubs are bound at their first use, because the SDK keeps none whose connection failed. */
-  private synchronized void bindService(WorkflowClient workflowClient) {
-    if (service == null) {
-      service = workflowClient.getWorkflowServiceStubs();
-    }
-    checkState(
-        service == workflowClient.getWorkflowServiceStubs(),
-        "each WorkflowServiceStubs needs its own EpochStreamPlugin");
-  }
-
   private WorkflowServiceStubs getService() {
-    return requireNonNull(service, "the plugin is not registered on any WorkflowServiceStubs");
+    return requireNonNull(service, "the WorkerFactory has not been started");
   }
 
   @Override
@@ -154,7 +142,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     checkState(
         started.compareAndSet(false, true),
         "each WorkerFactory needs its own EpochStreamPlugin and WorkflowServiceStubs");
-    bindService(factory.getWorkflowClient());
+    // Not earlier: the SDK also passes stubs to a plugin whose connection then fails.
+    service = factory.getWorkflowClient().getWorkflowServiceStubs();
     boundaryInterceptor.moveToLastIndex(factory);
     if (runResolver) {
       String namespace = factory.getWorkflowClient().getOptions().getNamespace();
@@ -203,8 +192,8 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
     }
 
     /**
-     * Sets the injective function from a workflow id to the stream name of its first execution.
-     * Later executions add a suffix. The default is the identity.
+     * Sets the injective function from a workflow id to the name that its executions share. The
+     * default is the identity.
      */
     public PluginBuilder streamNamer(UnaryOperator<String> streamNamer) {
       this.streamNamer = requireNonNull(streamNamer, "streamNamer");
@@ -213,7 +202,7 @@ public final class EpochStreamPlugin extends SimplePlugin implements AutoCloseab
 
     /**
      * Gives each child workflow its own stream. It is off by default, so that one reader sees all
-     * output. Turn it on if children outlive their root. See journal/temporal-adapter.md.
+     * output. Turn it on if each child has its own readers. See journal/temporal-adapter.md.
      */
     public PluginBuilder separateChildStreams(boolean separateChildStreams) {
       this.separateChildStreams = separateChildStreams;

@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  */
 public final class InMemoryOutput extends WorkerInterceptorBase {
   private final ObjectMapper objectMapper;
-  private final WorkflowThreads threads = new WorkflowThreads();
+  private final WorkflowInternals internals = new WorkflowInternals();
   private final List<byte[]> committedRecords = new CopyOnWriteArrayList<>();
   private final List<byte[]> withdrawnRecords = new CopyOnWriteArrayList<>();
 
@@ -97,7 +97,7 @@ public final class InMemoryOutput extends WorkerInterceptorBase {
 
   private void addWorkflowRecord(Object record) {
     byte[] json = EpochStream.serializeRecord(objectMapper, record);
-    if (!WorkflowUnsafe.isReplaying() && !threads.isCurrentThreadDestroyed()) {
+    if (!WorkflowUnsafe.isReplaying() && !internals.isCurrentThreadDestroyed()) {
       committedRecords.add(json);
     }
   }

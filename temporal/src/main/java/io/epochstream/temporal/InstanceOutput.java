@@ -7,12 +7,14 @@ import org.jspecify.annotations.Nullable;
  * query's history can end in another worker's WorkflowTaskStarted event, and the SDK then executes
  * that task's code without reporting replay. So each part is selected by its event id.
  *
+ * @param run is kept reachable for the completion call
  * @param early what code wrote between two tasks. It belongs to the later one
  * @param regular what code wrote from a task's started event on
  * @param undetected the last acknowledgment that {@link EarlyResumption} did not report
  */
 record InstanceOutput(
     long instanceNumber,
+    WorkflowRun run,
     @Nullable WorkflowTaskOutput early,
     @Nullable WorkflowTaskOutput regular,
     @Nullable CancellationAcknowledgment undetected) {

@@ -8,7 +8,7 @@ import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 /** Gives each workflow instance and each activity attempt its writer. */
 final class OutputInterceptor extends WorkerInterceptorBase {
   private final EarlyResumption earlyResumption;
-  private final WorkflowThreads threads = new WorkflowThreads();
+  private final WorkflowInternals internals = new WorkflowInternals();
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;
   private final PreparedActivities activities;
@@ -34,7 +34,13 @@ final class OutputInterceptor extends WorkerInterceptorBase {
 
   @Override
   public WorkflowInboundCallsInterceptor interceptWorkflow(WorkflowInboundCallsInterceptor next) {
-    return new WorkflowInterceptor(next, earlyResumption, threads, outputs, this::serializeRecord);
+    return new WorkflowInterceptor(
+        next,
+        earlyResumption,
+        internals,
+        outputs,
+        this::serializeRecord,
+        streams.separatesChildStreams());
   }
 
   @Override

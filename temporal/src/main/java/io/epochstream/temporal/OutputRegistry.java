@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.MapMaker;
+import io.epochstream.resolver.temporal.format.HeaderValues;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.common.interceptors.Header;
@@ -37,6 +38,18 @@ final class OutputRegistry {
   /** The workflow instance that awaits a local activity holds the strong reference. */
   private final Map<String, LocalActivityRecords> localActivities =
       new MapMaker().weakValues().makeMap();
+
+  /** Workflow instances, their outputs and polled tasks hold the strong references. */
+  private final ConcurrentMap<String, WorkflowRun> runsById = new MapMaker().weakValues().makeMap();
+
+  /** Returns the object that all instances of the run share. */
+  WorkflowRun internRun(WorkflowRun run) {
+    return runsById.computeIfAbsent(run.scope().runId(), runId -> run);
+  }
+
+  @Nullable WorkflowRun findRun(String runId) {
+    return runsById.get(runId);
+  }
 
   long allocateInstanceNumber() {
     return instanceCount.incrementAndGet();

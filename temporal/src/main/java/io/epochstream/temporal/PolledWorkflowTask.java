@@ -1,11 +1,16 @@
 package io.epochstream.temporal;
 
 import com.google.protobuf.util.Timestamps;
-import io.epochstream.client.AttemptWriter;
+import io.epochstream.client.AttemptSpec;
+import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.format.TaskPosition;
+import io.grpc.Status;
 import io.temporal.api.command.v1.Command;
 import io.temporal.api.command.v1.RecordMarkerCommandAttributes;
+import io.temporal.api.command.v1.StartChildWorkflowExecutionCommandAttributesOrBuilder;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
@@ -23,21 +28,32 @@ import org.jspecify.annotations.Nullable;
 final class PolledWorkflowTask {
   private static final String MARKER_ACTIVITY_ID_KEY = "activityId";
 
+  private final OutputRegistry outputs;
+  private final WorkflowStreams streams;
   private final WorkflowExecution execution;
   private final long previousStartedEventId;
   private final long startedEventId;
   private final long startedAtMicros;
   private final boolean hasMessages;
   private final Set<Payloads> completedLocalActivityIds = new HashSet<>();
+
+  /** Null if a later plugin has removed the plugin's workflow interceptor. */
+  private @Nullable WorkflowRun run;
+
   private @Nullable WorkflowTaskOutput output;
-  private @Nullable AttemptWriter writer;
+  private @Nullable PreparedAttempt attempt;
   private boolean hasCommands;
   private boolean recordsMarkers;
   private boolean recordsFailure;
-  private boolean closesRun;
+  private @Nullable String endReason;
 
-  PolledWorkflowTask(PollWorkflowTaskQueueResponse task) {
+  PolledWorkflowTask(
+      PollWorkflowTaskQueueResponse task, OutputRegistry outputs, WorkflowStreams streams) {
+    this.outputs = outputs;
+    this.streams = streams;
     execution = task.getWorkflowExecution();
+    // The SDK may evict a cached instance between this task and its completion call.
+    run = outputs.findRun(execution.getRunId());
     previousStartedEventId = task.getPreviousStartedEventId();
     startedEventId = task.getStartedEventId();
     startedAtMicros = Timestamps.toMicros(task.getStartedTime());
@@ -46,34 +62,40 @@ final class PolledWorkflowTask {
 
   /** Prepares the task's output, if it has any, and returns the request to send. */
   synchronized RespondWorkflowTaskCompletedRequest prepareCompletion(
-      RespondWorkflowTaskCompletedRequest request,
-      OutputRegistry outputs,
-      WorkflowStreams streams) {
+      RespondWorkflowTaskCompletedRequest request, AcknowledgmentIndex acknowledgments) {
     request.getCommandsList().forEach(this::inspectCommand);
+    if (run == null) {
+      run = outputs.findRun(execution.getRunId());
+    }
     InstanceOutput registered = outputs.removeOutput(execution.getRunId());
     if (output == null && registered != null) {
-      checkNoUndetectedResumption(registered, getRun(request.getNamespace()), streams);
+      checkNoUndetectedResumption(registered, acknowledgments);
       output = registered.sealTask(previousStartedEventId, startedEventId);
     }
-    if (output == null) {
+    if (run == null) {
       return request;
     }
     RespondWorkflowTaskCompletedRequest.Builder completion = request.toBuilder();
-    addActivityHeaders(completion, output);
-    if (!request.getIntermediatePage()) {
-      prepareOutput(completion, output, streams);
+    for (Command.Builder command : completion.getCommandsBuilderList()) {
+      addHeaders(command, run.scope());
+    }
+    if (output != null && !request.getIntermediatePage()) {
+      prepareOutput(createTask(request, run), output);
+      if (attempt != null) {
+        completion.setIdentity(attempt.stampIdentity(completion.getIdentity()));
+      }
     }
     return completion.build();
   }
 
   /** Throws if workflow code ran before this task's started event, and its output was not kept. */
   private void checkNoUndetectedResumption(
-      InstanceOutput registered, RunReference run, WorkflowStreams streams) {
+      InstanceOutput registered, AcknowledgmentIndex acknowledgments) {
     var acknowledgment = registered.undetected();
     if (acknowledgment != null
         && acknowledgment.lastStartedEventId() == previousStartedEventId
-        && streams.isCancellationAcknowledgedAfter(
-            run, acknowledgment.childWorkflowId(), previousStartedEventId)) {
+        && acknowledgments.hasEventAfter(
+            execution.getRunId(), acknowledgment.childWorkflowId(), previousStartedEventId)) {
       throw new IllegalStateException(
           "EpochStreamPlugin cannot tell new writes from replayed ones after the cancellation of child "
               + acknowledgment.childWorkflowId()
@@ -86,54 +108,79 @@ final class PolledWorkflowTask {
    * Headers are added after the SDK has built the commands, so that no context propagator replaces
    * them and no external storage removes them from the history.
    */
-  private static void addActivityHeaders(
-      RespondWorkflowTaskCompletedRequest.Builder completion, WorkflowTaskOutput output) {
-    for (Command.Builder command : completion.getCommandsBuilderList()) {
-      if (command.hasScheduleActivityTaskCommandAttributes()) {
-        var activity = command.getScheduleActivityTaskCommandAttributesBuilder();
-        TaskPosition position = output.findScheduledActivity(activity.getActivityId());
-        if (position != null) {
-          activity.getHeaderBuilder().putFields(TaskPosition.HEADER_NAME, position.toPayload());
-        }
+  private void addHeaders(Command.Builder command, RunScope scope) {
+    if (command.hasScheduleActivityTaskCommandAttributes()) {
+      var activity = command.getScheduleActivityTaskCommandAttributesBuilder();
+      var scheduled =
+          output == null ? null : output.findScheduledActivity(activity.getActivityId());
+      activity
+          .getHeaderBuilder()
+          .putFields(
+              RunScope.HEADER_NAME,
+              scope.toActivityHeader(scheduled != null && scheduled.isDetached()));
+      if (scheduled != null) {
+        activity
+            .getHeaderBuilder()
+            .putFields(TaskPosition.HEADER_NAME, scheduled.position().toPayload());
       }
+    } else if (command.hasContinueAsNewWorkflowExecutionCommandAttributes()) {
+      command
+          .getContinueAsNewWorkflowExecutionCommandAttributesBuilder()
+          .getHeaderBuilder()
+          .putFields(RunScope.HEADER_NAME, scope.toContinueAsNewHeader());
+    } else if (command.hasStartChildWorkflowExecutionCommandAttributes()) {
+      var child = command.getStartChildWorkflowExecutionCommandAttributesBuilder();
+      child
+          .getHeaderBuilder()
+          .putFields(RunScope.HEADER_NAME, scope.toChildHeader(sharesStream(child)));
     }
   }
 
-  private void prepareOutput(
-      RespondWorkflowTaskCompletedRequest.Builder completion,
-      WorkflowTaskOutput output,
-      WorkflowStreams streams) {
-    if (writer == null) {
-      // When an exception outside the workflow method fails the run, the SDK drops all markers.
-      List<byte[]> records = output.getRecords(recordsMarkers, this::hasFailureMarker);
-      if (records.isEmpty()) {
-        return;
-      }
+  /** A child that can outlive its parent or repeat its steps has a stream of its own. */
+  private boolean sharesStream(StartChildWorkflowExecutionCommandAttributesOrBuilder child) {
+    ParentClosePolicy policy = child.getParentClosePolicy();
+    return !streams.separatesChildStreams()
+        && (policy == ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE
+            || policy == ParentClosePolicy.PARENT_CLOSE_POLICY_UNSPECIFIED)
+        && !child.hasRetryPolicy()
+        && child.getCronSchedule().isEmpty();
+  }
+
+  /** Has no effect for a resent completion. */
+  private void prepareOutput(WorkflowStreams.Task task, WorkflowTaskOutput output) {
+    if (attempt != null) {
+      return;
+    }
+    // When an exception outside the workflow method fails the run, the SDK drops all markers.
+    List<byte[]> records = output.getRecords(recordsMarkers, this::hasFailureMarker);
+    if (!records.isEmpty()) {
       // Attempt counters repeat under one started event id, so the start time orders attempts.
-      writer =
-          streams.openWorkflowTaskAttempt(
-              getRun(completion.getNamespace()),
+      AttemptSpec.Builder spec =
+          streams.createAttemptSpec(
+              task,
               output.getPosition(startedEventId),
               startedAtMicros,
               TimeUnit.MICROSECONDS.toMillis(startedAtMicros));
-      records.forEach(writer::append);
+      attempt = streams.prepareWorkflowTask(spec, records);
     }
-    writer.prepare();
-    completion.setIdentity(CompletionStamp.stampIdentity(completion.getIdentity(), writer.getId()));
   }
 
-  private RunReference getRun(String namespace) {
-    return new RunReference(namespace, execution);
+  private WorkflowStreams.Task createTask(
+      RespondWorkflowTaskCompletedRequest completion, WorkflowRun run) {
+    return new WorkflowStreams.Task(
+        completion.getNamespace(),
+        execution.getWorkflowId(),
+        completion.getTaskToken(),
+        run.scope());
   }
 
   private void inspectCommand(Command command) {
     hasCommands = true;
     switch (command.getCommandType()) {
       case COMMAND_TYPE_RECORD_MARKER -> inspectMarker(command.getRecordMarkerCommandAttributes());
-      case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION,
-          COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION,
-          COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION ->
-          closesRun = true;
+      case COMMAND_TYPE_COMPLETE_WORKFLOW_EXECUTION -> endReason = "completed";
+      case COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION -> endReason = "failed";
+      case COMMAND_TYPE_CANCEL_WORKFLOW_EXECUTION -> endReason = "canceled";
       default -> {}
     }
   }
@@ -155,6 +202,12 @@ final class PolledWorkflowTask {
             DefaultDataConverter.STANDARD_INSTANCE.toPayloads(activityId).orElseThrow());
   }
 
+  synchronized void onCompletionFailed(Status.Code code) {
+    if (attempt != null) {
+      attempt.resolveFailedCall(code);
+    }
+  }
+
   /**
    * Delivers the outcome, after Temporal accepted the completion.
    *
@@ -162,21 +215,22 @@ final class PolledWorkflowTask {
    *     that may be missing from the history
    */
   synchronized boolean deliverOutcome(
-      String namespace, RespondWorkflowTaskCompletedResponse response, WorkflowStreams streams) {
+      RespondWorkflowTaskCompletedRequest completion,
+      RespondWorkflowTaskCompletedResponse response) {
     boolean isDiscarded = response.getResetHistoryEventId() != 0;
     // That id is the previous task's, so it is also 0 if Temporal discards a run's first task.
     boolean mayBeDiscarded = previousStartedEventId == 0 && hasMessages && !hasCommands;
-    if (writer != null) {
+    if (attempt != null) {
       if (isDiscarded) {
-        streams.abortAttempt(writer.getId());
+        attempt.abort();
       } else if (mayBeDiscarded) {
-        streams.settleWorkflowTask(getRun(namespace), writer.getId());
+        attempt.resolveAcceptedCall();
       } else {
-        streams.commitAttempt(writer.getId());
+        attempt.commit();
       }
     }
-    if (closesRun) {
-      streams.closeIfChainEnded(getRun(namespace));
+    if (endReason != null && run != null) {
+      streams.closeStream(createTask(completion, run), run, endReason);
     }
     // Temporal returns a next task only after a task that it has recorded.
     return output != null && (isDiscarded || mayBeDiscarded) && !response.hasWorkflowTask();

@@ -1,26 +1,20 @@
 package io.epochstream.temporal;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
-import io.epochstream.protocol.AttemptId;
 import io.grpc.Status;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
-import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Tracks this worker's activity attempts from their {@code prepare} until they are reported.
- * Thread-safe.
+ * Finds the prepared attempt of an activity's completion call by its task token. Thread-safe.
  *
- * <p>No timeout removes an attempt, because Temporal can accept its token at any later time. A
- * completion without its stamp would lose the attempt's records.
+ * <p>No timeout removes an attempt, because Temporal can accept its token at any later time, and a
+ * completion without its stamp would lose the records.
  */
 final class PreparedActivities {
-  private static final Duration RECHECK_INTERVAL = Duration.ofHours(1);
+  /** Bounds the attempts whose completion the SDK gave up. Far exceeds a worker's slots. */
+  private static final int MAX_ATTEMPT_COUNT = 100_000;
 
   /**
    * Temporal answers OK to a result above its size limit, but records a failure. The limit is
@@ -28,89 +22,54 @@ final class PreparedActivities {
    */
   private static final int MAX_TRUSTED_RESULT_BYTES = 64 << 10;
 
-  /** After any other error, the request may still be on its way to Temporal. */
-  private static final Set<Status.Code> REFUSAL_CODES =
-      Set.of(Status.Code.NOT_FOUND, Status.Code.INVALID_ARGUMENT, Status.Code.RESOURCE_EXHAUSTED);
+  private final Map<ByteString, PreparedAttempt> attemptsByToken =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_ATTEMPT_COUNT)
+          .<ByteString, PreparedAttempt>build()
+          .asMap();
 
-  private final WorkflowStreams streams;
-  private final Map<ByteString, Activity> activitiesByToken = new ConcurrentHashMap<>();
-
-  private record Activity(
-      RunReference run,
-      AttemptId attempt,
-      AtomicInteger unansweredCallCount,
-      CompletableFuture<Void> removed) {}
-
-  PreparedActivities(WorkflowStreams streams) {
-    this.streams = streams;
-  }
-
-  /** {@code timeout} is the attempt's start-to-close timeout. */
-  void addActivity(ByteString taskToken, RunReference run, AttemptId attempt, Duration timeout) {
-    Activity activity = new Activity(run, attempt, new AtomicInteger(), new CompletableFuture<>());
-    activitiesByToken.put(taskToken, activity);
-    var unused = activity.removed().thenRun(() -> activitiesByToken.remove(taskToken, activity));
-    scheduleRemovalCheck(activity, timeout);
-  }
-
-  /** Removes an attempt whose completion the SDK has given up, once its activity has closed. */
-  private void scheduleRemovalCheck(Activity activity, Duration delay) {
-    var unused =
-        activity
-            .removed()
-            .copy()
-            .orTimeout(delay.toMillis(), TimeUnit.MILLISECONDS)
-            .exceptionally(
-                timeout -> {
-                  streams.runIfTaskClosed(
-                      activity.run(), activity.attempt(), () -> activity.removed().complete(null));
-                  scheduleRemovalCheck(activity, RECHECK_INTERVAL);
-                  return null;
-                });
+  void addAttempt(ByteString taskToken, PreparedAttempt attempt) {
+    attemptsByToken.put(taskToken, attempt);
   }
 
   RespondActivityTaskCompletedRequest stampCompletion(
       RespondActivityTaskCompletedRequest completion) {
-    Activity activity = activitiesByToken.get(completion.getTaskToken());
-    if (activity == null) {
-      return completion;
-    }
-    activity.unansweredCallCount().incrementAndGet();
-    return completion.toBuilder()
-        .setIdentity(CompletionStamp.stampIdentity(completion.getIdentity(), activity.attempt()))
-        .build();
+    PreparedAttempt attempt = attemptsByToken.get(completion.getTaskToken());
+    return attempt == null
+        ? completion
+        : completion.toBuilder()
+            .setIdentity(attempt.stampIdentity(completion.getIdentity()))
+            .build();
   }
 
   void onCompletionAccepted(RespondActivityTaskCompletedRequest completion) {
-    Activity activity = activitiesByToken.get(completion.getTaskToken());
-    if (activity == null) {
+    PreparedAttempt attempt = attemptsByToken.remove(completion.getTaskToken());
+    if (attempt == null) {
       return;
     }
-    activity.removed().complete(null);
     if (completion.getResult().getSerializedSize() <= MAX_TRUSTED_RESULT_BYTES) {
-      streams.commitAttempt(activity.attempt());
+      attempt.commit();
     } else {
-      streams.settleActivity(activity.run(), activity.attempt());
+      attempt.resolveAcceptedCall();
     }
   }
 
   void onCompletionFailed(ByteString taskToken, Status.Code code) {
-    Activity activity = activitiesByToken.get(taskToken);
-    if (activity != null && REFUSAL_CODES.contains(code)) {
-      activity.unansweredCallCount().decrementAndGet();
-    }
-    // The SDK never resends a completion that was answered with NOT_FOUND.
-    if (code == Status.Code.NOT_FOUND) {
-      onReportingEnded(taskToken);
+    PreparedAttempt attempt =
+        code == Status.Code.NOT_FOUND
+            ? attemptsByToken.remove(taskToken)
+            : attemptsByToken.get(taskToken);
+    if (attempt != null) {
+      attempt.resolveFailedCall(code);
     }
   }
 
-  /** Call it once the SDK sends no more completions for {@code taskToken}. */
-  void onReportingEnded(ByteString taskToken) {
-    Activity activity = activitiesByToken.get(taskToken);
-    if (activity != null && activity.unansweredCallCount().get() == 0) {
-      activity.removed().complete(null);
-      streams.settleActivity(activity.run(), activity.attempt());
+  /** The SDK fails a prepared attempt whose result is unserializable or too large. */
+  void onFailureReported(ByteString taskToken) {
+    PreparedAttempt attempt = attemptsByToken.get(taskToken);
+    if (attempt != null && !attempt.hasUnansweredCall()) {
+      attemptsByToken.remove(taskToken);
+      attempt.requestResolution(/* hasEndedReporting= */ true);
     }
   }
 }

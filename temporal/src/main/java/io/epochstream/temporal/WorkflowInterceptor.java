@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.activity.ActivityCancellationType;
 import io.temporal.common.interceptors.WorkflowInboundCallsInterceptor;
 import io.temporal.common.interceptors.WorkflowOutboundCallsInterceptor;
@@ -44,16 +46,14 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
   private static final WorkflowLocal<WorkflowInterceptor> CURRENT_INSTANCE = new WorkflowLocal<>();
 
   private final EarlyResumption earlyResumption;
-  private final WorkflowThreads threads;
+  private final WorkflowInternals internals;
   private final OutputRegistry outputs;
   private final Function<Object, byte[]> serializer;
+  private final boolean separateChildStreams;
   private final long instanceNumber;
 
   /** Activity numbers. Replay rebuilds this set. */
   private final RangeSet<Long> pendingActivities = TreeRangeSet.create();
-
-  /** The subset of {@link #pendingActivities} whose end the SDK will not report. */
-  private final RangeSet<Long> abandonedActivities = TreeRangeSet.create();
 
   /** The activities whose promise the SDK has not completed. */
   private final Map<String, Promise<ActivityOutcome>> outcomesByActivityId = new HashMap<>();
@@ -62,7 +62,12 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
   private @Nullable WorkflowTaskOutput earlyOutput;
   private InstanceOutput.@Nullable CancellationAcknowledgment undetectedAcknowledgment;
   private @Nullable WorkflowInfo info;
+  private @Nullable WorkflowRun run;
   private long activityCount;
+
+  /** The undetached activities of the cancellation type ABANDON that are pending or abandoned. */
+  private int abandonableCount;
+
   private boolean mayResumeEarly;
   private long callbackCount;
   private Callback currentCallback = new Callback(0, /* isActivityFailure= */ false);
@@ -80,14 +85,16 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
   WorkflowInterceptor(
       WorkflowInboundCallsInterceptor next,
       EarlyResumption earlyResumption,
-      WorkflowThreads threads,
+      WorkflowInternals internals,
       OutputRegistry outputs,
-      Function<Object, byte[]> serializer) {
+      Function<Object, byte[]> serializer,
+      boolean separateChildStreams) {
     super(next);
     this.earlyResumption = earlyResumption;
-    this.threads = threads;
+    this.internals = internals;
     this.outputs = outputs;
     this.serializer = serializer;
+    this.separateChildStreams = separateChildStreams;
     this.instanceNumber = outputs.allocateInstanceNumber();
   }
 
@@ -99,6 +106,9 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
   @Override
   public void init(WorkflowOutboundCallsInterceptor outboundCalls) {
     info = Workflow.getInfo();
+    run =
+        outputs.internRun(
+            WorkflowRun.fromInfo(info, internals.getStartHeader(), separateChildStreams));
     CURRENT_INSTANCE.set(this);
     // Displaces the output of a failed execution, even if this instance writes nothing.
     registerOutput();
@@ -126,7 +136,7 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
   private void writeRecord(Object record) {
     // Replay serializes too, so that an unserializable record throws deterministically.
     byte[] bytes = serializer.apply(record);
-    if (!threads.isCurrentThreadDestroyed()) {
+    if (!internals.isCurrentThreadDestroyed()) {
       updateTaskOutput(output -> output.addRecord(bytes));
     }
   }
@@ -159,7 +169,12 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
   private void registerOutput() {
     outputs.setOutput(
         requireNonNull(info).getRunId(),
-        new InstanceOutput(instanceNumber, earlyOutput, taskOutput, undetectedAcknowledgment));
+        new InstanceOutput(
+            instanceNumber,
+            requireNonNull(run),
+            earlyOutput,
+            taskOutput,
+            undetectedAcknowledgment));
   }
 
   private final class OutboundInterceptor extends WorkflowOutboundCallsInterceptorBase {
@@ -196,15 +211,22 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
     @Override
     public <R> ActivityOutput<R> executeActivity(ActivityInput<R> input) {
       long activityNumber = activityCount + 1;
-      TaskPosition position =
-          TaskPosition.createForActivity(activityNumber, pendingActivities, abandonedActivities);
+      // The SDK never reports an abandoned activity's end, so it would stay pending forever.
+      boolean isAbandonable =
+          input.getOptions().getCancellationType() == ActivityCancellationType.ABANDON;
+      var scheduled =
+          new WorkflowTaskOutput.ScheduledActivity(
+              TaskPosition.createForActivity(activityNumber, pendingActivities),
+              isAbandonable && abandonableCount >= RunScope.MAX_UNDETACHED_ACTIVITIES);
+      int countIncrement = isAbandonable && !scheduled.isDetached() ? 1 : 0;
       ActivityOutput<R> output = super.executeActivity(input);
       // The scheduling task's position excludes this activity, even if the task writes only later.
       updateTaskOutput(
-          schedulingTask -> schedulingTask.addScheduledActivity(output.getActivityId(), position));
+          schedulingTask -> schedulingTask.addScheduledActivity(output.getActivityId(), scheduled));
       activityCount = activityNumber;
       Range<Long> activity = Range.closedOpen(activityNumber, activityNumber + 1);
       pendingActivities.add(activity);
+      abandonableCount += countIncrement;
       Promise<ActivityOutcome> outcome = outcomesByActivityId.get(output.getActivityId());
       if (outcome == null) {
         // An inner interceptor has awaited the activity, or has not scheduled it.
@@ -212,24 +234,19 @@ final class WorkflowInterceptor extends SilentQueryInterceptor {
       }
       outcome.thenApply(
           value -> {
-            applyOutcome(activity, value);
+            updateTaskOutput(
+                receivingTask -> {
+                  if (value == ActivityOutcome.COMPLETED) {
+                    receivingTask.addPredecessor(activity);
+                  }
+                });
+            if (value != ActivityOutcome.ABANDONED || scheduled.isDetached()) {
+              pendingActivities.remove(activity);
+              abandonableCount -= countIncrement;
+            }
             return value;
           });
       return output;
-    }
-
-    private void applyOutcome(Range<Long> activity, ActivityOutcome outcome) {
-      updateTaskOutput(
-          receivingTask -> {
-            if (outcome == ActivityOutcome.COMPLETED) {
-              receivingTask.addPredecessor(activity);
-            }
-          });
-      if (outcome == ActivityOutcome.ABANDONED) {
-        abandonedActivities.add(activity);
-      } else {
-        pendingActivities.remove(activity);
-      }
     }
   }
 

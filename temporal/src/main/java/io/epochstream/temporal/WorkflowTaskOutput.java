@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.epochstream.resolver.temporal.format.TaskPosition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class WorkflowTaskOutput {
+  /** A detached activity writes as a producer of its own. */
+  record ScheduledActivity(TaskPosition position, boolean isDetached) {}
+
   private record Segment(
       RecordBuffer buffer, boolean isLocalActivity, @Nullable String unconfirmedActivityId) {}
 
@@ -32,7 +36,7 @@ final class WorkflowTaskOutput {
   private final ImmutableRangeSet<Long> pendingActivities;
 
   private final RangeSet<Long> completedActivities = TreeRangeSet.create();
-  private final Map<String, TaskPosition> positionsByActivityId = new HashMap<>();
+  private final Map<String, ScheduledActivity> activitiesById = new HashMap<>();
   private @Nullable RecordBuffer lastBuffer;
   private boolean sealed;
 
@@ -54,12 +58,12 @@ final class WorkflowTaskOutput {
     completedActivities.add(activity);
   }
 
-  synchronized void addScheduledActivity(String activityId, TaskPosition position) {
-    positionsByActivityId.put(activityId, position);
+  synchronized void addScheduledActivity(String activityId, ScheduledActivity activity) {
+    activitiesById.put(activityId, activity);
   }
 
-  synchronized @Nullable TaskPosition findScheduledActivity(String activityId) {
-    return positionsByActivityId.get(activityId);
+  synchronized @Nullable ScheduledActivity findScheduledActivity(String activityId) {
+    return activitiesById.get(activityId);
   }
 
   synchronized void addRecord(byte[] record) {
@@ -93,7 +97,7 @@ final class WorkflowTaskOutput {
   synchronized void addAll(WorkflowTaskOutput later) {
     segments.addAll(later.segments);
     completedActivities.addAll(later.completedActivities);
-    positionsByActivityId.putAll(later.positionsByActivityId);
+    activitiesById.putAll(later.activitiesById);
   }
 
   synchronized List<byte[]> getRecords(

@@ -8,6 +8,9 @@ import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.resolver.temporal.format.HeaderValues;
+import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.ActivityCancellationType;
@@ -24,9 +27,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,15 +100,7 @@ class AbandonedActivitiesTest extends TemporalTestBase {
 
     abandoned.await();
     assertThat(written.await(60, TimeUnit.SECONDS)).as("both writing tasks complete").isTrue();
-    var reader =
-        new PendingActivityReader(new HistoryReader(worker.getClient()::getWorkflowServiceStubs));
-    var run = new RunReference("default", workflow.getExecution());
-    var position = new TaskPosition(0, ImmutableRangeSet.of(Range.closedOpen(1L, 5000L)));
-    Callable<List<Long>> listPendingTasks =
-        () -> reader.removeClosedActivities(run, position).listConcurrentTasks();
-    poll().until(listPendingTasks, List.of(TaskPosition.getActivityTask(1))::equals);
     resumed.countDown();
-    poll().until(listPendingTasks, List::isEmpty);
     waitForCommit("pending");
     workflow.signal("runInSignal", "signal");
     assertThat(readStream()).containsExactly("workflow", "activity", "pending", "end:completed");
@@ -129,28 +124,30 @@ class AbandonedActivitiesTest extends TemporalTestBase {
         startWorkflow(
             () -> {
               abandonActivities(1, ActivityOptions.newBuilder());
-              for (int count = 0; count < 30; count++) {
+              for (int count = 0; count < RunScope.MAX_UNDETACHED_ACTIVITIES + 40; count++) {
                 runActivity("no output");
                 abandonActivities(1, ActivityOptions.newBuilder().setTaskQueue("without workers"));
               }
+              abandonActivities(1, ActivityOptions.newBuilder());
               runActivity("activity");
               Workflow.await(signaled::get);
             });
 
     waitForCommit("activity");
     resumed.countDown();
-    waitForCommit("pending");
+    // The second abandoned activity that writes is detached.
+    poll().until(() -> client.getAdmin().describeStream(workflowId).join().nextOffset() == 3);
     workflow.signal("runInSignal", "signal");
 
-    assertThat(readStream()).containsExactly("activity", "pending", "end:completed");
-    assertThat(
-            worker
-                .getClient()
-                .streamHistory(workflowId)
-                .filter(event -> event.hasActivityTaskScheduledEventAttributes())
-                .map(event -> event.getActivityTaskScheduledEventAttributes().getHeader())
-                .map(header -> header.getFieldsOrThrow(TaskPosition.HEADER_NAME).getData().size()))
-        .allMatch(byteCount -> byteCount < 128);
+    assertThat(readStream()).containsExactly("activity", "pending", "pending", "end:completed");
+    IntStream concurrentCounts =
+        worker
+            .getClient()
+            .streamHistory(workflowId)
+            .map(event -> event.getActivityTaskScheduledEventAttributes().getHeader())
+            .flatMap(header -> TaskPosition.fromHeader(header.getFieldsMap()).stream())
+            .mapToInt(position -> position.listConcurrentTasks().size());
+    assertThat(concurrentCounts.max()).hasValue(RunScope.MAX_UNDETACHED_ACTIVITIES);
   }
 
   /** Temporal terminates a workflow whose task completion exceeds 4 MiB. */
@@ -198,13 +195,11 @@ class AbandonedActivitiesTest extends TemporalTestBase {
     var position =
         new TaskPosition(
             TaskPosition.getActivityTask(1026),
-            pending.add(Range.closedOpen(1000L, 1026L)).build(),
-            ImmutableRangeSet.of(Range.closedOpen(300L, 333L)));
+            pending.add(Range.closedOpen(1000L, 1026L)).build());
 
     var payload = position.toPayload();
 
-    assertThat(HeaderValues.decodeValue(payload))
-        .hasValue("5:1026:" + "bb".repeat(128) + "BCqBa:300-333");
+    assertThat(HeaderValues.decodeValue(payload)).hasValue("5:1026:" + "bb".repeat(128) + "BCqBa:");
     assertThat(TaskPosition.fromHeader(Map.of(TaskPosition.HEADER_NAME, payload)))
         .hasValue(position);
   }

@@ -16,10 +16,11 @@ import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.activity.v1.ActivityOptions;
 import io.temporal.api.common.v1.WorkflowExecution;
-import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.UpdateActivityOptionsRequest;
 import io.temporal.client.WorkflowOptions;
 import io.temporal.client.WorkflowStub;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -47,7 +49,9 @@ class AttemptLimitsTest extends TemporalTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void attemptOutlastsItsOriginalTimeoutAfterAnExtension() {
+    enableResolver();
     worker.addScript(
         "activity",
         () -> {
@@ -70,7 +74,9 @@ class AttemptLimitsTest extends TemporalTestBase {
   /** The retry writes nothing and the stream stays open, so only the timeout can fence. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @ResourceLock(RESOLVER_LOCK)
   void attemptThatKeepsWritingIsFencedAfterItsTimeout(boolean isExtended) {
+    enableResolver();
     CompletableFuture<Throwable> refusal = new CompletableFuture<>();
     worker.addScript(
         "activity",
@@ -99,13 +105,14 @@ class AttemptLimitsTest extends TemporalTestBase {
   }
 
   @Test
-  void timeoutDuringAnOutageRefusesWritesAndWithdrawsTheAttemptAfterwards(@TempDir Path directory)
+  void attemptThatTimesOutDuringAnOutageIsWithdrawnAfterwards(@TempDir Path directory)
       throws Exception {
     try (var cluster = EmbeddedCluster.start(directory, 1);
         var reader = EpochStreamClient.builder().url(cluster.getUrls().get(0)).build()) {
       var clientBuilder =
           EpochStreamClient.builder().url(cluster.getUrls().get(0)).requestTimeout(REQUEST_TIMEOUT);
-      replaceWorker(EpochStreamPlugin.builder(clientBuilder).runResolver(false));
+      replaceWorker(
+          EpochStreamPlugin.builder(clientBuilder).resolverOptions(TestWorker.FAST_RESOLVER));
       cluster.waitUntilReady();
 
       var refusal =
@@ -118,10 +125,14 @@ class AttemptLimitsTest extends TemporalTestBase {
                 cluster.stopNode(0);
                 Uninterruptibles.sleepUninterruptibly(
                     ORIGINAL_TIMEOUT.plus(REQUEST_TIMEOUT).plusSeconds(2));
+                try {
+                  cluster.startNode(0);
+                } catch (IOException e) {
+                  throw new UncheckedIOException(e);
+                }
               });
 
       assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(FencedException.class);
-      cluster.startNode(0);
       OwnershipTestBase.poll()
           .until(
               () ->
@@ -132,20 +143,11 @@ class AttemptLimitsTest extends TemporalTestBase {
   }
 
   @Test
-  void timeoutAppliesWhileTemporalDoesNotAnswer() {
-    CountDownLatch written = new CountDownLatch(1);
-    replaceWorker(
-        createPluginBuilder(),
-        TestInterceptors.rewriteRequests(
-            DescribeWorkflowExecutionRequest.class,
-            request -> {
-              if (written.getCount() == 0) {
-                Uninterruptibles.awaitUninterruptibly(testEnded);
-              }
-              return request;
-            }));
+  @ResourceLock(RESOLVER_LOCK)
+  void timedOutAttemptIsFencedWhileItsRetryWritesNothing() {
+    enableResolver();
 
-    var refusal = startActivityThatKeepsWriting(written::countDown);
+    var refusal = startActivityThatKeepsWriting(() -> {});
 
     assertThat(refusal).succeedsWithin(Duration.ofMinutes(1)).isInstanceOf(FencedException.class);
   }

@@ -1,20 +1,13 @@
 package io.epochstream.temporal;
 
-import static io.epochstream.temporal.OwnershipTestBase.poll;
 import static io.epochstream.temporal.TestWorker.runActivity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstream.client.Outcome;
-import io.epochstream.client.StreamAdmin;
-import io.epochstream.protocol.AttemptInfo;
-import io.epochstream.protocol.ScanCursor;
-import io.epochstream.protocol.StreamInfo;
 import io.epochstream.testkit.cluster.TemporalDevServer;
-import io.epochstream.testsupport.KnownIssues;
 import io.grpc.Status;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.api.enums.v1.ParentClosePolicy;
-import io.temporal.api.workflowservice.v1.DeleteWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
@@ -25,15 +18,14 @@ import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.Workflow;
 import io.temporal.workflow.WorkflowLocal;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
-import org.junit.jupiter.api.parallel.ResourceLock;
 
-/** The cases in which a workflow or its readers wait for an operator or for a timeout. */
+/** A closed stream or a dead worker leaves no workflow or reader waiting. */
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
@@ -42,44 +34,33 @@ class BlockedWorkflowTest extends TemporalTestBase {
   private final CompletableFuture<String> writeResult = new CompletableFuture<>();
 
   @Test
-  void workflowWhoseStreamIsClosedContinuesOnceThatStreamIsDeleted() throws Exception {
+  void activityWhoseStreamIsClosedFailsWithoutARetry() {
+    AtomicInteger attemptCount = new AtomicInteger();
+    worker.addScript(
+        "retried",
+        () -> {
+          attemptCount.incrementAndGet();
+          EpochStream.write("after the close");
+        });
     WorkflowStub workflow =
         startWorkflow(
             () -> {
               EpochStream.write("before the close");
               Workflow.await(signaled::get);
-              tryWritingActivity();
-              var options =
-                  ActivityOptions.newBuilder()
-                      .setStartToCloseTimeout(Duration.ofMinutes(2))
-                      .build();
-              Workflow.newActivityStub(TestWorker.ScriptedActivity.class, options)
-                  .runScript("retried");
+              runActivity("retried");
             });
-    CountDownLatch deleted = new CountDownLatch(1);
-    worker.addScript(
-        "retried",
-        () -> {
-          awaitLatch(deleted);
-          EpochStream.write("after the delete");
-        });
     waitForCommit("before the close");
     client.getAdmin().closeStream(workflowId, 0, "closed").join();
     sendSignal(workflow);
-    String result = writeResult.get(1, TimeUnit.MINUTES);
 
-    KnownIssues.expectFailure(
-        "A workflow cannot write while its stream is closed",
-        () -> assertThat(result).isEqualTo("completed"));
-    assertThat(result).contains("STREAM_CLOSED");
-    client.getAdmin().deleteStream(workflowId, StreamAdmin.ANY_INCARNATION).join();
-    deleted.countDown();
-    workflow.getResult(Void.class);
-    assertThat(readStream()).containsExactly("after the delete", "end:completed");
+    assertThatThrownBy(() -> workflow.getResult(Void.class))
+        .hasStackTraceContaining("type='EpochStreamClosed', nonRetryable=true");
+    assertThat(attemptCount).hasValue(1);
+    assertThat(readStream()).containsExactly("before the close", "end:closed");
   }
 
   @Test
-  void canceledActivityOfADeadWorkerBlocksItsSuccessors() throws Exception {
+  void canceledActivityOfADeadWorkerBlocksNoSuccessor() throws Exception {
     CountDownLatch prepared = dropFirstActivityCompletion();
     WorkflowStub workflow =
         startWorkflow(
@@ -96,14 +77,11 @@ class BlockedWorkflowTest extends TemporalTestBase {
     sendSignal(workflow);
     String result = writeResult.get(90, TimeUnit.SECONDS);
 
-    KnownIssues.expectFailure(
-        "A dead worker's prepared attempt blocks others until its activity closes",
-        () -> assertThat(result).isEqualTo("completed"));
-    assertThat(result).contains("IN_DOUBT");
+    assertThat(result).isEqualTo("completed");
   }
 
   @Test
-  void abandonedChildOfADeadWorkerDelaysTheEndMarkerOfItsRoot() throws Exception {
+  void abandonedChildOfADeadWorkerDoesNotDelayTheEndMarkerOfItsRoot() throws Exception {
     CountDownLatch prepared = dropFirstActivityCompletion();
     worker.addScript("child", () -> runActivity("dead"));
     var options =
@@ -115,51 +93,13 @@ class BlockedWorkflowTest extends TemporalTestBase {
             () -> {
               var child = Workflow.newChildWorkflowStub(TestWorker.ScriptedWorkflow.class, options);
               Async.procedure(child::runScript, "child");
+              EpochStream.write("root");
               Workflow.await(signaled::get);
             });
     awaitLatch(prepared);
     sendSignal(workflow);
-    StreamInfo stream =
-        poll().until(() -> client.getAdmin().describeStream(workflowId).join(), StreamInfo::closed);
 
-    KnownIssues.expectFailure(
-        "A dead worker's prepared attempt blocks others until its activity closes",
-        () -> assertThat(stream.hasEnded()).isTrue());
-    client.getAdmin().abortAttempt(findPreparedAttempt().orElseThrow().id(), 0).join();
-    assertThat(readStream()).containsExactly("end:completed");
-  }
-
-  @Test
-  @ResourceLock(RESOLVER_LOCK)
-  void attemptWhoseHistoryIsDeletedNeedsAnOperator() throws Exception {
-    replaceWorker(createPluginBuilder(), TestInterceptors.dropActivityCompletionResponses());
-    worker.addScript("model", () -> EpochStream.write("record"));
-    WorkflowStub workflow = startWorkflow(() -> runActivity("model"));
-    workflow.getResult(Void.class);
-    poll().until(() -> client.getAdmin().describeStream(workflowId).join().closed());
-    AttemptInfo attempt = findPreparedAttempt().orElseThrow();
-    var history = new HistoryReader(worker.getClient()::getWorkflowServiceStubs);
-    var source = new TemporalOutcomeSource(history);
-    assertThat(source.getOutcome(attempt)).isEqualTo(Outcome.COMPLETED);
-
-    var request =
-        DeleteWorkflowExecutionRequest.newBuilder()
-            .setNamespace("default")
-            .setWorkflowExecution(workflow.getExecution())
-            .build();
-    history.callService(stub -> stub.deleteWorkflowExecution(request));
-    RunReference run = new RunReference("default", workflow.getExecution());
-    poll()
-        .atMost(Duration.ofSeconds(100))
-        .until(() -> HistoryReader.findRetained(() -> history.describeRun(run)).isEmpty());
-    Outcome outcome = source.getOutcome(attempt);
-
-    KnownIssues.expectFailure(
-        "An attempt whose history or stamp is gone stays undecided",
-        () -> assertThat(outcome).isEqualTo(Outcome.COMPLETED));
-    assertThat(outcome).isEqualTo(Outcome.UNKNOWN);
-    client.getAdmin().commitAttempt(attempt.id()).join();
-    assertThat(readStream()).containsExactly("record", "end:completed");
+    assertThat(readStream()).containsExactly("root", "end:completed");
   }
 
   /** Returns a latch that opens once the script {@code dead} has prepared its attempt. */
@@ -200,20 +140,5 @@ class BlockedWorkflowTest extends TemporalTestBase {
   private void sendSignal(WorkflowStub workflow) {
     worker.addScript("signal", () -> signaled.set(true));
     workflow.signal("runInSignal", "signal");
-  }
-
-  private Optional<AttemptInfo> findPreparedAttempt() {
-    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
-      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
-      Optional<AttemptInfo> found =
-          page.attempts().stream()
-              .filter(attempt -> attempt.prepared() && attempt.id().stream().equals(workflowId))
-              .findFirst();
-      if (found.isPresent()) {
-        return found;
-      }
-      cursor = page.next();
-    }
-    return Optional.empty();
   }
 }

@@ -5,10 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochstream.client.Outcome;
 import io.epochstream.protocol.AttemptInfo;
-import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.temporal.TemporalResolverSource;
+import io.epochstream.resolver.temporal.format.WorkflowStreamNames;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.client.WorkflowStub;
 import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
@@ -16,12 +19,14 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** The resolver's treatment of a child, whose attempts are in the stream of its root. */
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
+@Isolated
 class ChildResolverTest extends TemporalTestBase {
   private final String childId = workflowId + "/child";
 
@@ -33,7 +38,7 @@ class ChildResolverTest extends TemporalTestBase {
   @ResourceLock(RESOLVER_LOCK)
   void resolverCommitsAChildsAttemptUnderANamerWithTwoPrefixes() {
     replaceWorker(
-        createPluginBuilder().streamNamer(this::addPrefix),
+        createPluginBuilder().streamNamer(this::addPrefix).runResolver(false),
         TestInterceptors.dropActivityCompletionResponses());
     worker.addScript("activity", () -> EpochStream.write("answer"));
     worker.addScript(
@@ -61,26 +66,29 @@ class ChildResolverTest extends TemporalTestBase {
         .atMost(Duration.ofSeconds(45))
         .untilAsserted(
             () -> assertThat(client.getAdmin().describeStream(stream).join().nextOffset()).isOne());
-    assertThat(foreignOutcome).isEqualTo(Outcome.RUNNING);
+    assertThat(foreignOutcome).isEqualTo(Outcome.UNKNOWN);
   }
 
   @Test
   void resolverOwnsATruncatedNameUnderANamerWithTwoPrefixes() {
     String longId = "chat" + "x".repeat(2000);
     var source = createSource(id -> (id.startsWith("chat") ? "chats/" : "jobs/") + id);
-    String stream = CandidateSearch.formatName("chats/" + longId, "run", 0);
-    assertThat(source.mayOwnStream(stream, "temporal2//default/run/run/" + longId)).isTrue();
+    String stream =
+        StreamNames.pinGeneration(WorkflowStreamNames.toPlainName("chats/" + longId), "run");
+    assertThat(source.mayOwnStream(stream, "temporal3//default/shared/run/" + longId)).isTrue();
   }
 
   @Test
   void readerOfAChildsIdDoesNotChangeItsStreamName() {
     worker.addScript("child", () -> EpochStream.write("answer"));
-    startWorkflow(this::runChild).getResult(Void.class);
+    WorkflowStub workflow = startWorkflow(this::runChild);
+    workflow.getResult(Void.class);
 
-    assertThat(createSource(id -> id).createStreamIfEnded(childId)).isTrue();
+    createSource(id -> id).createStreamIfEnded(childId);
 
+    assertThat(readStream(childId)).containsExactly("end:completed");
     assertThat(worker.getStreamName(WorkflowExecution.newBuilder().setWorkflowId(childId).build()))
-        .isEqualTo(workflowId);
+        .isEqualTo(worker.getStreamName(workflow.getExecution()));
   }
 
   private void runChild() {
@@ -91,24 +99,10 @@ class ChildResolverTest extends TemporalTestBase {
   }
 
   private TemporalResolverSource createSource(UnaryOperator<String> namer) {
-    var source =
-        new TemporalResolverSource(
-            client, worker.getClient().getWorkflowServiceStubs(), "default", namer);
-    // Reads the namespace id, as the start of a resolver does.
-    source.getGroup();
-    return source;
+    return createResolverSource(worker, namer);
   }
 
   private Optional<AttemptInfo> findPreparedAttempt(String stream) {
-    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
-      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
-      for (AttemptInfo attempt : page.attempts()) {
-        if (attempt.prepared() && attempt.id().stream().equals(stream)) {
-          return Optional.of(attempt);
-        }
-      }
-      cursor = page.next();
-    }
-    return Optional.empty();
+    return listAttempts(stream).stream().filter(AttemptInfo::prepared).findFirst();
   }
 }

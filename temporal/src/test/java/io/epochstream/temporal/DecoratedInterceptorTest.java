@@ -1,6 +1,7 @@
 package io.epochstream.temporal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.LocalActivityOptions;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class DecoratedInterceptorTest extends TemporalTestBase {
-  /** The plugin cannot store its own interceptor in an array of a subtype. */
+  /** The plugin cannot store its own interceptor in an array of a subtype, and refuses to start. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failedLocalActivityCommitsNothing(boolean usesSubtypeArray) throws Exception {
@@ -55,6 +56,10 @@ class DecoratedInterceptorTest extends TemporalTestBase {
             .setRetryOptions(RetryOptions.newBuilder().setMaximumAttempts(1).build())
             .build();
 
+    if (usesSubtypeArray) {
+      assertThatThrownBy(worker::start).hasStackTraceContaining("needs a WorkerInterceptor[]");
+      return;
+    }
     startWorkflow(
         () -> {
           var stub = Workflow.newUntypedLocalActivityStub(options);

@@ -4,8 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.StreamReader;
+import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.ResolverOptions;
+import io.epochstream.resolver.temporal.TemporalResolverSource;
+import io.epochstream.resolver.temporal.format.WorkflowReference;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.client.WorkflowOptions;
@@ -17,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -55,12 +61,13 @@ class EndMarkerTest extends TemporalTestBase {
     waitForCommit("start");
     startStagingWorkflow(TestWorker.IDLE_RESOLVER, () -> {}).getResult(Void.class);
 
-    for (String reference : listReferences(workflowId, production.getExecution())) {
-      assertThat(getEndReason(stagingWorker, reference)).isEmpty();
+    List<StoredStream> streams = listStoredStreams(production.getExecution());
+    for (StoredStream stream : streams) {
+      assertThat(getEndReason(stagingWorker, stream)).isEmpty();
     }
     production.terminate("test");
-    for (String reference : listReferences(workflowId, production.getExecution())) {
-      assertThat(getEndReason(worker, reference)).contains("terminated");
+    for (StoredStream stream : streams) {
+      assertThat(getEndReason(worker, stream)).contains("terminated");
     }
   }
 
@@ -83,16 +90,14 @@ class EndMarkerTest extends TemporalTestBase {
     worker.addScript("second run", () -> {});
     WorkflowStub first = startWorkflow(EndMarkerTest::writeAndWait);
     waitForCommit("start");
-    List<String> references = listReferences(workflowId, first.getExecution());
+    String name = worker.getStreamName(first.getExecution());
     resetToFirstTask(first);
     WorkflowStub latest = worker.getClient().newUntypedWorkflowStub(workflowId);
     latest.signal("runInSignal", "continue");
     latest.getResult(Void.class);
     submitWorkflow(options -> options);
 
-    for (String reference : references) {
-      assertThat(getEndReason(worker, reference)).contains("completed");
-    }
+    assertThat(readStream(name)).containsExactly("start", "end:completed");
   }
 
   @Test
@@ -114,7 +119,8 @@ class EndMarkerTest extends TemporalTestBase {
     stagingWorker.addScript("main", () -> Workflow.continueAsNew("second run"));
     stagingWorker.addScript("second run", EndMarkerTest::writeAndWait);
     String firstRunId = submitStagingWorkflow().getExecution().getRunId();
-    try (StreamReader reader = client.openReader(stagingPrefix + workflowId + "~" + firstRunId)) {
+    try (StreamReader reader =
+        client.openReader(StreamNames.pinGeneration(stagingPrefix + workflowId, firstRunId))) {
       readUntil(reader, "start");
       stagingWorker.getClient().newUntypedWorkflowStub(workflowId).terminate("test");
       assertThat(readUntil(reader, "end:terminated")).hasSize(1);
@@ -133,7 +139,8 @@ class EndMarkerTest extends TemporalTestBase {
             client, stagingWorker.getClient().getWorkflowServiceStubs(), "default", id -> id);
 
     assertThat(source.listEndedWorkflows(0, "").workflows())
-        .noneMatch(workflow -> workflow.streams().contains(workflowId));
+        .noneMatch(
+            workflow -> workflow.streams().stream().anyMatch(name -> name.startsWith(workflowId)));
   }
 
   @Test
@@ -152,17 +159,18 @@ class EndMarkerTest extends TemporalTestBase {
     try (StreamReader reader = client.openReader(stagingPrefix + workflowId)) {
       readUntil(reader, "start");
     }
-    StoredReference stored =
-        StoredReference.fromText(
-                client.getAdmin().describeStream(stagingPrefix + workflowId).join().reference())
-            .orElseThrow();
     // Temporal deletes a workflow only after a delay, so the test names one that it never had.
-    RunReference absentRun = new RunReference("default", "deleted", stored.run().runId());
-    String reference =
-        new StoredReference(absentRun, stored.namespaceId(), stored.firstRunId()).toText();
+    String absentId = workflowId + "/deleted";
+    String runId = UUID.randomUUID().toString();
+    var stream =
+        new StoredStream(
+            StreamNames.pinGeneration(absentId, runId),
+            new WorkflowReference(getNamespaceId(stagingWorker), "default", false, runId, absentId)
+                .toText(),
+            "");
 
-    assertThat(getEndReason(stagingWorker, reference)).contains("unknown");
-    assertThat(getEndReason(worker, reference)).isEmpty();
+    assertThat(getEndReason(stagingWorker, stream)).contains("unknown");
+    assertThat(getEndReason(worker, stream)).isEmpty();
   }
 
   private static void writeAndWait() {
@@ -197,15 +205,27 @@ class EndMarkerTest extends TemporalTestBase {
     return workflow;
   }
 
-  /** Returns the reference of {@code stream}, and the one that release 0.1.0 would have stored. */
-  private List<String> listReferences(String stream, WorkflowExecution run) {
-    return List.of(
-        client.getAdmin().describeStream(stream).join().reference(),
-        "temporal1/default/" + run.getRunId() + "/" + workflowId);
+  private record StoredStream(String name, String reference, String prefix) {}
+
+  /** Returns the stream of {@code run}, and stores another one as release 0.1.0 would have. */
+  private List<StoredStream> listStoredStreams(WorkflowExecution run) {
+    var stream = client.getAdmin().describeStream(workflowId).join();
+    var released =
+        new StoredStream(
+            "released/" + workflowId,
+            "temporal1/default/" + run.getRunId() + "/" + workflowId,
+            "released/");
+    client
+        .openAttempt(
+            AttemptSpec.builder(released.name(), new Epoch(1, 3, 1), System.currentTimeMillis())
+                .reference(released.reference())
+                .build())
+        .flush();
+    return List.of(new StoredStream(stream.name(), stream.reference(), ""), released);
   }
 
-  private Optional<String> getEndReason(TestWorker caller, String reference) {
-    HistoryReader history = new HistoryReader(caller.getClient()::getWorkflowServiceStubs);
-    return new TemporalOutcomeSource(history).getEndReason(workflowId, reference);
+  private Optional<String> getEndReason(TestWorker caller, StoredStream stream) {
+    return createResolverSource(caller, id -> stream.prefix() + id)
+        .getEndReason(stream.name(), stream.reference());
   }
 }

@@ -2,6 +2,7 @@ package io.epochstream.temporal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.resolver.temporal.format.HeaderValues;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.Payload;
 import io.temporal.client.WorkflowClientOptions;

@@ -5,16 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.client.Outcome;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
-import io.epochstream.protocol.ScanCursor;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 
@@ -54,43 +49,32 @@ class LongHistoryTest extends TemporalTestBase {
     }
     waitForCommit("steps");
     AttemptInfo attempt = findAttemptWithRecords();
-    AtomicInteger requestCount = new AtomicInteger();
-    var source =
-        new TemporalOutcomeSource(
-            new HistoryReader(
-                () -> {
-                  requestCount.incrementAndGet();
-                  return worker.getClient().getWorkflowServiceStubs();
-                }));
+    var source = createResolverSource(worker, id -> id);
     assertThat(source.getOutcome(attempt)).isEqualTo(Outcome.RUNNING);
-    requestCount.set(0);
+    long requestCount = source.getRequestCount();
 
     assertThat(source.getOutcome(attempt)).isEqualTo(Outcome.RUNNING);
     resumed.countDown();
 
     // The client interrupts a query after 30 s, so one that always restarts may never finish.
-    assertThat(requestCount).hasValueLessThanOrEqualTo(2);
+    assertThat(source.getRequestCount() - requestCount).isLessThanOrEqualTo(2);
 
     waitForCommit("later steps");
     assertThat(source.getOutcome(attempt)).isEqualTo(Outcome.COMPLETED);
-    requestCount.set(0);
-    var otherId = new AttemptId(workflowId, attempt.id().producer(), attempt.id().epoch(), "other");
+    requestCount = source.getRequestCount();
+    var otherId =
+        new AttemptId(
+            attempt.id().stream(), attempt.id().producer(), attempt.id().epoch(), "other");
     assertThat(source.getOutcome(attempt)).isEqualTo(Outcome.COMPLETED);
     assertThat(source.getOutcome(new AttemptInfo(otherId, true, attempt.reference(), 1, 1, 0)))
         .isEqualTo(Outcome.FAILED);
-    assertThat(requestCount).hasValue(2);
+    assertThat(source.getRequestCount() - requestCount).isLessThanOrEqualTo(2);
     workflow.terminate("the test has finished");
   }
 
   private AttemptInfo findAttemptWithRecords() {
-    List<AttemptInfo> attempts = new ArrayList<>();
-    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
-      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
-      attempts.addAll(page.attempts());
-      cursor = page.next();
-    }
-    return attempts.stream()
-        .filter(attempt -> attempt.id().stream().equals(workflowId) && attempt.recordCount() > 0)
+    return listAttempts(workflowId).stream()
+        .filter(attempt -> attempt.recordCount() > 0)
         .findFirst()
         .orElseThrow();
   }

@@ -8,6 +8,8 @@ import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.temporal.format.WorkflowReference;
 import io.temporal.client.WorkflowStub;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,11 +46,11 @@ class MassTerminationBenchmark extends TemporalTestBase {
 
   @Test
   void readersEndWithin30Seconds() throws InterruptedException {
-    HistoryReader history = new HistoryReader(worker.getClient()::getWorkflowServiceStubs);
+    String namespaceId = getNamespaceId(worker);
     List<WorkflowStub> workflows =
         IntStream.range(0, WORKFLOW_COUNT)
             .parallel()
-            .mapToObj(index -> startTailedWorkflow(workflowId + "/" + index, history))
+            .mapToObj(index -> startTailedWorkflow(workflowId + "/" + index, namespaceId))
             .toList();
     for (int i = 0; i < 4; i++) {
       startResolver();
@@ -110,14 +112,16 @@ class MassTerminationBenchmark extends TemporalTestBase {
     workflow.terminate("benchmark");
   }
 
-  private WorkflowStub startTailedWorkflow(String id, HistoryReader history) {
+  private WorkflowStub startTailedWorkflow(String id, String namespaceId) {
     WorkflowStub workflow = submitWorkflow(options -> options.setWorkflowId(id));
-    RunReference run = new RunReference("default", workflow.getExecution());
-    String reference =
-        new StoredReference(run, history.getNamespaceId("default"), run.runId()).toText();
+    String runId = workflow.getExecution().getRunId();
+    String reference = new WorkflowReference(namespaceId, "default", false, runId, id).toText();
     AttemptWriter writer =
         client.openAttempt(
-            AttemptSpec.builder(id, new Epoch(1, 1, 1), System.currentTimeMillis())
+            AttemptSpec.builder(
+                    StreamNames.pinGeneration(id, runId),
+                    new Epoch(0, 1, 1),
+                    System.currentTimeMillis())
                 .reference(reference)
                 .build());
     writer.append("\"record\"");

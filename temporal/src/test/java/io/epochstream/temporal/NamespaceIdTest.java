@@ -2,9 +2,10 @@ package io.epochstream.temporal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
-import io.temporal.client.WorkflowStub;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -13,12 +14,9 @@ import org.junit.jupiter.api.condition.EnabledIf;
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class NamespaceIdTest extends TemporalTestBase {
-  /** Creating a namespace again takes longer. */
-  private static final long RECREATION_MS = 1100;
-
   @Test
-  void runOfARecreatedNamespaceStoresItsNewId() throws InterruptedException {
-    AtomicReference<String> namespaceId = new AtomicReference<>("deleted");
+  void taskOfARecreatedNamespaceGetsItsNewId() {
+    AtomicReference<String> namespaceId = new AtomicReference<>();
     replaceWorker(
         createPluginBuilder().runResolver(false),
         TestInterceptors.rewriteResponses(
@@ -28,15 +26,16 @@ class NamespaceIdTest extends TemporalTestBase {
               rewritten.getNamespaceInfoBuilder().setId(namespaceId.get());
               return rewritten.build();
             }));
-    startWorkflow(() -> EpochStream.write("record")).getResult(Void.class);
-    namespaceId.set("recreated");
-    Thread.sleep(RECREATION_MS);
+    var service = worker.getClient().getWorkflowServiceStubs();
+    var lookups = new TemporalLookups();
 
-    WorkflowStub workflow = submitWorkflow(options -> options);
-    workflow.getResult(Void.class);
+    for (int index = 0; index < 2; index++) {
+      namespaceId.set(UUID.randomUUID().toString());
+      // Field 1, with 36 bytes.
+      ByteString token =
+          ByteString.fromHex("0a24").concat(ByteString.copyFromUtf8(namespaceId.get()));
 
-    String stream = worker.getStreamName(workflow.getExecution());
-    assertThat(client.getAdmin().describeStream(stream).join().reference())
-        .startsWith("temporal2/recreated/");
+      assertThat(lookups.getNamespaceId(service, "default", token)).isEqualTo(namespaceId.get());
+    }
   }
 }

@@ -17,6 +17,7 @@ import io.epochstream.resolver.ResolverOptions;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ResetReapplyExcludeType;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionResponse;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.client.WorkflowStub;
@@ -43,9 +44,6 @@ abstract class OwnershipTestBase extends TemporalTestBase {
     ACTIVITY,
     CHILD
   }
-
-  /** Exceeds the cluster's clock skew margin, for which a deleted name stays fenced. */
-  static final long FENCE_DURATION_MS = 2100;
 
   final UnaryOperator<String> streamNamer = id -> "ownership/" + workflowId + "/" + id;
   final String baseName = streamNamer.apply(workflowId);
@@ -248,7 +246,14 @@ abstract class OwnershipTestBase extends TemporalTestBase {
   }
 
   private DescribeWorkflowExecutionResponse describeRun(WorkflowExecution run) {
-    return new HistoryReader(worker.getClient()::getWorkflowServiceStubs)
-        .describeRun(new RunReference("default", run));
+    return worker
+        .getClient()
+        .getWorkflowServiceStubs()
+        .blockingStub()
+        .describeWorkflowExecution(
+            DescribeWorkflowExecutionRequest.newBuilder()
+                .setNamespace("default")
+                .setExecution(run)
+                .build());
   }
 }

@@ -4,6 +4,7 @@ import static io.epochstream.temporal.OwnershipTestBase.poll;
 import static io.epochstream.temporal.TestInterceptors.rewriteRequests;
 import static io.epochstream.temporal.TestWorker.getActivityAttempt;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.EpochStreamClient;
@@ -130,6 +131,8 @@ class PreparedFailuresTest extends TemporalTestBase {
             RespondWorkflowTaskCompletedRequest.class,
             request -> {
               if (completionCount.incrementAndGet() > FAILURE_COUNT) {
+                // The resolver withdraws the earlier attempts while this task is pending.
+                await().atMost(Duration.ofSeconds(8)).until(() -> getUndecidedAttemptCount() <= 1);
                 finalUndecidedCount.set(getUndecidedAttemptCount());
                 return request;
               }

@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Applies random signals, updates, queries, evictions, worker restarts and resets to a workflow,
- * and compares its stream with the records that the histories of its runs imply.
+ * and compares its stream with the records that the history of its last run implies.
  */
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -85,7 +85,7 @@ class RandomOperationsTest extends TemporalTestBase {
 
     List<String> actual = readStream();
     List<String> expected = new ArrayList<>();
-    runs.forEach(run -> expected.addAll(listExpectedRecords(run)));
+    expected.addAll(listExpectedRecords(Iterables.getLast(runs)));
     expected.addAll(List.of("finished", "end:completed"));
     // Parallel activities have no order with the workflow tasks.
     assertThat(actual)
@@ -184,12 +184,6 @@ class RandomOperationsTest extends TemporalTestBase {
               events.get(
                   (int) event.getActivityTaskCompletedEventAttributes().getScheduledEventId() - 1);
           records.add(decodeInput(scheduled.getActivityTaskScheduledEventAttributes().getInput()));
-        }
-        case EVENT_TYPE_WORKFLOW_TASK_FAILED -> {
-          // The events before a run's reset belong to its base run.
-          if (event.getWorkflowTaskFailedEventAttributes().getNewRunId().equals(run.getRunId())) {
-            records.clear();
-          }
         }
         default -> {}
       }

@@ -63,7 +63,9 @@ class ReplacedGrpcInterceptorTest extends TemporalTestBase {
       factory.start();
       var workflow = submitWorkflow(options -> options);
       workflow.getResult(Void.class);
-      return readStream(worker.getStreamName(workflow.getExecution()));
+      return wrapsInterceptors
+          ? readStream(worker.getStreamName(workflow.getExecution()))
+          : List.of();
     } finally {
       factory.shutdownNow();
       factory.awaitTermination(30, TimeUnit.SECONDS);

@@ -44,7 +44,9 @@ class RunChainTest extends TemporalTestBase {
   }
 
   @Test
-  void workflowRetryAppendsAndOnlyTheLastFailureCloses() {
+  @ResourceLock(RESOLVER_LOCK)
+  void workflowRetryReplacesTheFailedRunAndOnlyTheLastFailureCloses() {
+    enableResolver();
     startWorkflow(
         options ->
             options.setRetryOptions(
@@ -53,7 +55,7 @@ class RunChainTest extends TemporalTestBase {
           EpochStream.write("run " + Workflow.getInfo().getAttempt());
           throw ApplicationFailure.newFailure("injected failure", "Test");
         });
-    assertThat(readStream()).containsExactly("run 1", "run 2", "end:failed");
+    assertThat(readStream()).containsExactly("run 2", "end:failed");
   }
 
   @Test
@@ -75,7 +77,7 @@ class RunChainTest extends TemporalTestBase {
     waitForUnfinishedRecord();
     resetToFirstTask(workflow);
     resumed.countDown();
-    assertThat(readStream()).containsExactly("run 1", "run 2", "end:completed");
+    assertThat(readStream()).containsExactly("run 2", "end:completed");
   }
 
   @Test

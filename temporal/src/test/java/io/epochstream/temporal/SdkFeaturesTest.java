@@ -14,7 +14,7 @@ import io.grpc.Status;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.activity.LocalActivityOptions;
 import io.temporal.api.common.v1.Payload;
-import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.client.WorkflowClientOptions;
 import io.temporal.client.WorkflowStub;
@@ -92,13 +92,22 @@ class SdkFeaturesTest extends TemporalTestBase {
   }
 
   @Test
-  void failedHistoryReadIsRetried() {
+  void failedNamespaceLookupIsRetried() {
     checkActivitiesWrite(
         WorkflowClientOptions.newBuilder(),
         rewriteRequests(
-            GetWorkflowExecutionHistoryRequest.class,
+            DescribeNamespaceRequest.class,
             request -> {
-              if (!request.getWaitNewEvent() && callCount.incrementAndGet() <= 2) {
+              boolean isWriterCall =
+                  StackWalker.getInstance()
+                      .walk(
+                          frames ->
+                              frames.anyMatch(
+                                  frame ->
+                                      frame
+                                          .getClassName()
+                                          .equals(TemporalLookups.class.getName())));
+              if (isWriterCall && callCount.incrementAndGet() <= 2) {
                 throw Status.UNAVAILABLE.asRuntimeException();
               }
               return request;

@@ -11,6 +11,7 @@ import io.epochstream.client.FencedException;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.enums.v1.ParentClosePolicy;
@@ -26,6 +27,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -50,12 +52,13 @@ class StreamNamingTest extends TemporalTestBase {
     WorkflowStub second = submitWorkflow(options -> options);
     second.getResult(Void.class);
 
-    assertThat(getStreamName(first)).isEqualTo(workflowId);
-    assertThat(getStreamName(second))
-        .isEqualTo(workflowId + "~" + second.getExecution().getRunId());
+    assertThat(getStreamName(first)).isEqualTo(pinName(first.getExecution()));
+    assertThat(getStreamName(second)).isEqualTo(pinName(second.getExecution()));
     assertThat(worker.getStreamName(second.getExecution().toBuilder().clearRunId().build()))
         .isEqualTo(getStreamName(second));
-    assertThat(readStream()).containsExactly("first", "first", "first", "end:completed");
+    assertThat(readStream(getStreamName(first)))
+        .containsExactly("first", "first", "first", "end:completed");
+    assertThat(readStream()).isEqualTo(readStream(getStreamName(second)));
     assertThat(readStream(getStreamName(second)))
         .containsExactly("second", "second", "second", "end:completed");
   }
@@ -75,7 +78,7 @@ class StreamNamingTest extends TemporalTestBase {
     try (StreamReader reader = client.openReader(getStreamName(second))) {
       assertThat(readUntil(reader, "second")).containsExactly("second");
 
-      deleteStream(workflowId);
+      deleteStream(getStreamName(first));
       replaceWorker(createPluginBuilder());
       worker.addScript("main", script);
       worker.addScript("signal", () -> EpochStream.write("signal"));
@@ -86,7 +89,7 @@ class StreamNamingTest extends TemporalTestBase {
     }
   }
 
-  /** A process reads the namespace's id between its first lookup and its claim. */
+  /** A process reads the namespace's id during its lookup. */
   @Test
   void lookupThatStallsDuringADeleteAgreesWithALaterLookup() {
     WorkflowStub second = submitSecondExecution();
@@ -117,36 +120,11 @@ class StreamNamingTest extends TemporalTestBase {
     }
   }
 
-  /** Two processes have died after claiming different names. */
-  @Test
-  void concurrentLookupsAgreeOnOneOfTwoUnconfirmedClaims() {
-    WorkflowStub workflow = submitWorkflow(options -> options);
-    String runId = workflow.getExecution().getRunId();
-    String reference =
-        String.join("/", "temporal2-claim", "id", "default", runId, runId, workflowId);
-    for (String name : List.of(workflowId, workflowId + "~" + runId)) {
-      client
-          .openAttempt(
-              AttemptSpec.builder(name, new Epoch(0, 0, 1), System.currentTimeMillis())
-                  .reference(reference)
-                  .build())
-          .flush();
-    }
-
-    assertThat(startConcurrentLookups(workflow))
-        .map(CompletableFuture::join)
-        .containsOnly(workflowId);
-    assertThat(client.getAdmin().describeStream(workflowId + "~" + runId).join().reference())
-        .startsWith("temporal2-revoked/");
-  }
-
   @Test
   void workerAndReaderAgreeAfterAllStreamsOfARunningWorkflowIdAreDeleted() {
     WorkflowStub second = submitSecondExecution();
     second.update("writeInUpdate", Void.class, true);
-    String deletedName = workflowId + "~" + second.getExecution().getRunId();
-    deleteStream(deletedName);
-    deleteStream(workflowId);
+    client.getAdmin().deleteGenerations(workflowId).join();
 
     try (TestWorker reader =
         new TestWorker(servers.getTemporalTarget(), createPluginBuilder().build(), workflowId)) {
@@ -168,19 +146,21 @@ class StreamNamingTest extends TemporalTestBase {
     WorkflowExecution third = resetToFirstTask(workflow);
     String thirdName = worker.getStreamName(third);
 
-    deleteStream(workflowId);
+    deleteStream(getStreamName(workflow));
     deleteStream(secondName);
 
     assertThat(worker.getStreamName(third)).isEqualTo(thirdName);
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void concurrentLookupsAgreeAndASilentWorkflowEndsItsReaders() {
+    enableResolver();
     worker.addScript("main", () -> {});
     WorkflowStub workflow = submitWorkflow(options -> options);
     assertThat(startConcurrentLookups(workflow))
         .map(CompletableFuture::join)
-        .containsOnly(workflowId);
+        .containsOnly(pinName(workflow.getExecution()));
 
     worker.start();
 
@@ -198,7 +178,7 @@ class StreamNamingTest extends TemporalTestBase {
     WorkflowStub second =
         submitWorkflow(options -> options.setWorkflowTaskTimeout(Duration.ofSeconds(3)));
 
-    assertThat(getStreamName(second)).isEqualTo(workflowId);
+    assertThat(getStreamName(second)).isEqualTo(pinName(second.getExecution()));
     assertThat(readStream()).containsExactly("second", "end:completed");
     assertThatThrownBy(() -> getStreamName(first)).isInstanceOf(FencedException.class);
   }
@@ -215,7 +195,7 @@ class StreamNamingTest extends TemporalTestBase {
     WorkflowExecution third = resetToFirstTask(workflow);
 
     assertThat(readStream(worker.getStreamName(third))).containsExactly("third", "end:completed");
-    assertThat(getStreamName(workflow)).isEqualTo(workflowId);
+    assertThat(getStreamName(workflow)).isEqualTo(pinName(workflow.getExecution()));
     assertThat(worker.getStreamName(second)).isEqualTo(secondName);
   }
 
@@ -250,7 +230,9 @@ class StreamNamingTest extends TemporalTestBase {
   }
 
   @Test
+  @ResourceLock(RESOLVER_LOCK)
   void runningWorkflowContinuesAStreamWithAVersion1Reference() {
+    enableResolver();
     worker.addScript("main", () -> EpochStream.write("after the upgrade"));
     WorkflowStub workflow = submitWorkflow(options -> options);
     AttemptWriter writer =
@@ -302,6 +284,10 @@ class StreamNamingTest extends TemporalTestBase {
                     () -> getStreamName(workflow), task -> new Thread(task).start()))
         .limit(8)
         .toList();
+  }
+
+  private String pinName(WorkflowExecution run) {
+    return StreamNames.pinGeneration(workflowId, run.getRunId());
   }
 
   private void deleteStream(String name) {

@@ -4,12 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.ByteString;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamReader;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
+import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.temporal.TemporalResolverSource;
 import io.grpc.ClientInterceptor;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -43,7 +48,8 @@ abstract class TemporalTestBase {
   @AutoClose TestWorker worker;
 
   /**
-   * The default worker's resolver is idle, so that it cannot hide a missing commit, abort or close.
+   * The default worker's resolver only answers requests, so that it cannot hide a missing commit,
+   * abort or close.
    */
   @BeforeEach
   void connectClients(TestServers servers) {
@@ -114,7 +120,9 @@ abstract class TemporalTestBase {
         .build();
   }
 
-  /** Returns the committed records, then {@code end:} and the end marker's reason. */
+  /**
+   * Returns the committed records of the last fork, then {@code end:} and the end marker's reason.
+   */
   List<String> readStream() {
     return readStream(workflowId);
   }
@@ -122,7 +130,13 @@ abstract class TemporalTestBase {
   List<String> readStream(String stream) {
     List<String> items = new ArrayList<>();
     try (StreamReader reader = client.openReader(stream)) {
-      reader.forEachRemaining(event -> items.addAll(describeEvent(event)));
+      reader.forEachRemaining(
+          event -> {
+            if (event instanceof TailEvent.Superseded) {
+              items.clear();
+            }
+            items.addAll(describeEvent(event));
+          });
     }
     return items;
   }
@@ -160,6 +174,32 @@ abstract class TemporalTestBase {
     return batch.toList().stream()
         .map(record -> new String(record, UTF_8).replace("\"", ""))
         .toList();
+  }
+
+  static String getNamespaceId(TestWorker caller) {
+    return new TemporalLookups()
+        .getNamespaceId(caller.getClient().getWorkflowServiceStubs(), "default", ByteString.EMPTY);
+  }
+
+  /** Returns a source that has read its namespace's id, as the start of a resolver does. */
+  TemporalResolverSource createResolverSource(TestWorker caller, UnaryOperator<String> namer) {
+    var service = caller.getClient().getWorkflowServiceStubs();
+    var source = new TemporalResolverSource(client, service, "default", namer);
+    source.getGroup();
+    return source;
+  }
+
+  /** Lists the undecided attempts of all generations of {@code name}. */
+  List<AttemptInfo> listAttempts(String name) {
+    List<AttemptInfo> attempts = new ArrayList<>();
+    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
+      page.attempts().stream()
+          .filter(attempt -> StreamNames.getPlainName(attempt.id().stream()).equals(name))
+          .forEach(attempts::add);
+      cursor = page.next();
+    }
+    return attempts;
   }
 
   static void awaitLatch(CountDownLatch latch) {

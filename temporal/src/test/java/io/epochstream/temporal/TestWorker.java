@@ -105,14 +105,22 @@ public final class TestWorker implements AutoCloseable {
       String taskQueue,
       WorkflowClientOptions clientOptions,
       ClientInterceptor... interceptors) {
+    this(
+        WorkflowServiceStubsOptions.newBuilder()
+            .setTarget(temporalTarget)
+            .setGrpcClientInterceptors(List.of(interceptors)),
+        plugin,
+        taskQueue,
+        clientOptions);
+  }
+
+  TestWorker(
+      WorkflowServiceStubsOptions.Builder serviceOptions,
+      EpochStreamPlugin plugin,
+      String taskQueue,
+      WorkflowClientOptions clientOptions) {
     this.plugin = plugin;
-    var service =
-        WorkflowServiceStubs.newServiceStubs(
-            WorkflowServiceStubsOptions.newBuilder()
-                .setTarget(temporalTarget)
-                .setGrpcClientInterceptors(List.of(interceptors))
-                .setPlugins(plugin)
-                .build());
+    var service = WorkflowServiceStubs.newServiceStubs(serviceOptions.setPlugins(plugin).build());
     factory = WorkerFactory.newInstance(WorkflowClient.newInstance(service, clientOptions));
     Worker worker =
         factory.newWorker(

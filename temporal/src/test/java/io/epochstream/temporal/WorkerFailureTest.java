@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.temporal.FaultyWorker.Fault;
 import io.epochstream.temporal.FaultyWorker.TaskKind;
 import io.epochstream.testkit.cluster.TemporalDevServer;
@@ -105,14 +105,6 @@ class WorkerFailureTest extends TemporalTestBase {
   }
 
   private boolean hasPreparedAttempt() {
-    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
-      var page = client.getAdmin().listAttempts(Duration.ZERO, cursor).join();
-      if (page.attempts().stream()
-          .anyMatch(attempt -> attempt.prepared() && attempt.id().stream().equals(workflowId))) {
-        return true;
-      }
-      cursor = page.next();
-    }
-    return false;
+    return listAttempts(workflowId).stream().anyMatch(AttemptInfo::prepared);
   }
 }

@@ -19,6 +19,7 @@ import io.temporal.client.WorkflowOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
+import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -114,7 +115,7 @@ final class ChatHandler implements HttpHandler {
           temporal.newUntypedWorkflowStub(workflowId).describe().getExecution();
       return plugin.getStreamName(temporal, execution);
     } catch (WorkflowNotFoundException e) {
-      // The page connects before its first question. A first execution's stream has the id's name.
+      // The page connects before its first question. The id selects the execution once it writes.
       return workflowId;
     }
   }
@@ -122,7 +123,9 @@ final class ChatHandler implements HttpHandler {
   private void proxyEvents(HttpExchange exchange, String stream)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(clusterUrl.resolve("/v1/events?view=provisional&stream=" + stream))
+        HttpRequest.newBuilder(
+                clusterUrl.resolve(
+                    "/v1/events?view=provisional&stream=" + URLEncoder.encode(stream, UTF_8)))
             .header("Accept", "text/event-stream");
     Optional.ofNullable(exchange.getRequestHeaders().getFirst("Last-Event-ID"))
         .ifPresent(id -> request.header("Last-Event-ID", id));

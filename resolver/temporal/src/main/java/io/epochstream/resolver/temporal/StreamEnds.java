@@ -68,6 +68,10 @@ final class StreamEnds {
    * @param namespaceId that of the stream's reference
    */
   Optional<String> findEndReason(String stream, Run knownRun, String namespaceId) {
+    // A reference of release 0.1.0 has no namespace id, so only its run identifies the cluster.
+    if (namespaceId.isEmpty() && histories.findOrigin(knownRun).isEmpty()) {
+      return Optional.empty();
+    }
     WorkflowExecutionInfo last = findLastRun(stream, knownRun).orElse(null);
     if (last == null) {
       return Optional.of(REASON_UNKNOWN).filter(reason -> temporal.isOnlyCopyOf(namespaceId));

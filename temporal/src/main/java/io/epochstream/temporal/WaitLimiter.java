@@ -1,10 +1,14 @@
 package io.epochstream.temporal;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Throwables;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
@@ -26,15 +30,20 @@ final class WaitLimiter {
   private volatile long outageEndNanos = System.nanoTime();
 
   /**
-   * Returns once {@code request} has completed, normally or exceptionally.
+   * Returns the result of {@code request}, which is canceled if this method throws.
    *
    * @throws IllegalStateException if {@link #MAX_OUTAGE_WAITS} other threads wait during an outage
    */
-  void awaitCompletion(CompletableFuture<?> request) {
+  <T> T awaitResult(Future<T> request) {
     long startNanos = System.nanoTime();
     boolean hasPermit = false;
     try {
-      while (!completesWithinInterval(request)) {
+      while (true) {
+        try {
+          return request.get(CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException e) {
+          // The checks below decide whether to keep waiting.
+        }
         long nowNanos = System.nanoTime();
         if (nowNanos - startNanos > OUTAGE_THRESHOLD.toNanos()) {
           // Lasts until the successors of timed-out requests have reached the threshold.
@@ -49,19 +58,17 @@ final class WaitLimiter {
           }
         }
       }
+    } catch (ExecutionException e) {
+      Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+      throw new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted while waiting for the cluster");
     } finally {
+      request.cancel(/* mayInterruptIfRunning= */ true);
       if (hasPermit) {
         permits.release();
       }
     }
-  }
-
-  private static boolean completesWithinInterval(CompletableFuture<?> request) {
-    try {
-      Uninterruptibles.getUninterruptibly(request, CHECK_INTERVAL);
-    } catch (ExecutionException | TimeoutException e) {
-      // The caller reads the request's result.
-    }
-    return request.isDone();
   }
 }
