@@ -32,8 +32,6 @@ export interface AttemptOptions {
   startedAtMs: number;
   /** Default: `workflow`. */
   producer?: string;
-  /** @internal Follows the random part of the writer id. */
-  writerSuffix?: string;
   /** The lower tasks of this run that were pending when this task was scheduled. */
   concurrentTasks?: readonly number[];
   /** The attempt is withdrawn if it is unprepared this long after it opens. Default: one hour. */
@@ -87,7 +85,7 @@ export class AttemptWriter<T = unknown> {
       this.#options.getOutcome = options.getOutcome.bind(options);
     }
     // Browsers have crypto.randomUUID only in secure contexts.
-    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-") + (options.writerSuffix ?? "");
+    const writer = crypto.getRandomValues(new Uint32Array(4)).join("-");
     this.id = { stream, producer, epoch: this.#options.epoch, writer };
   }
 
@@ -222,8 +220,7 @@ export class AttemptWriter<T = unknown> {
   }
 
   async #sendOpen(): Promise<PreparedAttempt[]> {
-    const fields = { ...this.#options, writerSuffix: undefined };
-    return (await this.#sendOperation<{ prepared: PreparedAttempt[] }>("open", fields)).prepared;
+    return (await this.#sendOperation<{ prepared: PreparedAttempt[] }>("open", this.#options)).prepared;
   }
 
   /** Resends the `open` for more attempts, as long as its list is full and changes. */

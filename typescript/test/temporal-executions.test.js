@@ -311,6 +311,20 @@ test.concurrent.for(["running", "ended"])(
   },
 );
 
+test.concurrent(
+  "a workflow without output ends after its first run's history is deleted",
+  async (context) => {
+    const { expect, startRun, getHandle, followExecution, deleteHistory, signalWorkflow } =
+      await createExecutionFixture(context);
+    const run = await startRun([["continueAsNew", [WAIT]]]);
+    const reader = await followExecution(run);
+    await expect.poll(async () => (await getHandle().describe()).runId).not.toBe(run.runId);
+    await deleteHistory(run);
+    await signalWorkflow();
+    await reader.expectTranscript("end:completed");
+  },
+);
+
 test.concurrent("a stream that was created in advance ends without a write", async (context) => {
   const { expect, baseName, startRun, expectTranscript } = await createExecutionFixture(context);
   const headers = { "Content-Type": "application/json", "Stream-TTL": "86400" };

@@ -83,6 +83,41 @@ test.concurrent(
   },
 );
 
+test.concurrent("a killed worker's canceled activity does not block its successor", async (context) => {
+  const { expect, testId, startWorkflow, startFaultyWorker } = await createFixture(context);
+  const worker = startFaultyWorker("kill before completion");
+  const options = { taskQueue: testId, cancellationType: "TRY_CANCEL", startToCloseTimeout: "1h" };
+  const { handle, reader } = await startWorkflow([
+    ["cancelOnSignal", [["activity", "faulty", options]]],
+    ["activity", "successor", { retry: { maximumAttempts: 1 } }],
+  ]);
+  expect(await worker.exited).toBe("SIGKILL");
+  await handle.signal("resume");
+  await reader.expectTranscript("successor", "end:completed");
+});
+
+test.concurrent(
+  "a prepared attempt whose history is deleted ends its stream with outcome-lost",
+  async (context) => {
+    const { expect, server, testId, startWorkflow, startFaultyWorker, deleteHistory } = await createFixture(
+      context,
+      "unresolved",
+    );
+    const worker = startFaultyWorker("kill before completion");
+    const { handle, reader } = await startWorkflow(["first", ["activity", "faulty", { taskQueue: testId }]]);
+    expect(await worker.exited).toBe("SIGKILL");
+    await deleteHistory(handle);
+    // The prefix keeps this resolver from the other tests' streams.
+    const resolver = server.startResolver({
+      urls,
+      streamPrefix: STREAM_PREFIX + testId,
+      namespace: "unresolved",
+    });
+    context.onTestFinished(resolver.stop);
+    await reader.expectTranscript("first", "end:outcome-lost");
+  },
+);
+
 test.concurrent("a paused worker adds nothing when it resumes", async (context) => {
   const fixture = await createFixture(context);
   const { worker, handle, reader } = await startOnFaultyWorker(fixture, "pause before completion", [

@@ -104,6 +104,14 @@ export async function createFixture(context, namespace = "default") {
       });
       return { workflowId, runId: reply.runId };
     },
+    async deleteHistory({ workflowId, runId, firstExecutionRunId }) {
+      const workflowExecution = { workflowId, runId: runId ?? firstExecutionRunId };
+      await temporalClient.workflowService.deleteWorkflowExecution({ namespace, workflowExecution });
+      const handle = temporalClient.workflow.getHandle(workflowId, workflowExecution.runId);
+      await context.expect
+        .poll(() => handle.describe().catch(({ name }) => name))
+        .toBe("WorkflowNotFoundError");
+    },
     /** Returns a promise that its `release` method or the end of the test resolves. */
     createLatch() {
       let release;

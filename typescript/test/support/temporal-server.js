@@ -18,6 +18,9 @@ export async function startTemporalServer(program) {
     `--port=${port}`,
     "--namespace=unresolved",
     "--log-level=never",
+    // The deletion of a history waits for these acknowledgements, by default for up to 30 s.
+    '--dynamic-config-value=history.transferProcessorUpdateAckInterval="1s"',
+    '--dynamic-config-value=history.visibilityProcessorUpdateAckInterval="1s"',
     "--dynamic-config-value=frontend.enableServerVersionCheck=false",
   ];
   const server = startProcess(program, ["server", "start-dev", ...options], ["ignore", "pipe", "inherit"]);
