@@ -25,12 +25,16 @@ The workflow interceptor computes the stream generation and passes it in headers
 
 `test/temporal-latency.js`, from an activity's return to a committed reader, with three nodes and Temporal's development server on 32 shared CPUs.
 
-| Workload | Release 0.3.0: p50, p99 | Calls | Now: p50, p99 | Calls |
+Each cell is the range of three alternating runs, at a load average of 50 to 90, so only the last row and the calls differ beyond the noise.
+
+| Workload | Release 0.3.0: p50; p99 in ms | Calls | Now: p50; p99 in ms | Calls |
 | --- | --- | --- | --- | --- |
-| 40 executions of one activity | 42 ms, 97 ms | 202 | 13 ms, 26 ms | 40 |
-| 40 executions of 25 activities | 19 ms, 57 ms | 1,161 | 13 ms, 31 ms | 40 |
-| A fan-out of 500 | 18 ms, 62 ms | 477 | 12 ms, 26 ms | 1 |
-| 20 executions, beside a local activity of 7 s | 5,828 ms, 6,537 ms | 675 | 11 ms, 16 ms | 20 |
+| 40 executions of one activity | 25 to 118; 64 to 463 | 202 to 207 | 15 to 43; 27 to 111 | 40 |
+| 40 executions of 25 activities | 23 to 47; 62 to 277 | 1,171 to 1,220 | 21 to 42; 87 to 154 | 40 |
+| A fan-out of 500 | 43 to 53; 165 to 272 | 385 to 465 | 25 to 39; 86 to 157 | 1 |
+| 20 executions, beside a local activity of 7 s | 5,440 to 5,895; 6,256 to 6,436 | 639 to 670 | 15 to 20; 22 to 38 | 20 |
+
+One run at a load average of 20 gave 11 to 13 ms at p50 and 16 to 31 ms at p99 in all four rows.
 
 The plugin now has 1,071 lines, of which 872 are code. The aim of 600 was missed: the position header with its old versions takes 110, and the
 in-memory output, the usage errors and the naming rules 200.

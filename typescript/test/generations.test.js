@@ -85,7 +85,7 @@ test("a read of several forked streams resumes from each of its events", async (
 });
 
 test("a malformed lastEventId is refused", async () => {
-  await expect(collectEvents("stream", { lastEventId: "2abc~1.0|%" })).rejects.toThrow(
+  await expect(collectEvents("stream", { lastEventId: "[{" })).rejects.toThrow(
     "is not an event's id",
   );
 });
