@@ -85,9 +85,7 @@ test("a read of several forked streams resumes from each of its events", async (
 });
 
 test("a malformed lastEventId is refused", async () => {
-  await expect(collectEvents("stream", { lastEventId: "[{" })).rejects.toThrow(
-    "is not an event's id",
-  );
+  await expect(collectEvents("stream", { lastEventId: "[{" })).rejects.toThrow("is not an event's id");
 });
 
 test("a page of a superseded generation names its successor", async () => {
