@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from datetime import timedelta
 
 from temporalio import activity, workflow
@@ -72,7 +73,16 @@ async def write_until_canceled(_argument: None) -> None:
         await asyncio.sleep(0.05)
 
 
+@activity.defn
+def write_threaded_until_canceled(_argument: None) -> None:
+    while True:
+        write("record")
+        activity.heartbeat()
+        time.sleep(0.001)
+
+
 ACTIVITIES = [
+    write_threaded_until_canceled,
     write_async,
     write_threaded,
     write_while_blocking_loop,
@@ -105,7 +115,7 @@ class StepWorkflow:
             name,
             argument,
             start_to_close_timeout=TIMEOUT,
-            heartbeat_timeout=timedelta(seconds=2) if name == "write_until_canceled" else None,
+            heartbeat_timeout=timedelta(seconds=2) if name.endswith("until_canceled") else None,
             cancellation_type=workflow.ActivityCancellationType.WAIT_CANCELLATION_COMPLETED,
             retry_policy=RetryPolicy(timedelta(milliseconds=10), maximum_attempts=2),
         )

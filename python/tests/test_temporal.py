@@ -120,13 +120,14 @@ async def test_local_activity_cannot_write(system):
     assert "local activity write_async cannot write" in str(error.cause or error)
 
 
-async def test_cancellation_withdraws_live_records(system):
-    handle = await system.start_steps(["write_until_canceled", None])
+@pytest.mark.parametrize("name", ["write_until_canceled", "write_threaded_until_canceled"])
+async def test_cancellation_withdraws_live_records(system, name):
+    handle = await system.start_steps([name, None])
     stream = await get_stream_name(system.temporal_client, handle)
     reader = system.client.read_events(stream, view="provisional")
-    assert (await read_until(reader, events.Provisional))[-1].records == ["record"]
+    assert (await read_until(reader, events.Provisional))[-1].records[0] == "record"
     await handle.cancel()
-    withdrawal, end = [event async for event in reader]
+    withdrawal, end = [e async for e in reader if not isinstance(e, events.Provisional)]
     assert isinstance(withdrawal, events.Withdraw)
     assert end.reason == "canceled"
 

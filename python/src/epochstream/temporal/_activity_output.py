@@ -4,6 +4,7 @@ import asyncio
 import threading
 from collections.abc import Awaitable, Callable, Generator, Mapping
 from concurrent.futures import Future
+from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
 from typing import Any, Generic, Protocol, TypeVar
 
@@ -105,7 +106,7 @@ class ActivityOutput(Generic[AttemptType]):
                 f"the standalone activity {name} has no stream; call it from a workflow"
             )
         encoded_record = encode_record(record)
-        with self._lock:
+        with _defer_thread_cancellation(), self._lock:
             if self._has_returned:
                 raise RuntimeError(f"write after the activity {name} returned")
             if self.attempt is None:
@@ -163,6 +164,11 @@ def convert_activity_error(error: BaseException) -> BaseException:
 
 def _create_usage_error(message: str) -> ApplicationError:
     return ApplicationError(message, type="EpochStreamUnsupportedWrite", non_retryable=True)
+
+
+def _defer_thread_cancellation() -> AbstractContextManager[None]:
+    """The SDK cancels a threaded activity with an exception at any point of its thread."""
+    return activity.shield_thread_cancel_exception() if activity.in_activity() else nullcontext()
 
 
 def _is_in_event_loop() -> bool:
