@@ -26,6 +26,9 @@ would have stopped. Holding every such replica would block an ordinary lagging v
 **What the simulation found.** A replaced replica without any log record was never deleted, so the controller was rebuilt in every round. And a leader whose followers
 had just been erased still reported itself, so the command returned too early. A leader now counts only beside a majority that is in Raft.
 
+About 1 seed in 100 of a later sweep never finished: two voters had lost their stores, and their truncated logs started after the third one's end. Recovery retried
+forever, and the survey saw no failure. It now compares each lost store's checkpoint with the latest log that has a state.
+
 **What porting the old tests found.** A store without its log was overwritten, although the offline salvage had read it. It now goes into quarantine.
 A state can be ahead of its own log, so equal log ends do not prove equal sources.
 

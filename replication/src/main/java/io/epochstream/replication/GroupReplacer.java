@@ -45,6 +45,11 @@ public final class GroupReplacer {
     return LogSummary.create(log.getLastPosition(), log.getQuorum());
   }
 
+  /** Returns the index of the latest checkpoint, below which the log may be truncated. */
+  public long getMarkerIndex(int groupId) {
+    return getReplica(groupId).getLog().getMarkerIndex();
+  }
+
   /** Returns false while the replica is still reading its memberships. */
   public boolean isStarted(int groupId) {
     return getReplica(groupId).isStarted();

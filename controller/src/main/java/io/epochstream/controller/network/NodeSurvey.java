@@ -69,6 +69,7 @@ public record NodeSurvey(
    *
    * @param diverged whether it has stopped because it and its group have different histories
    * @param appliedIndex can exceed the log, which an old disk or a crash has shortened
+   * @param markerIndex the replica can install no state below this index
    * @param retained whether a rebuild has replaced it, and only an operator may delete it
    */
   public record Replica(
@@ -78,6 +79,7 @@ public record NodeSurvey(
       boolean retained,
       boolean hasState,
       long appliedIndex,
+      long markerIndex,
       LogLoss.Cause loss,
       List<Integer> awaitedNodeIds,
       LogSummary log) {}

@@ -204,7 +204,16 @@ final class ClusterSurvey {
             .anyMatch(
                 replica ->
                     replica.condition() == NodeSurvey.Condition.BLOCKED
+                        || hasLostOnlyState(replica, latest)
                         || !nodes.keySet().containsAll(replica.awaitedNodeIds()));
+  }
+
+  /**
+   * Returns whether {@code replica} has lost a state that no other replica can reach from its own
+   * log, of which {@code latest} is the latest. Recovery would then retry forever.
+   */
+  private static boolean hasLostOnlyState(NodeSurvey.Replica replica, LogSummary latest) {
+    return !replica.hasState() && replica.markerIndex() > latest.last().index();
   }
 
   private Stream<NodeSurvey.Replica> streamReplicas(int groupId) {

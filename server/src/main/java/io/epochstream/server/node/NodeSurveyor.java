@@ -127,6 +127,7 @@ final class NodeSurveyor {
         rebuilds.isRetained(groupId),
         replacer.hasState(groupId),
         status.appliedIndex(),
+        replacer.getMarkerIndex(groupId),
         lostLog.getLoss(groupId).cause(),
         status.awaitedNodeIds(),
         replacer.summarizeLog(groupId));

@@ -95,18 +95,28 @@ final class LedgerWorkload {
                       .forEach(record -> records.add(new String(record, UTF_8))));
       if (records.size() == page.stream().nextOffset()) {
         reader.close();
-        requireNonNull(ledgers.get(name))
-            .headMap((long) records.size())
-            .forEach(
-                (offset, value) ->
-                    checkState(
-                        records.get(offset.intValue()).equals(value),
-                        "violation: %s has another record at offset %s",
-                        name,
-                        offset));
-        return new Contents(records, StreamInfo.REASON_DATA_LOST.equals(page.stream().endReason()));
+        Contents contents =
+            new Contents(records, StreamInfo.REASON_DATA_LOST.equals(page.stream().endReason()));
+        checkOffsets(name, contents);
+        return contents;
       }
     }
+  }
+
+  /** A lossy rebuild can apply the uncommitted records of a deposed leader. */
+  private void checkOffsets(String name, Contents contents) {
+    NavigableMap<Long, String> ledger = requireNonNull(ledgers.get(name));
+    ledger
+        .headMap((long) contents.records().size())
+        .forEach(
+            (offset, value) -> {
+              String stored = contents.records().get(offset.intValue());
+              checkState(
+                  stored.equals(value) || (contents.marked() && !ledger.containsValue(stored)),
+                  "violation: %s has another record at offset %s",
+                  name,
+                  offset);
+            });
   }
 
   private void createStream() {
