@@ -70,12 +70,13 @@ class AttemptHandleTest {
   }
 
   @Test
-  void textMustContinueThePreviousAppend() {
+  void textMustBeWholeCharacters() {
     callWithHandle(attempt.open());
-    callWithHandle(
-        new Command.Append(attempt.id(), 0, RecordBatch.of(List.of(new byte[] {(byte) 0xE9}))));
+    callWithHandle(attempt.append(0, "a"));
 
-    assertRefused(attempt.append(1, "a"), ErrorCode.INVALID_REQUEST);
+    assertRefused(
+        new Command.Append(attempt.id(), 1, RecordBatch.of(List.of(new byte[] {(byte) 0xE9}))),
+        ErrorCode.INVALID_REQUEST);
   }
 
   @Test
