@@ -54,6 +54,9 @@ The store discards its writes, so row loads and the `I` row's cost in RocksDB ar
 The mean of the later rounds is 13% higher, 0.35 µs per append, but the runs of one variant differ by more than that. The 37 more log bytes are the longer name in `open`. An append executes no new code.
 The first round's cost is the name's row, and the cached absence of the plain name.
 
+In 5,000 simulation seeds, no check of `GenerationWorkload` failed. The last 1,500 had 9,213 forks, 3,744 deletes and 4,813 redirected children. Three planted bugs, in the fences of a fork,
+the fences of a tombstone and the discarded offsets, each failed the first seed.
+
 ## What was wrong at first
 
 - A seed copies no fences, so a surviving child's zombie could stage records in the fork. Now a superseded generation keeps its fences, and the leader checks each along the chain.

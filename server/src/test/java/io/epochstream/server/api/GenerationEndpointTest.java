@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamReader;
 import io.epochstream.client.tail.TailEvent;
+import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -170,6 +172,28 @@ class GenerationEndpointTest {
                 .getJson()
                 .get("entries"))
         .isEmpty();
+  }
+
+  @Test
+  void javaClientReadsAndDeletesAllOfManyGenerations() {
+    for (int index = 0; index < 70; index++) {
+      api.send("PUT", "/v1/stream/many%1Fmessage-" + index, "[" + index + "]", CLOSED_JSON)
+          .expectStatus(201);
+    }
+    try (EpochStreamClient client = cluster.createJavaClient()) {
+      List<ConversationEntry> entries = new ArrayList<>();
+      while (entries.size() < 70) {
+        entries.addAll(
+            client.getAdmin().readConversation("many", 0, entries.size()).join().entries());
+      }
+      assertThat(entries)
+          .extracting(ConversationEntry::generation)
+          .isEqualTo(IntStream.range(0, 70).mapToObj(index -> "message-" + index).toList());
+
+      client.getAdmin().deleteGenerations("many").join();
+    }
+    assertThat(api.get("/v1/streams?prefix=many").getJson().get("streams")).isEmpty();
+    api.get("/v1/streams/conversation?stream=many").expectProblem(404, "STREAM_NOT_FOUND");
   }
 
   @Test
