@@ -21,6 +21,7 @@ starts, which would then close the caller's stream.
 `getStreamName` reads one event.
 
 **Result.** 999 of 1,000 new programs were exact, with 1,273 resets and 7,048 attempts. The other one [lacked an end marker](bugs/silent-workflow-deleted.md).
+A second run, from the seed 90001, was exact in all 1,000. That bug is a race, and was not fixed between the runs.
 
 **Tests.** About 100 scenarios about claims, probes, the index stream and lookups were deleted with those mechanisms. `StreamOwnershipTest` now checks resets, deletes, zombies,
 inherited children and reused ids by their records.
