@@ -167,8 +167,19 @@ public sealed interface Query extends Request {
    * Answered by {@link Response.ResolverRequests}.
    */
   @InternalApi
-  record AwaitResolverRequests(long hash, long queueId, long sequence) implements ScanQuery {
+  record AwaitResolverRequests(long hash, long queueId, long sequence, long elapsedMs)
+      implements ScanQuery {
     public static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    public AwaitResolverRequests(long hash, long queueId, long sequence) {
+      this(hash, queueId, sequence, /* elapsedMs= */ 0);
+    }
+
+    /** Counts {@code ageNanos} toward the timeout, so that a resend does not start it again. */
+    public AwaitResolverRequests withAge(long ageNanos) {
+      return new AwaitResolverRequests(
+          hash, queueId, sequence, Duration.ofNanos(ageNanos).toMillis());
+    }
 
     @Override
     public ScanCursor cursor() {

@@ -29,6 +29,7 @@ final class ResolverQueue {
   private static final long MAX_BYTES = 4 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 384;
   private static final int MAX_WAITERS = 1024;
+  private static final long MIN_WAIT_MS = 100;
   private static final long FIRST_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_REPEAT_DOUBLINGS = 4;
 
@@ -180,9 +181,13 @@ final class ResolverQueue {
     } else {
       // The lambda makes the waiter distinct, even if the caller reuses its callback.
       Waiter waiter = new Waiter(query.sequence(), response -> callback.accept(response));
+      long timeoutMs =
+          Math.max(
+              MIN_WAIT_MS,
+              Query.AwaitResolverRequests.TIMEOUT.toMillis() - Math.max(0, query.elapsedMs()));
       waiterTimers.put(
           waiter,
-          loop.schedule(Query.AwaitResolverRequests.TIMEOUT.toNanos(), () -> answerWaiter(waiter)));
+          loop.schedule(TimeUnit.MILLISECONDS.toNanos(timeoutMs), () -> answerWaiter(waiter)));
     }
   }
 

@@ -211,6 +211,9 @@ public final class ShardReplica implements ShardService, ReplicatedStateMachine 
             }
             callback.accept(response);
           });
+    } else if (request instanceof Query.AwaitResolverRequests wait) {
+      long ageNanos = requestContext.getAgeNanos(context.loop.nanoTime());
+      leader.submit(wait.withAge(ageNanos), handle, isValidatedJson, requestContext, callback);
     } else if (NameRouter.isRouted(request)) {
       Leader current = leader;
       new NameRouter(

@@ -50,11 +50,12 @@ final class ResolverCodec {
     writeVarLong(output, query.hash());
     writeVarLong(output, query.queueId());
     writeVarLong(output, query.sequence());
+    writeVarLong(output, query.elapsedMs());
   }
 
   static Query.AwaitResolverRequests readWait(ByteBuf input) {
     return new Query.AwaitResolverRequests(
-        readVarLong(input), readVarLong(input), readVarLong(input));
+        readVarLong(input), readVarLong(input), readVarLong(input), readVarLong(input));
   }
 
   static void writePage(ByteBuf output, Response.ResolverRequests page) {
