@@ -254,7 +254,7 @@ class BoundedMemoryTest {
       } else if (open.path("code").asText().equals("FENCED")) {
         assertThat(nextOffsets).as("a successor of %s", attempt).containsKey(producer);
       } else {
-        assertThat(open.path("code").asText()).isEqualTo("OVERLOADED");
+        assertThat(open.path("code").asText()).as("%s, %s", open, commit).isEqualTo("OVERLOADED");
       }
     }
     return List.copyOf(indexesByOffset.values());
