@@ -24,6 +24,10 @@ import java.util.TreeMap;
  */
 final class PipelinedAttemptWorkload {
   private static final int TASK_COUNT = 6;
+
+  /** Some seeds have a default that an outage exceeds, which would fence the first attempt. */
+  private static final long ATTEMPT_TIMEOUT_MS = 3_600_000;
+
   private static final long MAX_GAP_NANOS = 2_000_000;
   private static final long ROUND_GAP_NANOS = 50_000_000;
 
@@ -63,7 +67,8 @@ final class PipelinedAttemptWorkload {
       AttemptId attempt =
           new AttemptId(stream, AttemptId.DEFAULT_PRODUCER, new Epoch(1, task, 1), "writer");
       commands.add(
-          new Command.Open(attempt, loop.currentTimeMillis(), List.of(), 0, "text/plain", ""));
+          new Command.Open(
+              attempt, loop.currentTimeMillis(), List.of(), ATTEMPT_TIMEOUT_MS, "text/plain", ""));
       commands.add(new Command.Append(attempt, 0, RecordBatch.ofStrings("record")));
       commands.add(new Command.Prepare(attempt, 1, /* close= */ false));
       commands.add(new Command.Commit(attempt));
@@ -103,7 +108,12 @@ final class PipelinedAttemptWorkload {
           command instanceof Command.Commit
               ? new Response.Committed(expectedOffset++, 1).equals(result)
               : (result instanceof Response.Refused) == (command instanceof Command.Abort);
-      checkState(isValid, "violation: %s got %s, which call order does not give", command, result);
+      checkState(
+          isValid,
+          "violation: %s got %s, which call order does not give; all results: %s",
+          command,
+          result,
+          resultsByIndex);
     }
   }
 
