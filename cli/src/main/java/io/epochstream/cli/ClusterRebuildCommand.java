@@ -154,13 +154,6 @@ final class ClusterRebuildCommand implements Callable<Integer> {
                   .formatted(source.last().index(), source.groupId(), source.nodeIds().get(0));
           case NONE -> "EMPTY, because no running node has any of its data";
         };
-    String loss =
-        range.lossless()
-            ? "Nothing is lost"
-            : (range.lastSeenIndex() > source.last().index()
-                    ? "The entries through index %d are lost".formatted(range.lastSeenIndex())
-                    : "Later writes may be lost")
-                + ", so its open streams end with data-lost";
     return "%s (hashes %d to %d): rebuilt %s, on nodes %s. %s"
         .formatted(
             range.shardId() < 0 ? "Unknown shard" : "Shard " + range.shardId(),
@@ -168,7 +161,20 @@ final class ClusterRebuildCommand implements Callable<Integer> {
             range.endHash() - 1,
             origin,
             range.voters(),
-            loss);
+            describeLoss(range));
+  }
+
+  private static String describeLoss(RebuildReport.RangeReport range) {
+    if (range.lossless()) {
+      return "Nothing is lost";
+    }
+    if (range.source().kind() == Rebuild.SourceKind.NONE) {
+      return "All its streams are lost, and a running workflow starts its stream again without a marker";
+    }
+    return (range.lastSeenIndex() > range.source().last().index()
+            ? "The entries through index %d are lost".formatted(range.lastSeenIndex())
+            : "Later writes may be lost")
+        + ", so its open streams end with data-lost";
   }
 
   /** Returns a JSON string in ASCII, because the output's charset may lack other characters. */

@@ -27,4 +27,20 @@ class RebuildReportTest {
                     && line.contains("entries through index 45 are lost"))
         .anyMatch(line -> line.contains("Stream \"b\\u00FC\\n\" has lost records"));
   }
+
+  @Test
+  void promisesNoMarkerForAShardWithoutASource() {
+    Rebuild.Source source =
+        new Rebuild.Source(Rebuild.SourceKind.NONE, 3, new LogPosition(0, 0), List.of(1));
+    RebuildReport.RangeReport range =
+        new RebuildReport.RangeReport(
+            3, false, 0, 100, List.of(1, 2, 3), source, false, 45, List.of());
+
+    assertThat(
+            ClusterRebuildCommand.describeReport(
+                new RebuildReport(
+                    RebuildReport.State.PREVIEWED, "", List.of(range), List.of(), List.of())))
+        .anyMatch(line -> line.contains("All its streams are lost"))
+        .noneMatch(line -> line.contains("data-lost"));
+  }
 }
