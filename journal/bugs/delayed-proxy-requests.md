@@ -1,6 +1,6 @@
 # A request that a proxy delays changes the next stream
 
-**Found by** reasoning about delayed copies. It is open, and no fix is possible in a node.
+**Found by** reasoning about delayed copies. No fix is possible in a node.
 
 **Symptom.** A proxy holds a `PUT`, `POST`, `DELETE` or trim without an incarnation while the name is deleted and reused. The request
 then applies to the new stream.
@@ -19,3 +19,6 @@ every standard client uses. A waiting period only selects which delays are toler
 proxy that passes the client's disconnect on. A `PUT` names no incarnation, so a late one can create a deleted name again.
 
 **Test.** `DelayedProxyRequestTest`, as an expected failure.
+
+**Check.** An independent model-run review tried two more designs. A proxy could stamp each request with its arrival time, which covers only that proxy and rests on its clock. A redirect to a
+URL with the incarnation would bind a request to a client that still waits, but a proxy that follows redirects defeats it, and many clients do not repeat a body. The limit holds, and is in the [fault model](../../docs/guarantees.md#other-limits).

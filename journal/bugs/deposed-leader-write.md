@@ -32,3 +32,11 @@ and the bytes would still reach the disk whenever a pause follows the check.
 
 **Test.** `DeposedLeaderWriteTest`. A pause before the check is a plain test, and a disk that stalls after it is the expected failure.
 Both run in the simulation. On real processes, HTTP appends to a resumed node got 503 and reached no disk, with and without the fix.
+
+**Check.** An independent model-run review found that the argument holds only for an append that arrived before the higher `open` was acknowledged. That append is concurrent with the `open`,
+like a record that was staged before the fence, and the expected failure shows only that case.
+
+An append that arrives afterwards is the one that the guarantee is about, and a better design exists. If a leader checks its leadership after the append's arrival, that check fails, and a later pause is irrelevant.
+`Leadership.propose` confirms only after a pause or a lost quorum. A confirmation of every batch costs a round trip. A leader lease costs none: a leader logs only while a quorum has answered within the lease,
+and a voter grants no vote until it has passed. It delays the election after a closed connection by the lease. So the issue stays open for a leader that is cut off, and needs a test of its own.
+The guarantee said that such records reach no disk, and now says which disks they can reach.

@@ -1,6 +1,6 @@
 # An unreachable Java reader postpones an expiry by up to 10 s
 
-An independent model-run review found that a stream with a TTL of 1 s still exists 2 s after its only reader was cut off. It is open.
+An independent model-run review found that a stream with a TTL of 1 s still exists 2 s after its only reader was cut off.
 
 **Cause.** The reader's node holds a [lease](../lazy-expiry.md) until 10 s after the reader's last byte. Before leases, nodes renewed the TTL for 5 s after it.
 
@@ -19,3 +19,6 @@ and than the first TCP retransmissions.
 connection is no witness, because that reader reconnects. A reader that returns after its lease still finds the stream, unless a request has observed the expiry or a minute has passed.
 
 **Tests.** `TtlRenewalTest.nodeDoesNotRenewForAnUnreachableReaderThatHasTheSnapshot` and `nodeRenewsUntilTheUploadOfTheReaderCompletes` expect the failure, and check the bound.
+
+**Check.** Another independent model-run review agrees that a timeout is necessary. The argument does not justify its length: 5 s worked before, and a lease of 5 s would double the renewals in the log.
+No promise bounds a late deletion, so the limit is in the [fault model](../../docs/guarantees.md#other-limits).

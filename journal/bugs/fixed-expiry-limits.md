@@ -1,6 +1,6 @@
 # A fixed expiry passes early, or late by earlier downtime
 
-Both are open. [The rule for fixed expiries](../fixed-expiry.md) cannot avoid either, and no other rule can. A node's inputs are its disk, its messages, its wall clock,
+The first is a limit, and the second is open. [The rule for fixed expiries](../fixed-expiry.md) avoids neither. A node's inputs are its disk, its messages, its wall clock,
 and a monotonic clock that restarts with its machine. A client names a date, but not the time at which it asks. In each pair below, all those inputs are equal.
 
 ## Early, if the clocks were ahead at the founding
@@ -39,3 +39,10 @@ Only the guarantee for A forces the delay in B. Requiring right clocks at the st
 | A client's `Date` header | Browsers cannot send it, and workers often share the nodes' time source | Rejected |
 
 **Tests.** `DeadlineTest.fixedExpiryWaitsForTheRealTimeAfterAFoundingWithClocksHoursAhead` and `fixedExpiryOfANewStreamIgnoresEarlierDowntime`, as expected failures.
+
+**Check.** An independent model-run review found that the first argument holds. Believing a brief reading of any size only exchanges the early expiry for one that never passes.
+That limit is in the [fault model](../../docs/guarantees.md#other-limits).
+
+The second argument covers only the time in which all machines are off, so that issue stays open. A shard also loses the downtime of processes on running machines, and up to a minute at each
+split or restarted leader, and these add up for its lifetime. A better rule weakens no promise: store the kernel's boot id and uptime with the shard time, and count the difference
+after a restart in the same boot. A replica or node that kept running can report the elapsed time too. Only a power loss of all machines then needs an outside clock.

@@ -11,3 +11,7 @@ node reach them. New splits then reuse their ids, and snapshots replace them. Th
 **Test.** `LostMembershipTest.childOfALostSplitServesNoRequestAtAForcedNode`. On real processes under load, no append was lost.
 
 **Later fix.** A [rebuild](../rebuild.md) leaves a running child its range, and replaces any other. `ClusterRebuildTest` has the scenarios.
+
+**Check.** An independent model-run review examined what remains: a majority that was declared lost, but runs and reaches no other node. A lease from a majority of all nodes,
+which a rebuild waits out, would stop it. But a shard with a connected majority would then stop with the rest of the cluster, and `--without-majority` would remain open.
+So it is a limit, and is in the [fault model](../../docs/guarantees.md#other-limits). `ClusterRebuildTest.majorityThatRanBehindAPartitionStopsAtTheFirstContact` checks the stop. It sends no write between the rebuild and that contact.

@@ -21,3 +21,6 @@ B and C hold exactly the state of a run in which B only paused and nothing commi
 **Cost.** Two variable-length integers in each peer frame.
 
 **Test.** `MemoryRollbackTest`. It rebuilds the visible state of an image in the simulation; no virtual machine was restored.
+
+**Check.** An independent model-run review found no rule that separates the runs. Recovering after every pause would make B wait for the dead A in the harmless run. A hypervisor's generation id
+is not read. It would help only on machines that have one, and only if it were read before each vote and acknowledgement. The limit is in the [fault model](../../docs/guarantees.md#other-limits).

@@ -15,3 +15,5 @@ Upgrade workers before other processes that call `getStreamName`.
 
 **Fixed** by stream generations: a child's stream is decided at its start, and a lookup computes it from the same header. Workers of earlier releases
 stop before the upgrade, so no two rules run together. `temporal-children.test.js` checks inherited children, and `temporal-upgrade.test.js` running workflows.
+
+**Check.** An independent model-run review agrees that no lookup can serve both rules. Nothing remains to state as a limit, because the changelog's upgrade steps stop the old workers first.

@@ -22,3 +22,6 @@ A running activity frees its slot only by ending its attempt. These alternatives
 | Add a slot for each waiting activity | It overrides the application's limit on concurrency, and memory grows with the backlog |
 
 **Tests.** `ClusterOutageTest` and `temporal-outage.test.js`. Both also show the full slots, as expected failures.
+
+**Check.** An independent model-run review tried one more design: an activity that only waits for its acknowledgement frees its slot, and completes asynchronously. Its result and records then stay in memory,
+so any bound on that memory is filled by a longer backlog. A separate task queue does separate the activities, but only the application knows which of them write. The limit holds, and is in the [manual](../../docs/temporal.md#outages).

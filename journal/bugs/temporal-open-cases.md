@@ -10,6 +10,13 @@ Earlier audits and an independent model-run test of the Temporal plugins reporte
 | A dead worker's prepared attempt blocks the successors of a canceled activity, or its root's end marker | Temporal can accept its completion until the activity closes. Naming a canceled activity as concurrent would let a live one stream on beside its successors. Closing it with `RespondActivityTaskCanceledById` would make the plugin add a history event, and cannot end an abandoned child's activity, which nobody canceled | `BlockedWorkflowTest` |
 | A `finally` block of a thread that is blocked when the run ends writes nothing | The SDK runs it while it destroys the threads, in no fixed order, and for a completion after the report. It refuses commands there too | `WorkflowOutputTest` |
 
+**Check.** An independent model-run review examined the first and the third case.
+
+- The closed stream is a limit, and is in the [manual](../../docs/temporal.md#limits). Accepting a write contradicts the end marker, and completing without it loses a completed attempt's records.
+  The activity now fails without a retry. A delete no longer lets the workflow continue, because the tombstone of a closed generation refuses every epoch.
+- The limit of 512 is not necessary. No attempt may be dropped, but that bounds them only by the disk, where their records already are. With one row per prepared attempt, loaded on demand, and an `open` that
+  lists each task once, the retries would continue, and the activity's closing event would decide them all. The issue stays open.
+
 ## Replay failures come from the SDK
 
 Some random workflows that race local activities, side effects and cancellations stopped as nondeterministic. The same 800 generated workflows
