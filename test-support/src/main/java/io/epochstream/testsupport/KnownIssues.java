@@ -1,6 +1,6 @@
 package io.epochstream.testsupport;
 
-/** Marks the assertion that shows an open bug of docs/known-issues.md. */
+/** Marks the assertion that shows an open bug of docs/known-issues.md, or a documented limit. */
 public final class KnownIssues {
   private KnownIssues() {}
 

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The source of a lossless rebuild loses its disk, and the other participant is a lagging voter. */
+/**
+ * The source of a lossless rebuild loses its disk, and the other participant is a lagging voter.
+ */
 class RebuildSourceLossTest {
   private static final int SHARD_ID = 1;
   private static final String STREAM = "s";
