@@ -5,14 +5,20 @@ import { startShippedNginx } from "../../typescript/test/support/nginx.js";
 import { restartGracefully, startLocalCluster } from "../local-cluster.js";
 
 /** The client does not resend after a 502 or 503, so one such response loses all its later records. */
-test.for([1, 5])(
-  "stock producers with %i requests in flight lose nothing in a rolling restart behind nginx",
+test.for([
+  [1, "5s"],
+  // All nodes count as failed at once, as they do on a machine that restarts them within 5 s.
+  [5, "300s"],
+])(
+  "stock producers with %i requests in flight lose nothing in a rolling restart behind nginx with fail_timeout=%s",
   { timeout: 300_000 },
-  async (maxInFlight, context) => {
+  async ([maxInFlight, failTimeout], context) => {
     const cluster = await startLocalCluster({ stdio: "ignore" });
     context.onTestFinished(cluster.stop);
     const nodeUrls = cluster.nodes.map((node) => node.httpUrl);
-    const proxyUrl = await startShippedNginx(context, nodeUrls);
+    const proxyUrl = await startShippedNginx(context, nodeUrls, (text) =>
+      text.replaceAll("fail_timeout=5s", `fail_timeout=${failTimeout}`),
+    );
     const handles = await Promise.all(
       Array.from({ length: 12 }, (_, index) =>
         DurableStream.create({ url: `${proxyUrl}/v1/stream/s${index}`, contentType: "application/json" }),

@@ -13,7 +13,12 @@ export async function startShippedNginx(context, nodeUrls, editConfiguration = (
   );
   return startNginx(context, (address) => {
     const addresses = [...nodeUrls.map((url) => new URL(url).host), address];
-    return configuration.replaceAll(/127\.0\.0\.1:\d+/g, () => addresses.shift());
+    const addressPattern = /127\.0\.0\.1:\d+/g;
+    const shippedAddresses = [...new Set(configuration.match(addressPattern))];
+    return configuration.replaceAll(
+      addressPattern,
+      (shipped) => addresses[shippedAddresses.indexOf(shipped)],
+    );
   });
 }
 
