@@ -25,6 +25,8 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
+import io.epochstream.storage.wal.ScannedLog;
+import io.epochstream.storage.wal.LogWitness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -132,6 +134,8 @@ public final class NodeServer implements AutoCloseable {
     SalvageFiles salvageFiles = new DirectorySalvageFiles(options.dataDirectory, identity);
     salvageFiles.deleteTemporaryFiles();
     resources.register(salvageFiles::deleteTemporaryFiles);
+    LogWitness witness = WitnessDirectory.openWitness(options.witnessDirectory, identity);
+    resources.register(witness::close);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
 
     NettyEventLoop shardLoop = new NettyEventLoop("shard", failureHandler);
@@ -140,7 +144,7 @@ public final class NodeServer implements AutoCloseable {
             new NodeEnvironment(
                 shardLoop,
                 new NettyNetwork(shardLoop, security.getTransport()),
-                dataDirectory.getDisk(),
+                dataDirectory.getDisk(), witness,
                 store,
                 createExecutor("log", 1, shardLoop),
                 createExecutor("store-write", 1, shardLoop),

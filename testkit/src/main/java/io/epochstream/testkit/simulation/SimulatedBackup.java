@@ -58,7 +58,7 @@ final class SimulatedBackup {
               RestorePlan.Kind.BACKUP,
               List.of(),
               listMemberIds(List.of(snapshot)).stream().filter(lostIds::contains).toList());
-          node.replaceStorage(copy);
+          node.replaceVolume(copy);
         });
     cluster.seeds =
         marked.values().stream()
