@@ -32,6 +32,11 @@ event. Stock clients ignore such an event, so an open stream has to end. Once it
 translation: up to the end they are right, and beyond it they get 410. Only a prepared attempt can still add records, at offsets where the lost history may have others.
 So only those streams change their visible incarnation. New streams avoid the lost incarnations by a random skip of 2^32 to 2^40, which a token's 53 bits allow over 8,000 times.
 
+That left streams which the backup lacks. Their running workflows would recreate them without the first commits, and complete them. No state of the shard
+can show that, so an `open` and a seed state when their chain started. One from before the restore gets an empty stream that ends with `data-lost`. This
+also marks chains that had written nothing, which costs a reader a false warning. The writers continue in a generation whose name has the loss's random skip,
+so a continuation that a second restore loses is not silently recreated either. A conversation cannot end, so it gets a notice and a new incarnation.
+
 | Closing 3 million streams | Verdict |
 | --- | --- |
 | In the entry itself | Every replica loads every stream before the shard serves |
@@ -42,3 +47,9 @@ With 3 million open streams in two shards on one node (three CPUs of a busy mach
 2.7 s after a plain restart. The sweep took 301 s, and the process 226 s of CPU.
 
 A stream needs no flag: it is stale exactly if it has not ended and its incarnation precedes the skip.
+
+## Checks
+
+Every third seed of the simulation also restores a second cluster once or twice, from simultaneous or staggered snapshots, under faults and beside nodes with later data.
+It requires that no position ever has two records, that each token gets its records or 410, and that a stream which lacks a completed attempt has ended with `data-lost`.
+It showed one limit: a node that joined so shortly before a snapshot that no other saved map has it is not awaited. It holds no replica yet, and is told to start empty.

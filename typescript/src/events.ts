@@ -38,6 +38,8 @@ export type StreamEvent<T = unknown> = { stream: string; id: string } & (
   | { type: "superseded"; offset: number; next: string; discarded?: [from: number, to: number][] }
   // In a conversation, it stands for deleted or trimmed records.
   | { type: "omitted"; offset: number; generation: string; recordCount: number }
+  // In a conversation, a restore or a rebuild may have lost commits here.
+  | { type: "data-lost"; offset: number }
   | { type: "end"; offset: number; reason: string; next?: string }
 );
 

@@ -67,14 +67,30 @@ final class AttemptWrites {
       return Refusals.refuseLimit(id, limits.maxConcurrentTasks(), "concurrent tasks");
     }
 
+    boolean isFirstOpen = stream.header.writeMode != WriteMode.ATTEMPTS;
     if (stream.header.writeMode == WriteMode.UNCONFIGURED) {
       lifecycle.createStream(stream, WriteMode.ATTEMPTS, command.contentType(), Expiry.NEVER);
+    }
+    if (isFirstOpen
+        && shard.getDataLoss().mayHaveLostChain(stream.getName(), command.chainStartedAtMs())) {
+      return refuseLostChain(command, stream);
     }
     transitions.enforceFences(stream, producer, fences, id.epoch());
     Attempt attempt = addAttempt(command, stream, producer);
     transitions.recordWrite(stream, producer);
     effects.onAttemptOpened(stream, attempt);
     return buildOpenReply(stream, attempt);
+  }
+
+  /** The chain's earlier commits may be lost with their stream, which must not look complete. */
+  private Refused refuseLostChain(Command.Open command, StreamState stream) {
+    stream.header.writeMode = WriteMode.ATTEMPTS;
+    if (stream.isGeneration() && stream.header.lineage.startedAtMs() == 0) {
+      stream.header.lineage = stream.header.lineage.withStartTime(command.chainStartedAtMs());
+    }
+    transitions.recordWrite(stream);
+    lifecycle.closeAfterDataLoss(stream);
+    return OpenRouter.refuseWithContinuation(command.attempt(), stream);
   }
 
   private @Nullable Refused checkOpen(

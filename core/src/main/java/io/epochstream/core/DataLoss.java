@@ -4,6 +4,7 @@ import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamNames;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -32,6 +33,21 @@ public record DataLoss(
 
   public DataLoss withSweptHash(long hash) {
     return new DataLoss(restoreId, lastKeptIncarnation, lastSkippedIncarnation, wallClockMs, hash);
+  }
+
+  /** Returns the generation in which the writers of {@code stream} continue. */
+  String getContinuation(String stream) {
+    return StreamNames.getContinuation(stream, lastSkippedIncarnation);
+  }
+
+  /**
+   * Returns whether the lost history may have had commits in {@code stream}, which has none now, of a
+   * chain that started at {@code chainStartedAtMs}. That time is 0 if it is unknown.
+   */
+  boolean mayHaveLostChain(String stream, long chainStartedAtMs) {
+    return chainStartedAtMs > 0
+        && chainStartedAtMs <= wallClockMs
+        && !stream.equals(getContinuation(stream));
   }
 
   /** Writes the value for a log entry or a row. */

@@ -27,10 +27,13 @@ import java.util.List;
  */
 public record ForkNotice(
     long conversationIncarnation, String generation, String next, List<OffsetRange> discarded) {
+  /** Stands for a {@link DataLoss} instead. */
+  static final ForkNotice DATA_LOST = new ForkNotice(0, "", "", List.of());
+
   /** Returns the entry at {@code offset}, whose record is {@code record}. */
   public static ConversationEntry decodeEntry(long offset, byte[] record) {
     ForkNotice notice = readFrom(Unpooled.wrappedBuffer(record));
-    return new ConversationEntry.Fork(offset, notice.generation, notice.next, notice.discarded);
+    return notice.equals(DATA_LOST) ? new ConversationEntry.DataLost(offset) : new ConversationEntry.Fork(offset, notice.generation, notice.next, notice.discarded);
   }
 
   RecordBatch toRecord() {

@@ -52,6 +52,9 @@ public final class GenerationCoordinator {
           || stream.header.seedPlan != null
           || (stream.isGeneration() && mayChangeDirectory(open, stream));
     }
+    if (command == null && stream.exists() && StreamNames.isConversation(stream.getName())) {
+      return true;
+    }
     return stream.isGeneration()
         ? mayChangeDirectory(command, stream)
         : command instanceof Command.Create && !stream.exists();
@@ -92,7 +95,7 @@ public final class GenerationCoordinator {
     String alias = needsAlias(command, stream) ? conversation.findAliasName() : null;
     boolean hasSegment =
         segment == null
-            || !stream.isGeneration()
+            || StreamNames.isPlain(stream.getName())
             || streams.findStream(StreamNames.pinGeneration(plainName, segment.generation()))
                 != null;
     return (alias == null || streams.findStream(alias) != null) && hasSegment && hasPlain;
@@ -104,7 +107,7 @@ public final class GenerationCoordinator {
   }
 
   private static boolean needsAlias(@Nullable Command command, StreamState stream) {
-    return !stream.isGeneration() || (command == null && !stream.exists());
+    return StreamNames.isPlain(stream.getName()) || (command == null && !stream.exists());
   }
 
   /**
@@ -114,6 +117,9 @@ public final class GenerationCoordinator {
   public Result execute(
       @Nullable Command command, StreamState stream, StreamLookup streams, long nowMs) {
     shard.advanceTime(nowMs);
+    if (StreamNames.isConversation(stream.getName()) && shard.mayLackCommits(stream)) {
+      return new Result(StreamStateMachine.DONE, markDataLoss(stream, streams));
+    }
     Response response = findResponseWithoutChange(command, stream, streams);
     if (response != null) {
       return new Result(response, List.of());
@@ -130,6 +136,46 @@ public final class GenerationCoordinator {
           stream);
     }
     return executeOnGeneration(command, stream, conversation, streams);
+  }
+
+  /**
+   * Applies a {@link DataLoss} to the conversation that {@code command} could change, unless it has
+   * that loss. Must run between {@link #loadStreams} and {@link #execute}.
+   */
+  public List<Step> prepareConversation(
+      @Nullable Command command, StreamState stream, StreamLookup streams, long nowMs) {
+    if (!stream.isGeneration() || (command instanceof Command.Open && stream.getNext() != null)) {
+      return List.of();
+    }
+    shard.advanceTime(nowMs);
+    StreamState conversation = streams.getStream(StreamNames.getConversation(stream.getName()));
+    return shard.mayLackCommits(conversation) ? markDataLoss(conversation, streams) : List.of();
+  }
+
+  /** Ends the open segment with a notice, so that no reader passes the gap unaware. */
+  private List<Step> markDataLoss(StreamState conversation, StreamLookup streams) {
+    List<Step> steps = new ArrayList<>(executeStep(null, conversation).steps());
+    NameDirectory directory = conversation.getDirectory();
+    NameDirectory.Position segment = directory.openSegment();
+    long recordCount = 0;
+    if (segment != null) {
+      StreamState owner = streams.getStream(conversation.getName() + segment.generation());
+      recordCount = segment.countRecords(owner);
+      if (owner.isLinked()) {
+        StreamUpdate link = new StreamUpdate.Link(owner.getName(), StreamHeader.NOT_LINKED);
+        steps.addAll(executeStep(link, owner).steps());
+      }
+    }
+    StreamUpdate update =
+        new StreamUpdate.SetDirectory(
+            conversation.getName(),
+            conversation.header.contentType,
+            new NameDirectory(
+                directory.generationCount(), directory.aliases(), directory.expiry(), null),
+            recordCount,
+            ForkNotice.DATA_LOST);
+    steps.addAll(executeStep(update, conversation).steps());
+    return steps;
   }
 
   private @Nullable Response findResponseWithoutChange(
@@ -244,7 +290,7 @@ public final class GenerationCoordinator {
     if (adopted != null) {
       edit.setExpiry(adopted.header.expiry);
     }
-    edit.finish(command instanceof StreamUpdate.BeginSeed seed ? seed.notice() : null);
+    edit.finish(findNotice(command, stream));
     // No command reads a link, so the replicas can apply it first, and store the commit's
     // conversation offset.
     edit.listLinks()
@@ -258,6 +304,15 @@ public final class GenerationCoordinator {
       steps.addAll(executeStep(update, conversation).steps());
     }
     return new Result(result.response(), steps);
+  }
+
+  /** Returns the conversation's notice for {@code command}, which has changed {@code stream}. */
+  private static @Nullable ForkNotice findNotice(@Nullable Command command, StreamState stream) {
+    ForkNotice fork = command instanceof StreamUpdate.BeginSeed seed ? seed.notice() : null;
+    boolean createsLostChain =
+        (command instanceof Command.Open || command instanceof StreamUpdate.BeginSeed)
+            && stream.header.lineage.hasContinuation();
+    return fork == null && createsLostChain ? ForkNotice.DATA_LOST : fork;
   }
 
   private StreamUpdate.@Nullable Preset createPreset(

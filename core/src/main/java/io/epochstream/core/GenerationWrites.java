@@ -116,6 +116,9 @@ final class GenerationWrites {
         seed.firstOffset());
     stream.header.reference = seed.reference();
     stream.header.seedPlan = SeedPlan.startPart(seed.parts(), 0);
+    if (shard.getDataLoss().mayHaveLostChain(stream.getName(), seed.startedAtMs())) {
+      lifecycle.closeAfterDataLoss(stream);
+    }
     return StreamStateMachine.DONE;
   }
 

@@ -10,6 +10,7 @@ import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.wire.ValueCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -59,6 +60,11 @@ record Lineage(
 
   Lineage withNext(String stream) {
     return new Lineage(origin, startedAtMs, producerPrefixes, stream, redirection);
+  }
+
+  /** Returns whether all attempts go to {@code next}, unchanged, because of a {@link DataLoss}. */
+  boolean hasContinuation() {
+    return next != null && redirection == null && StreamNames.isContinuation(next);
   }
 
   boolean continuesProducer(String producer) {

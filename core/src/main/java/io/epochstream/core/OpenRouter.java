@@ -65,6 +65,9 @@ public final class OpenRouter {
     if (redirection != null) {
       return redirectAttempt(id, requireNonNull(stream.getNext()), redirection);
     }
+    if (stream.header.lineage.hasContinuation()) {
+      return refuseWithContinuation(id, stream);
+    }
     if (id.producer().equals(AttemptId.DEFAULT_PRODUCER)) {
       return Refusals.refuseAttempt(
           ErrorCode.FENCED, id, "is fenced: '" + stream.getNext() + "' has superseded its stream");
@@ -83,7 +86,7 @@ public final class OpenRouter {
       return refuseUnseeded(last);
     }
     boolean continues =
-        last.getNext() != null || last.header.lineage.continuesProducer(id.producer());
+        (last.getNext() != null && !last.header.lineage.hasContinuation()) || last.header.lineage.continuesProducer(id.producer());
     String target = continues ? last.getName() : StreamNames.getSideGeneration(last.getName());
     return refuseWithTarget(id, new AttemptId(target, id.producer(), id.epoch(), id.writer()));
   }
@@ -91,17 +94,17 @@ public final class OpenRouter {
   /**
    * Returns {@code stream}, and then its successors, each superseded one after its side generation.
    * The result is null while one loads. A redirected stream ends the chain, because its target may
-   * be on another shard.
+   * be on another shard. So does one with a continuation, which needs no seed.
    */
   private static @Nullable List<StreamState> findChain(StreamState stream, StreamLookup streams) {
     List<StreamState> chain = new ArrayList<>(List.of(stream));
-    String next = stream.isRedirected() ? null : stream.getNext();
+    String next = endsChain(stream) ? null : stream.getNext();
     for (int length = 1; next != null; length++) {
       StreamState successor = streams.findStream(next);
       if (successor == null) {
         return null;
       }
-      if (successor.getNext() != null) {
+      if (successor.getNext() != null && !successor.header.lineage.hasContinuation()) {
         StreamState side = streams.findStream(StreamNames.getSideGeneration(successor.getName()));
         if (side == null) {
           return null;
@@ -109,9 +112,13 @@ public final class OpenRouter {
         chain.add(side);
       }
       chain.add(successor);
-      next = successor.isRedirected() || length == MAX_CHAIN_LENGTH ? null : successor.getNext();
+      next = endsChain(successor) || length == MAX_CHAIN_LENGTH ? null : successor.getNext();
     }
     return chain;
+  }
+
+  private static boolean endsChain(StreamState stream) {
+    return stream.isRedirected() || stream.header.lineage.hasContinuation();
   }
 
   private static Refused redirectAttempt(AttemptId id, String target, Redirection redirection) {
@@ -134,6 +141,11 @@ public final class OpenRouter {
                 redirection.ownerProducer(),
                 new Epoch(run, id.epoch().task(), id.epoch().attempt()),
                 id.writer()));
+  }
+
+  static Refused refuseWithContinuation(AttemptId id, StreamState stream) {
+    return refuseWithTarget(
+        id, new AttemptId(requireNonNull(stream.getNext()), id.producer(), id.epoch(), id.writer()));
   }
 
   private static Refused refuseWithTarget(AttemptId id, AttemptId target) {

@@ -458,12 +458,21 @@ final class StreamLifecycle {
     stream.markChanged();
     // A conversation has no end, so its new incarnation tells its readers.
     if (!stream.isClosed() && !StreamNames.isConversation(stream.getName())) {
-      closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
+      closeAfterDataLoss(stream);
     }
     if (!stream.hasEnded()) {
       // The lost history may have other records at the offsets that the prepared attempts will get.
       stream.header.visibleIncarnation = shard.allocateIncarnation();
     }
+  }
+
+  /** Closes an open stream with {@code data-lost}, and names its continuation if it may need one. */
+  void closeAfterDataLoss(StreamState stream) {
+    if (stream.header.writeMode != WriteMode.PLAIN || stream.getNextOffset() == 0) {
+      stream.header.lineage =
+          stream.header.lineage.withNext(shard.getDataLoss().getContinuation(stream.getName()));
+    }
+    closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
   }
 
   /** Takes every step that is due, so that the next deadline is in the future. */

@@ -36,6 +36,20 @@ public sealed interface ConversationEntry {
     }
   }
 
+  /** A restore or a rebuild may have lost commits here. It takes one offset. */
+  record DataLost(long offset) implements ConversationEntry {
+    @Override
+    public long getEndOffset() {
+      return offset + 1;
+    }
+
+    /** Returns an empty string, because the loss can concern any generation. */
+    @Override
+    public String generation() {
+      return "";
+    }
+  }
+
   /** Records that were trimmed or deleted, or whose media type differs from the conversation's. */
   record Omitted(long offset, String generation, long recordCount) implements ConversationEntry {
     @Override

@@ -1,5 +1,7 @@
 package io.epochstream.protocol;
 
+import java.util.regex.Pattern;
+
 /**
  * Composes and splits the names of generations. A generation is the stream {@code NAME} + U+001F +
  * {@code GENERATION}. A <em>plain</em> name has no separator.
@@ -8,6 +10,10 @@ public final class StreamNames {
   public static final char SEPARATOR = '\u001F';
 
   private static final String SIDE_SUFFIX = "~side";
+
+  private static final String CONTINUATION_MARK = "~after-";
+  private static final Pattern CONTINUATION_SUFFIX =
+      Pattern.compile(CONTINUATION_MARK + "[0-9a-z]+(?=(" + SIDE_SUFFIX + ")?$)");
 
   private StreamNames() {}
 
@@ -51,6 +57,27 @@ public final class StreamNames {
   /** Returns the stream for the producers that the seed of {@code generation} has discarded. */
   public static String getSideGeneration(String generation) {
     return generation + SIDE_SUFFIX;
+  }
+
+  /**
+   * Returns the generation in which the writers of {@code stream} continue after the data loss
+   * {@code lossId}. The continuation of that continuation is the same generation.
+   */
+  @InternalApi
+  public static String getContinuation(String stream, long lossId) {
+    String generation = CONTINUATION_SUFFIX.matcher(getGeneration(stream)).replaceFirst("");
+    String sideSuffix = isSideGeneration(stream) ? SIDE_SUFFIX : "";
+    return pinGeneration(
+        getPlainName(stream),
+        generation.substring(0, generation.length() - sideSuffix.length())
+            + CONTINUATION_MARK
+            + Long.toString(lossId, Character.MAX_RADIX)
+            + sideSuffix);
+  }
+
+  @InternalApi
+  public static boolean isContinuation(String stream) {
+    return CONTINUATION_SUFFIX.matcher(getGeneration(stream)).find();
   }
 
   public static boolean isSideGeneration(String stream) {

@@ -47,10 +47,10 @@ final class DataLossRecorder {
   }
 
   /** Logs the cluster's latest restore unless the shard has it. Must precede all operations. */
-  void recordRestore() {
+  void recordRestore(long wallClockMs) {
     ShardContext context = state.context;
     if (context.precedesRestore(speculativeShard)) {
-      speculativeShard.recordDataLoss(context.loop.getRandom(), context.loop.currentTimeMillis());
+      speculativeShard.recordDataLoss(context.loop.getRandom(), wallClockMs);
       logDataLoss(speculativeShard.getDataLoss().withRestoreId(context.getRestoreId()));
     }
     sweptHash = speculativeShard.getDataLoss().sweptHash();

@@ -100,7 +100,7 @@ final class Leader {
     dataLossRecorder =
         new DataLossRecorder(
             state, proposer, speculativeShard, bulkReadExecutor, this::maintainStream);
-    dataLossRecorder.recordRestore();
+    dataLossRecorder.recordRestore(group.getMajorityWallClockMs());
     wallClockRecorder = new WallClockRecorder(state.clock, group, proposer, speculativeShard);
     wallClockRecorder.recordIfDue();
     resolverGate = new ResolverGate(resolverQueue, speculativeShard::getLastAttemptNumber);
@@ -424,7 +424,7 @@ final class Leader {
     // An open of a superseded stream is checked against its producer's fences in the successors.
     Command fenced =
         command instanceof Command.Open && speculative.getNext() != null ? command : null;
-    return state.loader.tryRun(
+    boolean isLoaded = state.loader.tryRun(
         related ->
             state.cache.requireProducer(related, related.getSpeculativeState(), fenced)
                 ? related.getSpeculativeState()
@@ -435,6 +435,15 @@ final class Leader {
             resumeRequests(stream);
           }
         });
+    if (isLoaded) {
+      proposeGroup(
+          requireNonNull(coordinator)
+              .prepareConversation(
+                  command, speculative, this::findSpeculativeState, proposer.getOperationTimeMs()),
+          null,
+          null);
+    }
+    return isLoaded;
   }
 
   private @Nullable StreamState findSpeculativeState(String name) {

@@ -150,7 +150,12 @@ final class QueryHandler {
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
     } else {
-      Response refusal = checkIncarnation(stream.getState(), 0);
+      // The incarnation of a description only selects a generation, or explains an absence.
+      long incarnation =
+          query instanceof Query.Describe describe && !stream.getState().exists()
+              ? describe.incarnation()
+              : 0;
+      Response refusal = checkIncarnation(stream.getState(), incarnation);
       callback.accept(
           refusal != null ? refusal : new Response.Described(getInfo(stream.getState())));
     }

@@ -18,12 +18,18 @@ final class ConversationFormat {
     if (entry instanceof ConversationEntry.Records) {
       return "records";
     }
+    if (entry instanceof ConversationEntry.DataLost) {
+      return StreamInfo.REASON_DATA_LOST;
+    }
     return entry instanceof ConversationEntry.Fork ? "superseded" : "omitted";
   }
 
   /** Writes the fields of {@code entry}, each after a comma. */
   static void writeFields(JsonOutput output, ConversationEntry entry, ContentKind kind) {
     startField(output, "offset").writeNumber(entry.offset());
+    if (entry instanceof ConversationEntry.DataLost) {
+      return;
+    }
     startField(output, "generation").writeString(entry.generation());
     if (entry instanceof ConversationEntry.Records records) {
       Epoch epoch = records.epoch();

@@ -55,6 +55,8 @@ final class JsonReplies {
     if (stream != null) {
       problem.put("stream", stream.name());
       putOffsets(problem, stream);
+    } else if (refusal.code() == ErrorCode.STREAM_REPLACED) {
+      problem.put("earliestOffset", "-1");
     }
     return problem;
   }

@@ -49,6 +49,7 @@ public final class ResponseCodec {
   private static final int RECORDS_ENTRY = 1;
   private static final int FORK_ENTRY = 2;
   private static final int OMITTED_ENTRY = 3;
+  private static final int DATA_LOST_ENTRY = 4;
 
   private ResponseCodec() {}
 
@@ -198,6 +199,8 @@ public final class ResponseCodec {
     } else if (entry instanceof ConversationEntry.Fork fork) {
       writeString(output.writeByte(FORK_ENTRY), fork.next());
       writeList(output, fork.discarded(), ValueCodec::writeOffsetRange);
+    } else if (entry instanceof ConversationEntry.DataLost) {
+      output.writeByte(DATA_LOST_ENTRY);
     } else {
       writeVarLong(
           output.writeByte(OMITTED_ENTRY), ((ConversationEntry.Omitted) entry).recordCount());
@@ -215,6 +218,7 @@ public final class ResponseCodec {
       case FORK_ENTRY ->
           new ConversationEntry.Fork(
               offset, generation, readString(input), readList(input, ValueCodec::readOffsetRange));
+      case DATA_LOST_ENTRY -> new ConversationEntry.DataLost(offset);
       case OMITTED_ENTRY -> new ConversationEntry.Omitted(offset, generation, readVarLong(input));
       default -> throw new MalformedDataException("unknown conversation entry tag " + tag);
     };

@@ -52,6 +52,7 @@ class ClusterRestoreTest {
       assertThat(sendRequest(copyUrl, "POST", "/v1/stream/s0", "x").statusCode()).isEqualTo(409);
       assertThat(fetchReadStatus(copyUrl, "s0", appendedToken)).isEqualTo(410);
       assertThat(fetchReadStatus(copyUrl, "later", createdToken)).isEqualTo(410);
+      assertThat(fetchReadStatus(copyUrl, "later", createdToken + "&live=sse")).isEqualTo(410);
       assertThat(writeRecord(copyUrl, "PUT", "later")).isNotEqualTo(createdToken);
       assertThat(fetchReadStatus(copyUrl, "later", createdToken)).isEqualTo(410);
     }

@@ -9,6 +9,8 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.RestoreRequest;
+import com.google.common.collect.Iterables;
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedBackup {
   private final SimulatedCluster cluster;
   private final Map<SimulatedNode, NodeStorage> snapshots = new LinkedHashMap<>();
+
+  /** The nodes that run on data from after the backup. */
+  private final List<SimulatedNode> laterNodes = new ArrayList<>();
 
   SimulatedBackup(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -40,14 +45,7 @@ final class SimulatedBackup {
    * All other nodes keep their later data, and keep running.
    */
   List<SimulatedNode> markNodes() {
-    List<Integer> memberIds = listMemberIds(List.copyOf(snapshots.values()));
-    Map<SimulatedNode, NodeStorage> marked = new LinkedHashMap<>(snapshots);
-    marked
-        .values()
-        .removeIf(
-            snapshot ->
-                !memberIds.contains(getNodeId(snapshot))
-                    || !listMemberIds(List.of(snapshot)).contains(getNodeId(snapshot)));
+    Map<SimulatedNode, NodeStorage> marked = selectMemberSnapshots();
     List<Integer> lostIds = new ArrayList<>(listMemberIds(List.copyOf(marked.values())));
     marked.values().forEach(snapshot -> lostIds.remove(Integer.valueOf(getNodeId(snapshot))));
     marked.forEach(
@@ -64,12 +62,44 @@ final class SimulatedBackup {
         marked.values().stream()
             .map(snapshot -> requireNonNull(readIdentity(snapshot)).node().address())
             .toList();
+    laterNodes.clear();
+    for (SimulatedNode node : cluster.nodes) {
+      if (readIdentity(node.getStorage()) == null) {
+        // It is still joining, and must use the new seeds.
+        node.kill();
+      } else if (!marked.containsKey(node)) {
+        laterNodes.add(node);
+      }
+    }
     cluster.trace.printEvent("RESTORE of " + cluster.seeds + " without nodes " + lostIds);
     return List.copyOf(marked.keySet());
   }
 
   /**
-   * Waits until {@code restoredNodes} run, and checks that exactly they have one new cluster id.
+   * Omits removed nodes, and those without a replica that joined so late that no older member's map has them, for which the founder does not wait.
+   */
+  private Map<SimulatedNode, NodeStorage> selectMemberSnapshots() {
+    List<Integer> memberIds = listMemberIds(List.copyOf(snapshots.values()));
+    ClusterMap map = mergeMaps(List.copyOf(snapshots.values()));
+    Map<SimulatedNode, NodeStorage> selected = new LinkedHashMap<>();
+    snapshots.entrySet().stream()
+        .sorted(Comparator.comparingInt(entry -> getNodeId(entry.getValue())))
+        .forEachOrdered(
+            entry -> {
+              int nodeId = getNodeId(entry.getValue());
+              if (memberIds.contains(nodeId)
+                  && listMemberIds(List.of(entry.getValue())).contains(nodeId)
+                  && (selected.isEmpty()
+ || map.getShards().stream().anyMatch(shard -> shard.membership().contains(nodeId))
+                      || listMemberIds(List.copyOf(selected.values())).contains(nodeId))) {
+                selected.put(entry.getKey(), entry.getValue());
+              }
+            });
+    return selected;
+  }
+
+  /**
+   * Waits until {@code restoredNodes} run, and checks that they have one new cluster id, which no node with later data has.
    */
   void awaitFounding(List<SimulatedNode> restoredNodes) {
     cluster.pollCondition(
@@ -82,9 +112,9 @@ final class SimulatedBackup {
             .noneMatch(clusterId::equals),
         "violation: the restored cluster has the id %s of its backup",
         clusterId);
-    for (SimulatedNode node : cluster.nodes) {
+    for (SimulatedNode node : Iterables.concat(restoredNodes, laterNodes)) {
       checkState(
-          readClusterId(node.getStorage()).equals(clusterId) == restoredNodes.contains(node),
+          readClusterId(node.getStorage()).equals(clusterId) != laterNodes.contains(node),
           "violation: %s is in cluster '%s', and the restored cluster is %s",
           node.getHost(),
           readClusterId(node.getStorage()),
@@ -92,21 +122,22 @@ final class SimulatedBackup {
     }
   }
 
-  /** Empties the nodes that were not restored, which then join the restored cluster. */
-  void emptyOtherNodes(List<SimulatedNode> restoredNodes) {
-    for (SimulatedNode node : cluster.nodes) {
-      if (!restoredNodes.contains(node)) {
-        node.replaceStorage(NodeStorage.createEmpty());
-        node.start();
-      }
-    }
+  /** Empties the nodes with later data, which then join the restored cluster. */
+  void emptyLaterNodes() {
+    laterNodes.forEach(node -> node.replaceStorage(NodeStorage.createEmpty()));
+    laterNodes.clear();
+    cluster.nodes.forEach(SimulatedNode::start);
   }
 
   private static List<Integer> listMemberIds(List<NodeStorage> storages) {
+    return mergeMaps(storages).streamMembers().map(NodeRecord::id).toList();
+  }
+
+  private static ClusterMap mergeMaps(List<NodeStorage> storages) {
     ClusterMap map = new ClusterMap();
     storages.forEach(
         storage -> ClusterMapFile.readMap(storage.disk()).listRecords().forEach(map::mergeRecord));
-    return map.streamMembers().map(NodeRecord::id).toList();
+    return map;
   }
 
   private static int getNodeId(NodeStorage storage) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Simulation {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(6);
+  private static final int SEEDS_PER_RESTORE = 3;
   private static final int MAX_AGENT_COUNT = 4;
 
   private static final int SEEDS_PER_REBUILD = 4;
@@ -51,14 +52,23 @@ public final class Simulation {
    */
   public static SimulationResult runSeed(long seed, @Nullable Consumer<String> traceOutput) {
     SimulationResult result = runCluster(seed, traceOutput, cluster -> runWorkloads(cluster, seed));
-    return result.failure() == null && seed % SEEDS_PER_REBUILD == 0
-        ? result.combineWith(runRebuildSeed(seed, traceOutput))
-        : result;
+    if (result.failure() == null && seed % SEEDS_PER_REBUILD == 0) {
+      result = result.combineWith(runRebuildSeed(seed, traceOutput));
+    }
+    if (result.failure() == null && seed % SEEDS_PER_RESTORE == 0) {
+      result = result.combineWith(runRestoreSeed(seed, traceOutput));
+    }
+    return result;
   }
 
   /** Runs only the {@link RebuildSimulation} of a seed, which has a cluster of its own. */
   static SimulationResult runRebuildSeed(long seed, @Nullable Consumer<String> traceOutput) {
     return runCluster(seed, traceOutput, cluster -> new RebuildSimulation(cluster).runRebuild());
+  }
+
+  /** Runs only the {@link RestoreSimulation} of a seed, which has a cluster of its own. */
+  static SimulationResult runRestoreSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runCluster(seed, traceOutput, cluster -> new RestoreSimulation(cluster).runRestores());
   }
 
   private static SimulationResult runCluster(

@@ -83,7 +83,7 @@ class RestoreTest {
           .isNotEmpty()
           .noneMatch(status -> status.membership().contains(5));
 
-      backup.emptyOtherNodes(restoredNodes);
+      backup.emptyLaterNodes();
       writeStreams(cluster, "restored");
       assertRestoredHistory(cluster, backup, cluster.nodes);
     }
@@ -127,7 +127,7 @@ class RestoreTest {
       cluster.runFor(CONTACT_TIME);
 
       assertThat(laterNode.findMap()).isNull();
-      backup.emptyOtherNodes(restoredNodes);
+      backup.emptyLaterNodes();
       writeStreams(cluster, "restored");
       assertRestoredHistory(cluster, backup, cluster.nodes);
     }

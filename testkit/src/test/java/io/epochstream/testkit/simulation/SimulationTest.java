@@ -43,6 +43,10 @@ class SimulationTest {
             "placement: MOVE",
             "placement: CONTROLLER_MOVE",
             "Discarding all replicas",
+            "restore: a stream lacks commits",
+            "restore: a prepared attempt was kept",
+            "restore: a token got 410",
+            "restore: a write got SUPERSEDED",
             "ZOMBIES_REFUSED",
             "OUTCOMES_LOST");
   }
