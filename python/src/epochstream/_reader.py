@@ -37,6 +37,7 @@ _EVENT_TYPES: dict[str, type[events.Event]] = {
     "generation": events.Generation,
     "superseded": events.Superseded,
     "omitted": events.Omitted,
+    "data-lost": events.DataLost,
     "end": events.End,
 }
 

@@ -88,6 +88,13 @@ class Omitted(Event):
 
 
 @dataclass(frozen=True)
+class DataLost(Event):
+    """A restore or a rebuild may have lost commits at this offset of a conversation."""
+
+    offset: int
+
+
+@dataclass(frozen=True)
 class End(Event):
     offset: int
     reason: str

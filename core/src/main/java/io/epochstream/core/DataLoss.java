@@ -41,8 +41,8 @@ public record DataLoss(
   }
 
   /**
-   * Returns whether the lost history may have had commits in {@code stream}, which has none now, of a
-   * chain that started at {@code chainStartedAtMs}. That time is 0 if it is unknown.
+   * Returns whether the lost history may have had commits in {@code stream}, which has none now, of
+   * a chain that started at {@code chainStartedAtMs}. That time is 0 if it is unknown.
    */
   boolean mayHaveLostChain(String stream, long chainStartedAtMs) {
     return chainStartedAtMs > 0

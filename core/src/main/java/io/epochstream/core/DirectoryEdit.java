@@ -71,7 +71,9 @@ final class DirectoryEdit {
       return;
     }
     // Every generation may have been deleted since the seed was planned.
-    if (fork != null && (fork.equals(ForkNotice.DATA_LOST) || fork.conversationIncarnation() == conversation.getStorageIncarnation())) {
+    if (fork != null
+        && (fork.equals(ForkNotice.DATA_LOST)
+            || fork.conversationIncarnation() == conversation.getStorageIncarnation())) {
       closeSegment();
       notice = fork;
     }

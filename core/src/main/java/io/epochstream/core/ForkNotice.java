@@ -33,7 +33,9 @@ public record ForkNotice(
   /** Returns the entry at {@code offset}, whose record is {@code record}. */
   public static ConversationEntry decodeEntry(long offset, byte[] record) {
     ForkNotice notice = readFrom(Unpooled.wrappedBuffer(record));
-    return notice.equals(DATA_LOST) ? new ConversationEntry.DataLost(offset) : new ConversationEntry.Fork(offset, notice.generation, notice.next, notice.discarded);
+    return notice.equals(DATA_LOST)
+        ? new ConversationEntry.DataLost(offset)
+        : new ConversationEntry.Fork(offset, notice.generation, notice.next, notice.discarded);
   }
 
   RecordBatch toRecord() {

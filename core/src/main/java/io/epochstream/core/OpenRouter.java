@@ -86,7 +86,8 @@ public final class OpenRouter {
       return refuseUnseeded(last);
     }
     boolean continues =
-        (last.getNext() != null && !last.header.lineage.hasContinuation()) || last.header.lineage.continuesProducer(id.producer());
+        (last.getNext() != null && !last.header.lineage.hasContinuation())
+            || last.header.lineage.continuesProducer(id.producer());
     String target = continues ? last.getName() : StreamNames.getSideGeneration(last.getName());
     return refuseWithTarget(id, new AttemptId(target, id.producer(), id.epoch(), id.writer()));
   }
@@ -145,7 +146,8 @@ public final class OpenRouter {
 
   static Refused refuseWithContinuation(AttemptId id, StreamState stream) {
     return refuseWithTarget(
-        id, new AttemptId(requireNonNull(stream.getNext()), id.producer(), id.epoch(), id.writer()));
+        id,
+        new AttemptId(requireNonNull(stream.getNext()), id.producer(), id.epoch(), id.writer()));
   }
 
   private static Refused refuseWithTarget(AttemptId id, AttemptId target) {

@@ -466,7 +466,9 @@ final class StreamLifecycle {
     }
   }
 
-  /** Closes an open stream with {@code data-lost}, and names its continuation if it may need one. */
+  /**
+   * Closes an open stream with {@code data-lost}, and names its continuation if it may need one.
+   */
   void closeAfterDataLoss(StreamState stream) {
     if (stream.header.writeMode != WriteMode.PLAIN || stream.getNextOffset() == 0) {
       stream.header.lineage =

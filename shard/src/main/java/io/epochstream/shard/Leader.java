@@ -424,17 +424,18 @@ final class Leader {
     // An open of a superseded stream is checked against its producer's fences in the successors.
     Command fenced =
         command instanceof Command.Open && speculative.getNext() != null ? command : null;
-    boolean isLoaded = state.loader.tryRun(
-        related ->
-            state.cache.requireProducer(related, related.getSpeculativeState(), fenced)
-                ? related.getSpeculativeState()
-                : null,
-        streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
-        () -> {
-          if (!closed) {
-            resumeRequests(stream);
-          }
-        });
+    boolean isLoaded =
+        state.loader.tryRun(
+            related ->
+                state.cache.requireProducer(related, related.getSpeculativeState(), fenced)
+                    ? related.getSpeculativeState()
+                    : null,
+            streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
+            () -> {
+              if (!closed) {
+                resumeRequests(stream);
+              }
+            });
     if (isLoaded) {
       proposeGroup(
           requireNonNull(coordinator)

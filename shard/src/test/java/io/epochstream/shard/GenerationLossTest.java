@@ -172,11 +172,18 @@ class GenerationLossTest {
 
   private static Command createSeed(String stream, String predecessor, long startedAtMs) {
     return new Command.Seed(
-        stream, predecessor, List.of(), List.of("child/1/"), TestAttempt.CONTENT_TYPE, "", startedAtMs);
+        stream,
+        predecessor,
+        List.of(),
+        List.of("child/1/"),
+        TestAttempt.CONTENT_TYPE,
+        "",
+        startedAtMs);
   }
 
   private List<String> readConversation() {
-    var page = (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, PAGE_BYTES));
+    var page =
+        (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, PAGE_BYTES));
     return page.entries().stream()
         .map(
             entry ->

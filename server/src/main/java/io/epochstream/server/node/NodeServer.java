@@ -25,7 +25,6 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
-import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.LogWitness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -144,7 +143,8 @@ public final class NodeServer implements AutoCloseable {
             new NodeEnvironment(
                 shardLoop,
                 new NettyNetwork(shardLoop, security.getTransport()),
-                dataDirectory.getDisk(), witness,
+                dataDirectory.getDisk(),
+                witness,
                 store,
                 createExecutor("log", 1, shardLoop),
                 createExecutor("store-write", 1, shardLoop),

@@ -27,8 +27,8 @@ final class WitnessDirectory {
   private WitnessDirectory() {}
 
   /**
-   * Opens the witness in {@code directory}, or in shared memory if that is null. It names the current
-   * cluster, so a declared restore ignores the position of the source cluster. Blocks.
+   * Opens the witness in {@code directory}, or in shared memory if that is null. It names the
+   * current cluster, so a declared restore ignores the position of the source cluster. Blocks.
    */
   static LogWitness openWitness(@Nullable Path directory, NodeIdentity identity) {
     if (directory != null) {

@@ -245,7 +245,8 @@ class DamagedDirectoryTest {
     List<Path> nodes = copyCluster(ownNodes, "own");
     Path backup = copyDirectories(nodes, directory.resolve("backup")).get(1);
     Path witnessDirectory = directory.resolve("witness");
-    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--io-threads=1", "--witness-dir=" + witnessDirectory)) {
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.startNodes(nodes, "--io-threads=1", "--witness-dir=" + witnessDirectory)) {
       URI url = cluster.getUrls().get(0);
       cluster.stopNode(2);
       DirectoryFixtures.createStream(url, "/v1/stream/late", "acknowledged");

@@ -88,7 +88,8 @@ class ClockSkewTest implements RuntimeDecorator {
                     ? Long.valueOf(loop.currentTimeMillis() + peerOffsetMs)
                     : method.invoke(loop, arguments)),
         environment.network(),
-        environment.disk(), environment.witness(),
+        environment.disk(),
+        environment.witness(),
         environment.store(),
         environment.logExecutor(),
         environment.storeWriteExecutor(),

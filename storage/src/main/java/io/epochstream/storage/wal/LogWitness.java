@@ -13,8 +13,9 @@ import org.slf4j.LoggerFactory;
  * is consistent in itself, so only such a copy shows that it is old.
  *
  * <p>It is written after the log's fsync, so it is never ahead of an intact log, and before the
- * block is acknowledged. It is never synced, and losing it loses only the detection. A position that
- * equals the log's proves nothing, because the volume may have run on another machine meanwhile.
+ * block is acknowledged. It is never synced, and losing it loses only the detection. A position
+ * that equals the log's proves nothing, because the volume may have run on another machine
+ * meanwhile.
  */
 public final class LogWitness implements AutoCloseable {
   /** Detects nothing. */

@@ -41,7 +41,8 @@ public final class FaultInjectingNode implements RuntimeDecorator {
     return new NodeEnvironment(
         new FaultInjectingLoop(environment.loop(), () -> faults),
         decorateGatewayNetwork(environment.loop(), environment.network()),
-        new FaultInjectingDisk(environment.disk(), () -> faults), environment.witness(),
+        new FaultInjectingDisk(environment.disk(), () -> faults),
+        environment.witness(),
         new FaultInjectingStore(environment.store(), () -> faults),
         environment.logExecutor(),
         environment.storeWriteExecutor(),

@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Checks what clients see across restores, against the attempts that their engine has completed. */
+/**
+ * Checks what clients see across restores, against the attempts that their engine has completed.
+ */
 final class RestoreChecker {
   /** An offset token. */
   record Position(String stream, long incarnation, long offset) {}

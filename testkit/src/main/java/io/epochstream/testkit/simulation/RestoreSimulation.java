@@ -103,7 +103,8 @@ final class RestoreSimulation {
     cluster.pollCondition(
         "the restored cluster's readiness",
         () ->
-            cluster.nodes.stream().allMatch(node -> node.findMap() != null && !node.hasLostState()));
+            cluster.nodes.stream()
+                .allMatch(node -> node.findMap() != null && !node.hasLostState()));
     cluster.trace.countEvent("restore: founded", 1);
   }
 

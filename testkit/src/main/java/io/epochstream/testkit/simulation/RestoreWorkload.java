@@ -1,7 +1,6 @@
 package io.epochstream.testkit.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
@@ -10,7 +9,6 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
-import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
@@ -96,7 +94,8 @@ final class RestoreWorkload {
     List<AttemptInfo> attempts = new ArrayList<>();
     for (ScanCursor cursor = new ScanCursor(0, ""); cursor != null; ) {
       var page =
-          (Response.AttemptPage) call(new Query.ListAttempts(cursor, false, true, 0, LISTING_LIMIT));
+          (Response.AttemptPage)
+              call(new Query.ListAttempts(cursor, false, true, 0, LISTING_LIMIT));
       attempts.addAll(page.attempts());
       cursor = page.next();
     }

@@ -3,15 +3,15 @@ package io.epochstream.testkit.simulation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.RestoreRequest;
-import com.google.common.collect.Iterables;
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,8 @@ final class SimulatedBackup {
   }
 
   /**
-   * Omits removed nodes, and those without a replica that joined so late that no older member's map has them, for which the founder does not wait.
+   * Omits removed nodes, and those without a replica that joined so late that no older member's map
+   * has them, for which the founder does not wait.
    */
   private Map<SimulatedNode, NodeStorage> selectMemberSnapshots() {
     List<Integer> memberIds = listMemberIds(List.copyOf(snapshots.values()));
@@ -90,7 +91,8 @@ final class SimulatedBackup {
               if (memberIds.contains(nodeId)
                   && listMemberIds(List.of(entry.getValue())).contains(nodeId)
                   && (selected.isEmpty()
- || map.getShards().stream().anyMatch(shard -> shard.membership().contains(nodeId))
+                      || map.getShards().stream()
+                          .anyMatch(shard -> shard.membership().contains(nodeId))
                       || listMemberIds(List.copyOf(selected.values())).contains(nodeId))) {
                 selected.put(entry.getKey(), entry.getValue());
               }
@@ -99,7 +101,8 @@ final class SimulatedBackup {
   }
 
   /**
-   * Waits until {@code restoredNodes} run, and checks that they have one new cluster id, which no node with later data has.
+   * Waits until {@code restoredNodes} run, and checks that they have one new cluster id, which no
+   * node with later data has.
    */
   void awaitFounding(List<SimulatedNode> restoredNodes) {
     cluster.pollCondition(

@@ -31,7 +31,6 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.wal.LogWitness;
-import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
@@ -367,12 +366,15 @@ final class SimulatedNode {
     }
   }
 
-  private NodeEnvironment createEnvironment(EventLoop loop, Network network, NodeIdentity identity) {
+  private NodeEnvironment createEnvironment(
+      EventLoop loop, Network network, NodeIdentity identity) {
     long latencyNanos = cluster.settings.diskLatencyNanos();
     return new NodeEnvironment(
         loop,
         network,
-        storage.disk(), LogWitness.open(memoryDisk, "witness", StorageOwner.of(identity.clusterId(), identity.nodeId())),
+        storage.disk(),
+        LogWitness.open(
+            memoryDisk, "witness", StorageOwner.of(identity.clusterId(), identity.nodeId())),
         new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
         process.createExecutor(loop, 1, latencyNanos),
         process.createExecutor(loop, 1, latencyNanos),

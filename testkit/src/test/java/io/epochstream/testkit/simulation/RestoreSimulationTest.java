@@ -8,7 +8,9 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Shows that each rule for a data loss is needed, and that the simulation would notice its absence. */
+/**
+ * Shows that each rule for a data loss is needed, and that the simulation would notice its absence.
+ */
 class RestoreSimulationTest {
   private static final int MAX_SEED = 200;
 
