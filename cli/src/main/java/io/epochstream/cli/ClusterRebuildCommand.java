@@ -169,7 +169,7 @@ final class ClusterRebuildCommand implements Callable<Integer> {
       return "Nothing is lost";
     }
     if (range.source().kind() == Rebuild.SourceKind.NONE) {
-      return "All its streams are lost, and a running workflow starts its stream again without a marker";
+      return "All its streams are lost";
     }
     return (range.lastSeenIndex() > range.source().last().index()
             ? "The entries through index %d are lost".formatted(range.lastSeenIndex())
