@@ -66,7 +66,11 @@ public final class OpenRouter {
       return redirectAttempt(id, requireNonNull(stream.getNext()), redirection);
     }
     if (stream.header.lineage.hasContinuation()) {
-      return refuseWithContinuation(id, stream);
+      // The continuation starts without fences, so it would accept a committed task again.
+      ProducerState producer = stream.producers.get(id.producer());
+      return producer.getFences().isAboveFence(id.epoch())
+          ? refuseWithContinuation(id, stream)
+          : Refusals.refuseFenced(id, producer);
     }
     if (id.producer().equals(AttemptId.DEFAULT_PRODUCER)) {
       return Refusals.refuseAttempt(

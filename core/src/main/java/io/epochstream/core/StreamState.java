@@ -193,12 +193,13 @@ public final class StreamState {
 
   /**
    * Returns whether the stream's producers may write again after its end or delete, here or in a
-   * fork, so that their fences must stay.
+   * fork or a continuation, so that their fences must stay.
    */
   public boolean keepsFences() {
     StreamHeader.Closure closure = header.closure;
     return isGeneration
         && (closure == null
+            || header.lineage.hasContinuation()
             || closure.reason().equals(StreamStateMachine.REASON_EXPIRED)
             || closure.reason().equals(StreamInfo.REASON_SUPERSEDED));
   }

@@ -62,6 +62,20 @@ class GenerationLossTest {
   }
 
   @Test
+  void epochThatWasFencedBeforeTheLossGetsNoContinuation() {
+    write(FIRST, OWNER, START_MS, "committed");
+    shard.execute(new TestAttempt(FIRST, task + 1, 2).open());
+    declareRestore();
+
+    assertThat(shard.getErrorCode(new TestAttempt(FIRST, task, 2).open()))
+        .isEqualTo(ErrorCode.FENCED);
+    assertThat(shard.getErrorCode(new TestAttempt(FIRST, task + 1, 1).open()))
+        .isEqualTo(ErrorCode.FENCED);
+    assertThat(shard.getErrorCode(new TestAttempt(FIRST, task + 1, 3).open()))
+        .isEqualTo(ErrorCode.SUPERSEDED);
+  }
+
+  @Test
   void laterExecutionFollowsTheNoticeEvenIfEveryGenerationHadEnded() {
     write(FIRST, OWNER, START_MS, "before");
     shard.execute(new Command.Close(FIRST, 0, "completed"));

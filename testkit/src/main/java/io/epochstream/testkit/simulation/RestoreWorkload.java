@@ -84,7 +84,7 @@ final class RestoreWorkload {
     Response response = call(new Query.Read(stream, 0, 0, PAGE_BYTES));
     // An absent plain name is an alias of its continuation.
     boolean lacksCommits =
-        response instanceof Response.Records page && page.stream().name().equals(stream)
+        (response instanceof Response.Records page && page.stream().name().equals(stream))
             ? checker.checkStream(stream, page.stream(), checker.checkPage(page))
             : checker.checkStream(stream, null, List.of());
     cluster.trace.countEvent("restore: a stream lacks commits", lacksCommits ? 1 : 0);
