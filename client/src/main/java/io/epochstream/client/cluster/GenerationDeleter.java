@@ -69,8 +69,9 @@ public final class GenerationDeleter {
             return;
           }
           ScanCursor next = page.next();
+          // A redirect has no records, and a running workflow finds its stream through it.
           deleteStreams(
-              page.streams(),
+              page.streams().stream().filter(stream -> stream.redirection() == null).toList(),
               next == null ? () -> callback.accept(new Response.Done()) : () -> deletePage(next));
         });
   }

@@ -9,6 +9,8 @@ import io.epochstream.client.StreamReader;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -194,6 +196,21 @@ class GenerationEndpointTest {
     }
     assertThat(api.get("/v1/streams?prefix=many").getJson().get("streams")).isEmpty();
     api.get("/v1/streams/conversation?stream=many").expectProblem(404, "STREAM_NOT_FOUND");
+  }
+
+  @Test
+  void deleteOfAllGenerationsKeepsARedirect() {
+    String target = StreamNames.pinGeneration("cron", "run-1");
+    String redirect = StreamNames.pinGeneration("cron", "run-2");
+    api.send("PUT", "/v1/stream/cron%1Frun-1", "[1]", CLOSED_JSON).expectStatus(201);
+    try (EpochStreamClient client = cluster.createJavaClient()) {
+      client.getAdmin().redirectStream(redirect, target, new Redirection("workflow", "", 1)).join();
+
+      client.getAdmin().deleteGenerations("cron").join();
+    }
+    assertThat(
+            api.get("/v1/streams?prefix=cron").getJson().get("streams").findValuesAsText("stream"))
+        .containsExactly(redirect);
   }
 
   @Test
