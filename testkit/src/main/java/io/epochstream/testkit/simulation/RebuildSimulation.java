@@ -89,8 +89,6 @@ final class RebuildSimulation {
     completeRebuild(/* discardsStoppedReplicas= */ false);
     cluster.runFor(Duration.ofSeconds(1));
     ledger.stop();
-    // An append that timed out in a partition can still arrive, after TCP's retransmission backoff.
-    cluster.runFor(Duration.ofSeconds(10));
     Map<String, LedgerWorkload.@Nullable Contents> contents = checkStreams(ledger, earlyCounts);
 
     for (SimulatedNode node : lostNodes) {
