@@ -47,7 +47,7 @@ that a later one has replaced in whole or in part.
 | [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
 | [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign at once |
 | [restore](restore.md) | A restore founds a new cluster id, and ends the streams that may lack commits |
-| [log-witness](log-witness.md) | Detect a return to a volume snapshot by a position outside the volume, but never skip a recovery for it |
+| [log-witness](log-witness.md) | A position outside the volume could detect a return to a snapshot. The first implementation was withdrawn |
 | [founding](founding.md) | Create a cluster only when every seed answers that it has none |
 | [status-probe](status-probe.md) | Ping the nodes for the status, instead of relying on the controller alone |
 | [damaged-directories](damaged-directories.md) | Stamp every segment with its owner, and quarantine damaged files. **Partly replaced** by [lost-logs](lost-logs.md), which also waits after two empty disks |

@@ -43,9 +43,6 @@ so a continuation that a second restore loses is not silently recreated either. 
 | Only at each stream's first request | Listings show stale streams as open for ever, and retention never starts |
 | At the first request, and by a sweep of 512 streams per tick that logs its progress | Chosen. The entry has a constant size, and loads no stream |
 
-With 3 million open streams in two shards on one node (three CPUs of a busy machine, one run), the first answer came 2.3 s after the start of the process, against
-2.7 s after a plain restart. The sweep took 301 s, and the process 226 s of CPU.
-
 A stream needs no flag: it is stale exactly if it has not ended and its incarnation precedes the skip.
 
 ## Checks

@@ -9,3 +9,5 @@ An independent model-run test found these on real processes, with Temporal and t
 | After a reset or retry, the conversation repeats records from before the backup, or never discards them | `SeedPlanner` lists the commits of only the last generation, which is the continuation | Open |
 | A workflow that writes nothing after the restore leaves a reader of its continuation waiting | Not examined | Open |
 | A name that was only created in advance ends with `data-lost`, and hides its later generations | By the code, a stream that may lack commits is not adopted | Open |
+| Two sequential activities appear in reverse order in the conversation | The old generation's prepared attempt does not block the continuation | Open |
+| A name within about 16 bytes of the limit gets 413 | The limit applies to the continuation's longer name | Open |

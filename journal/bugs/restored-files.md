@@ -20,4 +20,4 @@ directory is copied to a new disk, their shared shards need `cluster recover`.
 
 **Check.** An independent model-run review read the argument for volumes against the code, and it holds. A rule that waits in the losing history also waits after one erased disk and one restart,
 which must need no operator. It holds only for the replicas' own state, and the [fault model](../../docs/guarantees.md#fault-model) now says so. A [witness](../log-witness.md) in `/dev/shm`
-detects a restore without a reboot. An object store's last index would detect a restore to before that index, but is not built.
+would detect a restore without a reboot, and an object store's last index a restore to before that index. Neither is in the product.

@@ -7,7 +7,6 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
-import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.salvage.SalvageEnvironment;
@@ -16,7 +15,6 @@ import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
-import io.epochstream.storage.wal.LogWitness;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
@@ -51,7 +49,6 @@ public final class Node {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
     log = openLog(environment, settings, identity, map);
     LostLogFile lostLog = openLostLog(environment, identity, map, log, salvageFiles);
-    attachWitness(environment.witness(), identity, log, lostLog);
     directory = new LocalShardDirectory(identity, environment.loop(), map);
     shardContext =
         new ShardContext(
@@ -190,17 +187,6 @@ public final class Node {
       file.recordErasure();
     }
     return file;
-  }
-
-  /** The position in {@code witness} is replaced only once the loss that it proves is durable. */
-  private static void attachWitness(
-      LogWitness witness, NodeIdentity identity, WriteAheadLog log, LostLogFile lostLog) {
-    // Any other empty log already counts as lost.
-    if (witness.isAheadOf(log) && (identity.createsShards() || !log.getGroupIds().isEmpty())) {
-      LOG.warn("The log is older than at this node's last run, so it counts as a copy");
-      lostLog.recordCopy(LogLoss.Cause.COPIED);
-    }
-    log.setWitness(witness);
   }
 
   private static void runBlocking(

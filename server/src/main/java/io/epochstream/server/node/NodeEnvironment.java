@@ -5,14 +5,12 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.KeyValueStore;
-import io.epochstream.storage.wal.LogWitness;
 
 /**
  * All that a {@link Node} uses of the outside world. A simulation supplies its own.
  *
  * @param loop the shard loop
  * @param disk the directory of the write-ahead log and the identity file
- * @param witness outlasts a replacement of {@code disk}
  * @param logExecutor serial; writes and syncs the log
  * @param storeWriteExecutor serial; writes to {@code store}
  * @param storeFlushExecutor serial; flushes {@code store}
@@ -23,7 +21,6 @@ public record NodeEnvironment(
     EventLoop loop,
     Network network,
     Disk disk,
-    LogWitness witness,
     KeyValueStore store,
     BlockingExecutor logExecutor,
     BlockingExecutor storeWriteExecutor,

@@ -25,7 +25,6 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.segment.SegmentSettings;
-import io.epochstream.storage.wal.LogWitness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -133,8 +132,6 @@ public final class NodeServer implements AutoCloseable {
     SalvageFiles salvageFiles = new DirectorySalvageFiles(options.dataDirectory, identity);
     salvageFiles.deleteTemporaryFiles();
     resources.register(salvageFiles::deleteTemporaryFiles);
-    LogWitness witness = WitnessDirectory.openWitness(options.witnessDirectory, identity);
-    resources.register(witness::close);
     resources.register(() -> Optional.ofNullable(node).ifPresent(Node::closeLog));
 
     NettyEventLoop shardLoop = new NettyEventLoop("shard", failureHandler);
@@ -144,7 +141,6 @@ public final class NodeServer implements AutoCloseable {
                 shardLoop,
                 new NettyNetwork(shardLoop, security.getTransport()),
                 dataDirectory.getDisk(),
-                witness,
                 store,
                 createExecutor("log", 1, shardLoop),
                 createExecutor("store-write", 1, shardLoop),

@@ -30,12 +30,6 @@ public final class ServerOptions {
   @Option(names = "--data-dir", description = "Directory for the node's data.")
   Path dataDirectory = Path.of("epochstream-data");
 
-  @Option(
-      names = "--witness-dir",
-      description =
-          "Directory on another volume than --data-dir, for a small file by which the node detects a return to a volume snapshot. Default: in /dev/shm, until a reboot.")
-  @Nullable Path witnessDirectory;
-
   @Option(names = "--host", description = "Address to listen on.")
   String host = "127.0.0.1";
 

@@ -244,9 +244,7 @@ class DamagedDirectoryTest {
   void writesThatADamagedLogHoldsBesideAnOldDiskWaitForARebuild() throws IOException {
     List<Path> nodes = copyCluster(ownNodes, "own");
     Path backup = copyDirectories(nodes, directory.resolve("backup")).get(1);
-    Path witnessDirectory = directory.resolve("witness");
-    try (EmbeddedCluster cluster =
-        EmbeddedCluster.startNodes(nodes, "--io-threads=1", "--witness-dir=" + witnessDirectory)) {
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
       URI url = cluster.getUrls().get(0);
       cluster.stopNode(2);
       DirectoryFixtures.createStream(url, "/v1/stream/late", "acknowledged");
@@ -254,9 +252,8 @@ class DamagedDirectoryTest {
       cluster.stopNode(1);
       flipBit(nodes.get(0).resolve(LOG_FILE), formatRecord("own", 0));
       replacePath(backup, nodes.get(1));
-      // As after the restore of a volume and a reboot, only the damaged log shows the loss.
+      // As after the restore of a volume, only the damaged log shows the loss.
       CopyDetector.markOriginal(nodes.get(1));
-      MoreFiles.deleteRecursively(witnessDirectory);
       for (int i = 0; i < 3; i++) {
         cluster.startNode(i);
       }

@@ -89,7 +89,6 @@ class ClockSkewTest implements RuntimeDecorator {
                     : method.invoke(loop, arguments)),
         environment.network(),
         environment.disk(),
-        environment.witness(),
         environment.store(),
         environment.logExecutor(),
         environment.storeWriteExecutor(),

@@ -5,7 +5,6 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Records the durable position outside the segments. Without it, a log that has lost its end looks
@@ -41,10 +40,7 @@ final class LogEndFile {
 
   /** Returns a position that the log of {@code owner} has reached, or -1 if none is known. */
   static long readPosition(Disk disk, StorageOwner owner) {
-    return decodePosition(disk.readFile(FILE_NAME), owner);
-  }
-
-  static long decodePosition(byte @Nullable [] contents, StorageOwner owner) {
+    byte[] contents = disk.readFile(FILE_NAME);
     if (contents == null || contents.length < CHECKED_BYTES) {
       return -1;
     }
@@ -68,7 +64,7 @@ final class LogEndFile {
     file.close();
   }
 
-  static ByteBuffer encodeContents(long stamp, long position) {
+  private static ByteBuffer encodeContents(long stamp, long position) {
     ByteBuffer output =
         ByteBuffer.allocate(CHECKED_BYTES + Integer.BYTES).putLong(stamp).putLong(position);
     return output.putInt(Hashing.crc32c().hashBytes(output.slice(0, CHECKED_BYTES)).asInt()).flip();

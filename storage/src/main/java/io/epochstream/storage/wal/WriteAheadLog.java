@@ -61,7 +61,6 @@ public final class WriteAheadLog implements AutoCloseable {
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequence));
 
-  private LogWitness witness = LogWitness.NONE;
   private @Nullable Block openBlock;
   private boolean writing;
 
@@ -360,12 +359,6 @@ public final class WriteAheadLog implements AutoCloseable {
     pacer.addBatchTask(task);
   }
 
-  /** Copies each durable position to {@code logWitness}. Must precede the first write. Blocks. */
-  public void setWitness(LogWitness logWitness) {
-    witness = logWitness;
-    witness.writePosition(durablePosition);
-  }
-
   /** Sets the source of the share, from 0 to 1, of the longest interval between group commits. */
   public void setDelayShareSource(DoubleSupplier source) {
     pacer.setDelayShareSource(source);
@@ -542,13 +535,8 @@ public final class WriteAheadLog implements AutoCloseable {
   private void submitWrite(LongSupplier write, boolean startsSegment) {
     writing = true;
     writeStartNanos = loop.nanoTime();
-    LogWitness currentWitness = witness;
     writeExecutor.submit(
-        () -> {
-          long endPosition = endFile.writePosition(write.getAsLong());
-          currentWitness.writePosition(endPosition);
-          return endPosition;
-        },
+        () -> endFile.writePosition(write.getAsLong()),
         endPosition -> {
           writing = false;
           durablePosition = endPosition;

@@ -42,7 +42,6 @@ public final class FaultInjectingNode implements RuntimeDecorator {
         new FaultInjectingLoop(environment.loop(), () -> faults),
         decorateGatewayNetwork(environment.loop(), environment.network()),
         new FaultInjectingDisk(environment.disk(), () -> faults),
-        environment.witness(),
         new FaultInjectingStore(environment.store(), () -> faults),
         environment.logExecutor(),
         environment.storeWriteExecutor(),

@@ -56,7 +56,7 @@ final class SimulatedBackup {
               RestorePlan.Kind.BACKUP,
               List.of(),
               listMemberIds(List.of(snapshot)).stream().filter(lostIds::contains).toList());
-          node.replaceVolume(copy);
+          node.replaceStorage(copy);
         });
     cluster.seeds =
         marked.values().stream()

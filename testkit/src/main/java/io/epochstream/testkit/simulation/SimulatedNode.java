@@ -28,9 +28,6 @@ import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
-import io.epochstream.storage.StorageOwner;
-import io.epochstream.storage.fakes.MemoryDisk;
-import io.epochstream.storage.wal.LogWitness;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
@@ -48,10 +45,6 @@ final class SimulatedNode {
   private final Scheduler scheduler;
   private final NodeInfo info;
   private NodeStorage storage = NodeStorage.createEmpty();
-
-  /** Files in the machine's memory, which outlast a process. */
-  private MemoryDisk memoryDisk = new MemoryDisk();
-
   private SimulatedProcess process;
   private @Nullable EventLoop shardLoop;
   private @Nullable Node node;
@@ -219,7 +212,6 @@ final class SimulatedNode {
     cluster.network.discardConnections(getHost());
     kill();
     storage.disk().crash(scheduler.getRandom());
-    memoryDisk = new MemoryDisk();
   }
 
   /** Runs {@code action}, which must stop this node, in place of the node's next fsync. */
@@ -249,13 +241,6 @@ final class SimulatedNode {
     storage = replacement;
     storage.store().crash(scheduler.getRandom());
     stateLost = true;
-  }
-
-  /** Like {@link #replaceStorage}, but the machine keeps running. */
-  void replaceVolume(NodeStorage replacement) {
-    MemoryDisk keptDisk = memoryDisk;
-    replaceStorage(replacement);
-    memoryDisk = keptDisk;
   }
 
   private SimulatedProcess createProcess() {
@@ -346,7 +331,7 @@ final class SimulatedNode {
 
   private Node openNode(EventLoop loop, Network network, NodeIdentity identity) {
     // No fault damages a store, so an exception from opening it fails the run.
-    NodeEnvironment environment = createEnvironment(loop, network, identity);
+    NodeEnvironment environment = createEnvironment(loop, network);
     try {
       return new Node(
           environment,
@@ -359,22 +344,19 @@ final class SimulatedNode {
           .error("Discarding all replicas, to recover them from peers: {}", e.getMessage());
       storage = storage.copyWithoutReplicas();
       return new Node(
-          createEnvironment(loop, network, identity),
+          createEnvironment(loop, network),
           cluster.settings.node(),
           identity,
           new SimulatedSalvageFiles(cluster, storage));
     }
   }
 
-  private NodeEnvironment createEnvironment(
-      EventLoop loop, Network network, NodeIdentity identity) {
+  private NodeEnvironment createEnvironment(EventLoop loop, Network network) {
     long latencyNanos = cluster.settings.diskLatencyNanos();
     return new NodeEnvironment(
         loop,
         network,
         storage.disk(),
-        LogWitness.open(
-            memoryDisk, "witness", StorageOwner.of(identity.clusterId(), identity.nodeId())),
         new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
         process.createExecutor(loop, 1, latencyNanos),
         process.createExecutor(loop, 1, latencyNanos),
