@@ -15,6 +15,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,6 +39,16 @@ class AbandonedCommandTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failedAppendDoesNotApplyAfterTheNextOne(boolean changesChannel) {
+    assertThat(countLateRecords(changesChannel)).isZero();
+  }
+
+  @Test
+  void failedAppendAppliesLateWithoutItsDeadline() throws Exception {
+    PlantedBug.NO_COMMAND_DEADLINE.runPlanted(
+        () -> assertThat(countLateRecords(/* changesChannel= */ true)).isPositive());
+  }
+
+  private long countLateRecords(boolean changesChannel) {
     new ScriptedClient(cluster).commitRecord(1);
     sendRequest(new Command.Create(STREAM, "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false));
     cluster.runFor(Duration.ofSeconds(3));
@@ -56,7 +67,7 @@ class AbandonedCommandTest {
     long nextOffset =
         ((Response.Described) sendRequest(new Query.Describe(STREAM))).stream().nextOffset();
 
-    assertThat(nextOffset).isEqualTo(expectedOffset);
+    return nextOffset - expectedOffset;
   }
 
   private Response appendRecord(String record) {

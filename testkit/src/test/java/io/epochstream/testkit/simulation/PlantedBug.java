@@ -56,6 +56,17 @@ record PlantedBug(
           "startInstallation",
           removeCalls("applyLoggedSplit"));
 
+  /**
+   * Needs a copy that outlives its command, which random seeds rarely produce. See {@link
+   * AbandonedCommandTest}.
+   */
+  static final PlantedBug NO_COMMAND_DEADLINE =
+      new PlantedBug(
+          "a command has no deadline",
+          "gateway.session.SessionCall",
+          "findOrderRefusal",
+          removeCalls("hasClockReached"));
+
   /** Returns the bugs that random seeds must expose. */
   static List<PlantedBug> listBugs() {
     return List.of(
@@ -101,11 +112,6 @@ record PlantedBug(
             "gateway.session.DeferredCommands",
             "containsId",
             Advice.to(ReturnFalse.class)),
-        new PlantedBug(
-            "a command has no deadline",
-            "gateway.session.SessionCall",
-            "findOrderRefusal",
-            removeCalls("hasClockReached")),
         new PlantedBug(
             "acknowledgement before the majority",
             "replication.Leadership",
