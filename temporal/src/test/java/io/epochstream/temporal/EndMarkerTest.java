@@ -1,5 +1,6 @@
 package io.epochstream.temporal;
 
+import static io.epochstream.temporal.OwnershipTestBase.poll;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -92,6 +93,12 @@ class EndMarkerTest extends TemporalTestBase {
     waitForCommit("start");
     String name = worker.getStreamName(first.getExecution());
     resetToFirstTask(first);
+    // A signal in the first task would continue as new before the workflow method writes.
+    poll()
+        .until(
+            () ->
+                worker.getClient().fetchHistory(workflowId).getEvents().stream()
+                    .anyMatch(event -> event.hasWorkflowTaskCompletedEventAttributes()));
     WorkflowStub latest = worker.getClient().newUntypedWorkflowStub(workflowId);
     latest.signal("runInSignal", "continue");
     latest.getResult(Void.class);
