@@ -84,6 +84,7 @@ final class MessageCodec {
   private static final int VOTER_REPORT = 34;
 
   private static final int GROUP_SEALED = 50;
+  private static final int CLOCK_REPORT = 90;
   private static final int ROLLBACK_NOTICE = 35;
   private static final int CLOSE_SNAPSHOT = 36;
 
@@ -135,6 +136,9 @@ final class MessageCodec {
       writeNumbers(output, GROUP_SEALED);
     } else if (message instanceof RollbackNotice) {
       writeNumbers(output, ROLLBACK_NOTICE);
+    } else if (message instanceof PeerMessage.ClockReport report) {
+      writeNumbers(output, CLOCK_REPORT, report.nodeId());
+      Fields.writeZigZag(output, report.offsetMs());
     } else if (message instanceof LeadershipOffer) {
       writeNumbers(output, LEADERSHIP_OFFER);
     } else if (message instanceof UrgentLeadershipOffer) {
@@ -238,6 +242,8 @@ final class MessageCodec {
           new VoterReport(new CommittedVoters(Membership.readNodeIds(input), readVarLong(input)));
       case GROUP_SEALED -> new PeerMessage.GroupSealed();
       case ROLLBACK_NOTICE -> new RollbackNotice();
+      case CLOCK_REPORT ->
+          new PeerMessage.ClockReport(Fields.readVarInt(input), Fields.readZigZag(input));
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));

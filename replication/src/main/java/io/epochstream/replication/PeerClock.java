@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PeerClock {
   private final EventLoop loop;
-  private boolean sampled;
+  private boolean measured;
   private long sampleMs;
   private long sampledAtNanos;
 
@@ -28,11 +28,23 @@ final class PeerClock {
     sampleMs =
         sentAtMs + Longs.constrainToRange(loop.currentTimeMillis() - sentAtMs, 0, maxDelayMs);
     sampledAtNanos = loop.nanoTime();
-    sampled = true;
+    measured = true;
+  }
+
+  /** Records another node's estimate, unless this node has measured the clock itself. */
+  void recordReport(long timeMs) {
+    if (!measured) {
+      sampleMs = timeMs;
+      sampledAtNanos = loop.nanoTime();
+    }
+  }
+
+  boolean isMeasured() {
+    return measured;
   }
 
   OptionalLong estimateTimeMs() {
-    return sampled
+    return measured || sampleMs != 0
         ? OptionalLong.of(
             sampleMs + TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - sampledAtNanos))
         : OptionalLong.empty();

@@ -82,6 +82,9 @@ sealed interface PeerMessage {
   /** Starts a session whose recipient has resumed from an old memory image. */
   record RollbackNotice() implements PeerMessage {}
 
+  /** The wall clock of {@code nodeId}, which the sender no longer reaches, minus the sender's. */
+  record ClockReport(int nodeId, long offsetMs) implements PeerMessage {}
+
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 

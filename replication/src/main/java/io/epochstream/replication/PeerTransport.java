@@ -62,6 +62,9 @@ final class PeerTransport {
   /** Outlives {@link #peers}, because a peer may return from an image of any age. */
   private final Map<Integer, RollbackDetector> rollbackDetectors = new HashMap<>();
 
+  /** Also holds the clocks that were reported before their nodes became {@link #peers}. */
+  private final Map<Integer, PeerClock> clocks = new LinkedHashMap<>();
+
   private final TickInterval tickInterval;
 
   private long bootId;
@@ -201,13 +204,15 @@ final class PeerTransport {
 
   /** Returns the estimated wall clock of {@code peerId}, or 0 if it is unknown. */
   long getWallClockMs(int peerId) {
-    Peer peer = peers.get(peerId);
-    return peer == null ? 0 : peer.clock.estimateTimeMs().orElse(0);
+    PeerClock clock = clocks.get(peerId);
+    return clock == null ? 0 : clock.estimateTimeMs().orElse(0);
   }
 
   void forEachPeerClock(BiConsumer<Integer, Long> action) {
     for (Peer peer : peers.values()) {
-      peer.clock.estimateTimeMs().ifPresent(timeMs -> action.accept(peer.id, timeMs));
+      if (peer.clock.isMeasured()) {
+        action.accept(peer.id, getWallClockMs(peer.id));
+      }
     }
   }
 
@@ -264,6 +269,7 @@ final class PeerTransport {
       if (peer.unusedNanos > UNUSED_PEER_TIMEOUT_NANOS) {
         peer.replaceLink(null);
         peers.remove(peer.id);
+        clocks.remove(peer.id);
       } else if (peer.link == null) {
         peer.dialIfDue();
       } else if (peer.detector.isTimedOut()
@@ -296,9 +302,28 @@ final class PeerTransport {
       bootId = loop.getRandom().nextLong();
       closeSessions();
       listener.onRollback();
+    } else if (envelope.message() instanceof PeerMessage.ClockReport report) {
+      long senderClockMs = getWallClockMs(peerId);
+      if (senderClockMs != 0) {
+        getClock(report.nodeId()).recordReport(senderClockMs + report.offsetMs());
+      }
     } else {
       listener.onMessage(peerId, envelope.groupId(), envelope.message());
     }
+  }
+
+  /** A restarted node cannot measure the clocks of the nodes that failed before its start. */
+  private void reportUnreachableClocks(int recipientId) {
+    for (int nodeId : List.copyOf(peers.keySet())) {
+      long clockMs = getWallClockMs(nodeId);
+      if (clockMs != 0 && !isAlive(nodeId)) {
+        send(recipientId, 0, new PeerMessage.ClockReport(nodeId, clockMs - loop.currentTimeMillis()));
+      }
+    }
+  }
+
+  private PeerClock getClock(int nodeId) {
+    return clocks.computeIfAbsent(nodeId, unused -> new PeerClock(loop));
   }
 
   private void updateWatchdogPeers() {
@@ -324,7 +349,7 @@ final class PeerTransport {
   private final class Peer {
     final int id;
     final FailureDetector detector = new FailureDetector(failureTimeout);
-    final PeerClock clock = new PeerClock(loop);
+    final PeerClock clock;
     final RollbackDetector rollbackDetector;
     @Nullable PeerLink link;
     @Nullable Endpoint dial;
@@ -340,6 +365,7 @@ final class PeerTransport {
 
     Peer(int id) {
       this.id = id;
+      clock = getClock(id);
       rollbackDetector = rollbackDetectors.computeIfAbsent(id, unused -> new RollbackDetector());
     }
 
@@ -436,8 +462,14 @@ final class PeerTransport {
       } else if (link == null) {
         completeHandshake(connection, Handshake.read(frame));
       } else if (peer != null && peer.link == link) {
+        boolean isFirstFrame = !link.hasReceivedFrame();
         link.readFrameHeader(frame, peer.clock);
         if (!link.isPeerRolledBack()) {
+          if (isFirstFrame) {
+            // Frames that start from now on have an echo, by which the peer measures this clock.
+            int recipientId = peer.id;
+            loop.execute(() -> reportUnreachableClocks(recipientId));
+          }
           dispatchMessages(peer.id, frame);
         }
       }

@@ -227,6 +227,24 @@ class FailoverTest {
   }
 
   @Test
+  void restartedNodesLearnADeadVotersClockFromEachOther() {
+    cluster.start();
+    cluster.getNode(3).loop.wallClockOffsetMs = 1_000_000;
+    cluster.runMillis(3_000);
+    cluster.getNode(3).crash();
+    cluster.runMillis(15_000);
+
+    for (int nodeId : List.of(1, 2)) {
+      cluster.restartNode(nodeId);
+      cluster.runMillis(2_000);
+
+      long[] clocksMs = cluster.getNode(nodeId).stateMachines.get(0).group.getVoterWallClocksMs();
+      long aheadMs = cluster.getNode(nodeId).loop.currentTimeMillis() + 1_000_000;
+      assertThat(LongStream.of(clocksMs).max().orElseThrow()).isBetween(aheadMs - 20, aheadMs + 20);
+    }
+  }
+
+  @Test
   void keepsItsLeaderWhileAllNodesAreStarved() {
     cluster.start().runMillis(500);
     int electionCount = checker.getElectionCount();
