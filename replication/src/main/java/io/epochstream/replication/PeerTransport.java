@@ -317,7 +317,10 @@ final class PeerTransport {
     for (int nodeId : List.copyOf(peers.keySet())) {
       long clockMs = getWallClockMs(nodeId);
       if (clockMs != 0 && !isAlive(nodeId)) {
-        send(recipientId, 0, new PeerMessage.ClockReport(nodeId, clockMs - loop.currentTimeMillis()));
+        send(
+            recipientId,
+            0,
+            new PeerMessage.ClockReport(nodeId, clockMs - loop.currentTimeMillis()));
       }
     }
   }

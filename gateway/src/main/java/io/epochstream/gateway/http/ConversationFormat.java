@@ -30,15 +30,15 @@ final class ConversationFormat {
     if (entry instanceof ConversationEntry.DataLost) {
       return;
     }
-    startField(output, "generation").writeString(entry.generation());
+    startField(output, "generation").writeSingleLineString(entry.generation());
     if (entry instanceof ConversationEntry.Records records) {
       Epoch epoch = records.epoch();
-      startField(output, "producer").writeString(records.producer());
+      startField(output, "producer").writeSingleLineString(records.producer());
       startField(output, "epoch")
           .writeRaw(JsonReplies.serialize(List.of(epoch.run(), epoch.task(), epoch.attempt())));
       RecordFormats.writeRecordsField(output, records.records(), kind);
     } else if (entry instanceof ConversationEntry.Fork fork) {
-      startField(output, "next").writeString(fork.next());
+      startField(output, "next").writeSingleLineString(fork.next());
       startField(output, "discarded")
           .writeRaw(
               JsonReplies.serialize(
@@ -64,7 +64,7 @@ final class ConversationFormat {
       nextOffset = entry.getEndOffset();
     }
     output.writeAscii(']');
-    startField(output, "contentType").writeString(stream.contentType());
+    startField(output, "contentType").writeSingleLineString(stream.contentType());
     startField(output, "nextOffset")
         .writeString(TextValues.formatOffset(stream.incarnation(), nextOffset));
     startField(output, "upToDate")

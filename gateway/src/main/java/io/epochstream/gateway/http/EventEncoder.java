@@ -149,9 +149,9 @@ final class EventEncoder {
     } else if (event instanceof TailEvent.End end) {
       output.writeRaw(encodeEventStart("end")).writeRaw(quotedName);
       writeNumber(OFFSET, end.offset());
-      output.writeRaw(encodeFieldStart("reason")).writeString(end.reason());
+      output.writeRaw(encodeFieldStart("reason")).writeSingleLineString(end.reason());
       if (end.next() != null) {
-        output.writeRaw(encodeFieldStart("next")).writeString(end.next());
+        output.writeRaw(encodeFieldStart("next")).writeSingleLineString(end.next());
       }
     } else if (event instanceof TailEvent.Conversation conversation) {
       output
@@ -171,7 +171,7 @@ final class EventEncoder {
     if (producer.equals(AttemptId.DEFAULT_PRODUCER)) {
       output.writeRaw(DEFAULT_PRODUCER);
     } else {
-      output.writeString(producer);
+      output.writeSingleLineString(producer);
     }
     output.writeRaw(EPOCH).writeAscii('[').writeNumber(epoch.run()).writeAscii(',');
     output.writeNumber(epoch.task()).writeAscii(',').writeNumber(epoch.attempt()).writeAscii(']');

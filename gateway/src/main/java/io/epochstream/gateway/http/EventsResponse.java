@@ -220,7 +220,7 @@ final class EventsResponse {
     StreamListener(Source source, TailRegistry tails) {
       this.source = source;
       eventId = source.eventId();
-      quotedName = JsonReplies.serialize(source.name());
+      quotedName = new JsonOutput(0).writeSingleLineString(source.name()).toByteArray();
       EventId.Entry start = source.start();
       cursor =
           tails.openCursor(

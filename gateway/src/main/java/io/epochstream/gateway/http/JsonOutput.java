@@ -80,6 +80,12 @@ final class JsonOutput {
     return writeRaw(text, startIndex, offset + length - startIndex).writeAscii('"');
   }
 
+  JsonOutput writeSingleLineString(String value) {
+    int startIndex = size;
+    writeString(value).replaceLineBreaks(startIndex);
+    return this;
+  }
+
   /** Returns the number of bytes that {@link #writeString(byte[], int, int)} writes. */
   static int computeStringSize(byte[] text, int offset, int length) {
     int byteCount = 2;

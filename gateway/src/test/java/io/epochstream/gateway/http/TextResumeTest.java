@@ -164,6 +164,13 @@ class TextResumeTest extends HttpConnectionFixture {
         .contains("[\"\\u2028a\\u0085\u00e9\u2705b\\u2029\",\"\u00a8\"]");
   }
 
+  @Test
+  void eventsEscapeUnicodeLineSeparatorsInAStreamName() {
+    startReader("/v1/events?stream=a%E2%80%A8b", 0);
+
+    assertThat(commitRecords(0, RecordBatch.ofStrings("x"))).contains("\"stream\":\"a\\u2028b\"");
+  }
+
   private void stageRecord(int task, String hexRecord) {
     RecordBatch records = RecordBatch.of(List.of(HexFormat.of().parseHex(hexRecord)));
     sendChange(
