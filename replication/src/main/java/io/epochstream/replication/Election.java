@@ -26,6 +26,7 @@ final class Election {
   private int skippedTermCount;
   private final NodeContext node;
   private final ReplicaLog log;
+  private final LeaderLease lease;
   private final Runnable onElected;
 
   /** Includes this node while it is a pre-candidate, and is empty otherwise. */
@@ -41,7 +42,8 @@ final class Election {
   private int unsyncedVoteCount;
   private long remainingNanos;
 
-  Election(NodeContext node, ReplicaLog log, Runnable onElected) {
+  Election(NodeContext node, ReplicaLog log, LeaderLease lease, Runnable onElected) {
+    this.lease = lease;
     this.node = node;
     this.log = log;
     this.onElected = onElected;
@@ -118,7 +120,7 @@ final class Election {
 
   void handlePreVoteRequest(int peerId, VoteRequest request, boolean hasLeader) {
     if (hasLeader || request.term() <= log.getCurrentTerm()) {
-      send(peerId, new VoteReply(log.getCurrentTerm(), true, false));
+      send(peerId, new VoteReply(log.getCurrentTerm(), true, false, 0));
     } else if (hasElectionPriorityOver(peerId, request.last())) {
       // The peer may have refused this node earlier, when it still knew a leader.
       if (isPreCandidate()) {
@@ -130,7 +132,7 @@ final class Election {
         restartTimer();
       }
       preVotes.clear();
-      send(peerId, new VoteReply(request.term(), true, true));
+      send(peerId, new VoteReply(request.term(), true, true, 0));
     }
   }
 
@@ -138,12 +140,13 @@ final class Election {
   void handleVoteRequest(int peerId, VoteRequest request) {
     if (log.getVotedFor() == HardState.NO_VOTE && request.last().isAtLeast(log.getLastPosition())) {
       castVote(request.term(), peerId);
-      node.transport().sendWhenDurable(peerId, log, new VoteReply(request.term(), false, true));
+      node.transport().sendWhenDurable(peerId, log, new VoteReply(request.term(), false, true, lease.getRemainingNanos()));
     }
   }
 
   void handleGrant(int peerId, VoteReply reply) {
     if (!reply.preVote()) {
+      lease.extendEarlierTerms(reply.leaseNanos());
       countVote(peerId, reply.term());
     } else if (isPreCandidate() && reply.term() == preVoteTerm) {
       countPreVote(peerId);

@@ -42,8 +42,12 @@ final class Leadership {
 
   private record Confirmation(long sequence, Runnable callback) {}
 
+  /** A proposal that may be appended once a quorum has answered above {@code leaseSequence}. */
+  private record HeldProposal(long leaseSequence, byte[] payload) {}
+
   private final NodeContext node;
   private final ReplicaLog log;
+  private final LeaderLease predecessorLease;
   private final Listener listener;
   private final SuspensionPolicy suspensionPolicy;
   private final long term;
@@ -52,8 +56,11 @@ final class Leadership {
   private final Map<Integer, ReachabilityReport> reportsByVoter = new LinkedHashMap<>();
   private final ArrayDeque<Confirmation> confirmations = new ArrayDeque<>();
 
-  /** Proposals that await the failure of a transfer, or a confirmation of this leadership. */
-  private final List<byte[]> heldProposals = new ArrayList<>();
+  /** Proposals that await the failure of a transfer, or the renewal of the lease. */
+  private final ArrayDeque<HeldProposal> heldProposals = new ArrayDeque<>();
+
+  /** Sequences are send times since this instant, so an answer also dates the lease. */
+  private final long sequenceOriginNanos;
 
   private long lastSequence;
   private long dueConfirmationSequence = -1;
@@ -66,21 +73,16 @@ final class Leadership {
   private boolean confirmationScheduled;
   private int urgentSuccessorId;
   private boolean ended;
-  private long lastTickNanos;
 
-  /** Whether a pause or a lost quorum may have let the followers elect a successor. */
-  private boolean inDoubt;
-
-  private boolean awaitsConfirmation;
-
-  Leadership(NodeContext node, ReplicaLog log, Listener listener) {
+  Leadership(NodeContext node, ReplicaLog log, LeaderLease predecessorLease, Listener listener) {
+    this.predecessorLease = predecessorLease;
     this.node = node;
     this.log = log;
     this.listener = listener;
     suspensionPolicy = new SuspensionPolicy(node);
     term = log.getCurrentTerm();
     firstIndex = log.getLastIndex() + 1;
-    lastTickNanos = node.loop().nanoTime();
+    sequenceOriginNanos = node.loop().nanoTime() - LeaderLease.DURATION_NANOS;
   }
 
   void start() {
@@ -104,39 +106,41 @@ final class Leadership {
     return heldProposals.size();
   }
 
-  /**
-   * A leader that may be deposed confirms first, so that it logs no write that a successor fenced.
-   */
+  /** Appends only under a {@link LeaderLease}, so that it logs no write that a successor fenced. */
   void propose(byte[] payload) {
-    if (!awaitsConfirmation && (inDoubt || isTickOverdue())) {
-      inDoubt = false;
-      awaitsConfirmation = true;
-      confirm(
-          () -> {
-            awaitsConfirmation = false;
-            releaseHeldProposals();
-          });
-    }
-    if (isHoldingProposals()) {
-      heldProposals.add(payload);
-    } else {
-      appendEntry(ReplicaLog.DATA_ENTRY, payload);
+    long leaseSequence = getClockSequence() - LeaderLease.DURATION_NANOS;
+    heldProposals.add(new HeldProposal(leaseSequence, payload));
+    releaseHeldProposals();
+    if (!heldProposals.isEmpty()) {
+      dueConfirmationSequence = lastSequence;
+      scheduleFlush();
     }
   }
 
-  private boolean isTickOverdue() {
-    return node.loop().nanoTime() - lastTickNanos > node.settings().failureTimeout().toNanos();
-  }
-
-  private boolean isHoldingProposals() {
-    return transferTargetId != 0 || awaitsConfirmation;
+  /** Returns the time for which a leader of an earlier term may still append proposals. */
+  long getPredecessorLeaseNanos() {
+    return predecessorLease.getRemainingNanos();
   }
 
   private void releaseHeldProposals() {
-    if (!isHoldingProposals()) {
-      heldProposals.forEach(payload -> appendEntry(ReplicaLog.DATA_ENTRY, payload));
-      heldProposals.clear();
+    while (transferTargetId == 0
+        && !heldProposals.isEmpty()
+        && heldProposals.element().leaseSequence() < computeAnsweredSequence()) {
+      appendEntry(ReplicaLog.DATA_ENTRY, heldProposals.remove().payload());
     }
+  }
+
+  private long getClockSequence() {
+    return node.loop().nanoTime() - sequenceOriginNanos;
+  }
+
+  private long allocateSequence() {
+    lastSequence = Math.max(lastSequence + 1, getClockSequence());
+    return lastSequence;
+  }
+
+  private long computeAnsweredSequence() {
+    return computeQuorumValue(Long.MAX_VALUE, FollowerProgress::getAnsweredSequence);
   }
 
   void confirm(Runnable callback) {
@@ -151,7 +155,7 @@ final class Leadership {
   private void startConfirmations() {
     confirmationScheduled = false;
     if (!confirmations.isEmpty()) {
-      dueConfirmationSequence = confirmations.getLast().sequence();
+      dueConfirmationSequence = Math.max(dueConfirmationSequence, confirmations.getLast().sequence());
       scheduleFlush();
     }
   }
@@ -268,8 +272,6 @@ final class Leadership {
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
             : noQuorumNanos + FailureDetector.TICK_NANOS;
-    inDoubt |= noQuorumNanos > 0 || isTickOverdue();
-    lastTickNanos = node.loop().nanoTime();
     if (urgentSuccessorId != 0 || noQuorumNanos > node.settings().failureTimeout().toNanos()) {
       listener.onResignation(urgentSuccessorId);
     } else if (transferTargetId != 0) {
@@ -338,6 +340,9 @@ final class Leadership {
       return ChangeResult.NOT_CAUGHT_UP;
     } else if (!target.voters().contains(node.nodeId())) {
       return transferToAny(target) ? ChangeResult.BUSY : ChangeResult.NOT_CAUGHT_UP;
+    } else if (added.size() + removedCount > 0 && getPredecessorLeaseNanos() > 0) {
+      // The quorums of later voters need not contain one that knows of this lease.
+      return ChangeResult.BUSY;
     }
     target.getMembers().stream()
         .filter(nodeId -> !current.contains(nodeId))
@@ -390,7 +395,7 @@ final class Leadership {
 
   private boolean isConfigurationChangeable() {
     return log.getCommitIndex() >= Math.max(firstIndex, log.getConfigurationIndex())
-        && !isHoldingProposals();
+        && transferTargetId == 0;
   }
 
   private void updateSuspensions() {
@@ -429,7 +434,7 @@ final class Leadership {
 
   private void addFollower(int peerId) {
     FollowerProgress replaced =
-        followers.put(peerId, new FollowerProgress(node, log, peerId, () -> ++lastSequence));
+        followers.put(peerId, new FollowerProgress(node, log, peerId, this::allocateSequence));
     if (replaced != null) {
       replaced.stop();
     }
@@ -487,10 +492,11 @@ final class Leadership {
     if (ended) {
       return;
     }
+    releaseHeldProposals();
     awaitLocalDurability();
     for (FollowerProgress follower : followers.values()) {
       follower.sendEntries();
-      if (!confirmations.isEmpty()) {
+      if (!confirmations.isEmpty() || !heldProposals.isEmpty()) {
         follower.requestConfirmation(dueConfirmationSequence);
       }
       follower.sendCommitNotice();
@@ -518,8 +524,7 @@ final class Leadership {
   }
 
   private void completeConfirmations() {
-    long confirmedSequence =
-        computeQuorumValue(Long.MAX_VALUE, FollowerProgress::getAnsweredSequence);
+    long confirmedSequence = computeAnsweredSequence();
     for (int remaining = confirmations.size();
         remaining > 0 && !ended && confirmations.element().sequence() < confirmedSequence;
         remaining--) {

@@ -215,7 +215,7 @@ final class MessageCodec {
       case VOTE_REQUEST ->
           new VoteRequest(
               readVarLong(input), readBoolean(input), readPosition(input), readVarLong(input));
-      case VOTE_REPLY -> new VoteReply(readVarLong(input), readBoolean(input), readBoolean(input));
+      case VOTE_REPLY -> new VoteReply(readVarLong(input), readBoolean(input), readBoolean(input), readVarLong(input));
       case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
       case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
 
@@ -322,6 +322,7 @@ final class MessageCodec {
     } else if (message instanceof VoteReply reply) {
       writeNumbers(output, VOTE_REPLY, term);
       output.writeBoolean(reply.preVote()).writeBoolean(reply.granted());
+      writeVarLong(output, reply.leaseNanos());
     } else if (message instanceof Resignation resignation) {
       writeNumbers(output, RESIGNATION, term, resignation.successorId());
     } else if (message instanceof CommitNotice notice) {

@@ -58,7 +58,9 @@ sealed interface PeerMessage {
   record VoteRequest(long term, boolean preVote, LogPosition last, long generation)
       implements RaftMessage {}
 
-  record VoteReply(long term, boolean preVote, boolean granted) implements RaftMessage {}
+  /** {@code leaseNanos} is the rest of the voter's {@link LeaderLease}, in a granted vote. */
+  record VoteReply(long term, boolean preVote, boolean granted, long leaseNanos)
+      implements RaftMessage {}
 
   /** The sender no longer leads. The node {@code successorId}, if not 0, campaigns at once. */
   record Resignation(long term, int successorId) implements RaftMessage {}

@@ -53,6 +53,7 @@ final class RaftConsensus implements Leadership.Listener {
   private final ReplicaLog log;
   private final StateMachineDriver driver;
   private final Listener listener;
+  private final LeaderLease lease;
   private final Election election;
   private final ReadIndexQueue reads;
   private @Nullable Leadership leadership;
@@ -88,7 +89,8 @@ final class RaftConsensus implements Leadership.Listener {
     this.log = log;
     this.driver = driver;
     this.listener = listener;
-    election = new Election(node, log, this::becomeLeader);
+    lease = new LeaderLease(node.loop());
+    election = new Election(node, log, lease, this::becomeLeader);
     reads = new ReadIndexQueue(node, this::requestReadIndex);
   }
 
@@ -261,6 +263,7 @@ final class RaftConsensus implements Leadership.Listener {
     } else if (message instanceof VoteRequest request) {
       election.handleVoteRequest(peerId, request);
     } else if (message instanceof Resignation resignation) {
+      lease.release(resignation.term());
       forgetLeader(resignation.successorId());
     } else if (message instanceof TransferRequired) {
       listener.onTransferRequired(peerId);
@@ -299,6 +302,7 @@ final class RaftConsensus implements Leadership.Listener {
       election.reset();
       election.cancelSkip();
     }
+    lease.grant(append.term());
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
     if (append.optional() && node.pressure().isLocalDiskExhausted()) {
@@ -409,7 +413,7 @@ final class RaftConsensus implements Leadership.Listener {
     election.cancelSkip();
     reads.discardUnansweredReads();
     leaderId = node.nodeId();
-    leadership = new Leadership(node, log, this);
+    leadership = new Leadership(node, log, lease, this);
     leadership.start();
   }
 

@@ -184,6 +184,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
   }
 
   @Override
+  public long getPredecessorLeaseNanos() {
+    Leadership leadership = getLeadership();
+    return leadership == null ? 0 : leadership.getPredecessorLeaseNanos();
+  }
+
+  @Override
   public long getMajorityWallClockMs() {
     Membership membership = log.getMembership();
     long localMs = node.loop().currentTimeMillis();

@@ -15,6 +15,14 @@ public interface ReplicaGroup {
   void propose(byte[] entry);
 
   /**
+   * On the leader, returns the time for which a deposed leader may still write new proposals to its
+   * own log, or 0. Such an entry never commits.
+   */
+  default long getPredecessorLeaseNanos() {
+    return 0;
+  }
+
+  /**
    * Runs {@code task} when the node next writes its log and sends entries, and never inline. An
    * idle node does so at once, and a busy one every few milliseconds. A caller that proposes only
    * from such tasks shares one fsync and one packet per peer with all other groups.

@@ -116,7 +116,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
     checkState(!leading);
     leading = true;
     term = node.getStatus(groupId).term();
-    checker.recordLeadershipGained(term);
+    checker.recordLeadershipGained(term, node.loop.nanoTime() + group.getPredecessorLeaseNanos());
   }
 
   @Override
@@ -130,6 +130,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   public void onLeadershipLost() {
     checkState(leading);
     leading = false;
+    proposals.forEach(proposal -> checker.checkLease(term, proposal.startNanos()));
     checker.abandonedProposalCount += proposals.size();
     proposals.clear();
   }

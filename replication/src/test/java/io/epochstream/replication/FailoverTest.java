@@ -28,6 +28,32 @@ class FailoverTest {
     assertThat(cluster.nodes).allMatch(node -> node.leaders.get(0).nodeId() == 1);
   }
 
+  @Test
+  void successorAwaitsTheLeaseOnlyAfterAClosedConnection() {
+    cluster.start().runMillis(500);
+    cluster.getNode(1).service.transferLeadership(0, 2);
+    awaitSuccessor();
+    assertThat(getPredecessorLeaseNanos()).as("after a transfer").isZero();
+
+    cluster.awaitPreferredLeaders();
+    cluster.isolateNode(1);
+    awaitSuccessor();
+    assertThat(getPredecessorLeaseNanos()).as("after a silence").isZero();
+
+    cluster.network.heal();
+    cluster.waitUntil("step-down", () -> !cluster.isLeading(1, 0));
+    cluster.awaitPreferredLeaders();
+    cluster.getNode(1).service.disconnectPeers();
+    awaitSuccessor();
+    assertThat(getPredecessorLeaseNanos()).isBetween(40 * MILLISECOND, LeaderLease.MAX_WAIT_NANOS);
+    cluster.waitUntil("step-down", () -> !cluster.isLeading(1, 0));
+  }
+
+  private long getPredecessorLeaseNanos() {
+    TestNode successor = cluster.getNode(cluster.isLeading(2, 0) ? 2 : 3);
+    return successor.stateMachines.get(0).group.getPredecessorLeaseNanos();
+  }
+
   /** A retained callback would run after the new leader has become a follower again. */
   @Test
   void newLeaderDiscardsItsUnansweredReads() {

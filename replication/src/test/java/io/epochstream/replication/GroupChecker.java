@@ -26,6 +26,9 @@ final class GroupChecker {
   private final Map<Long, Long> digestsByIndex = new HashMap<>();
   private final TreeMap<Long, Integer> leadersByTerm = new TreeMap<>();
 
+  /** The time from which each term's leader may acknowledge a fence. */
+  private final TreeMap<Long, Long> fenceNanosByTerm = new TreeMap<>();
+
   private long highestAppliedIndex;
   private long highestServingTerm;
 
@@ -48,8 +51,22 @@ final class GroupChecker {
     }
   }
 
-  void recordLeadershipGained(long term) {
+  void recordLeadershipGained(long term, long fenceNanos) {
     highestServingTerm = Math.max(highestServingTerm, term);
+    fenceNanosByTerm.put(term, fenceNanos);
+  }
+
+  /** Checks an entry that the leader of {@code term} has logged. */
+  void checkLease(long term, long proposedNanos) {
+    fenceNanosByTerm
+        .tailMap(term, /* inclusive= */ false)
+        .forEach(
+            (laterTerm, fenceNanos) ->
+                checkState(
+                    proposedNanos < fenceNanos,
+                    "term %s logged a proposal after its lease had ended for term %s",
+                    term,
+                    laterTerm));
   }
 
   long getHighestAppliedIndex() {

@@ -221,10 +221,7 @@ class LogSpaceTest {
   void groupWithoutAMajorityAndWithManyEntriesDoesNotGrowTheLog() {
     TestCluster cluster = startClusterWithTwoGroups();
     TestNode survivor = cluster.getNode(1);
-    cluster.proposing = false;
-    cluster.runMillis(100);
-    cluster.getNode(2).crash();
-    cluster.getNode(3).crash();
+    crashFollowersDuringLease(cluster);
     for (int entryIndex = 0; entryIndex < 2; entryIndex++) {
       survivor.loop.execute(() -> survivor.stateMachines.get(0).proposeIfLeading(33 << 20));
     }
@@ -252,10 +249,7 @@ class LogSpaceTest {
   void stalledGroupIsRewrittenOnlyIfTheCopyFits(long freeMebibytes, boolean expectsRewrite) {
     TestCluster cluster = startClusterWithTwoGroups();
     TestNode survivor = cluster.getNode(1);
-    cluster.proposing = false;
-    cluster.runMillis(100);
-    cluster.getNode(2).crash();
-    cluster.getNode(3).crash();
+    crashFollowersDuringLease(cluster);
     long entryBytes = 6L << 20;
     long startPosition = survivor.wal.getAppendedPosition();
     long capacityBytes = survivor.wal.getSizeBytes() + entryBytes + (freeMebibytes << 20);
@@ -274,6 +268,16 @@ class LogSpaceTest {
     long copyCount = (survivor.wal.getAppendedPosition() - startPosition) / entryBytes - 1;
     assertThat(copyCount).isEqualTo(expectsRewrite ? 1 : 0);
     assertThat(freeBytes.getAsLong()).isPositive();
+  }
+
+  /** Leaves node 1 without a majority in group 0, but still able to append to its log. */
+  private static void crashFollowersDuringLease(TestCluster cluster) {
+    cluster.proposing = false;
+    cluster.runMillis(100);
+    cluster.getNode(1).stateMachines.get(0).confirmIfLeading();
+    cluster.runMillis(5);
+    cluster.getNode(2).crash();
+    cluster.getNode(3).crash();
   }
 
   /** Group 0 is on the nodes 1 to 3, and group 1 on {@link #SECOND_GROUP_VOTERS}. */

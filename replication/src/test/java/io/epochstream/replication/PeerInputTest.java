@@ -46,7 +46,7 @@ class PeerInputTest {
           new AppendRejection(8, 9, POSITION),
           new StaleTerm(8),
           new VoteRequest(8, true, POSITION, 4),
-          new VoteReply(8, false, true),
+          new VoteReply(8, false, true, 7),
           new Resignation(8, 2),
           new TransferRequired(8),
           new PeerMessage.ReachabilityReport(8, List.of(2), true),

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.CommitNotice;
@@ -15,6 +16,7 @@ import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.testsupport.simulation.Scheduler;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,7 +37,7 @@ class RaftRuleTest {
     assertThat(second.getReceived(StaleTerm.class)).containsExactly(new StaleTerm(7));
     second.send(new VoteRequest(7, false, LogPosition.ORIGIN, 0));
     second.send(new VoteRequest(8, false, LogPosition.ORIGIN, 0));
-    assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(8, false, true));
+    assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(8, false, true, 0));
   }
 
   @Test
@@ -46,8 +48,32 @@ class RaftRuleTest {
     third.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0));
     assertThat(second.getReceived(VoteReply.class)).isEmpty();
     cluster.runMillis(1000);
-    assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(1, false, true));
+    assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(1, false, true, 0));
     assertThat(third.getReceived(VoteReply.class)).isEmpty();
+  }
+
+  @Test
+  void voteCarriesTheLeaseThatTheVoterHasGranted() {
+    startNode();
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0));
+    second.send(new VoteRequest(2, false, LogPosition.ORIGIN, 0));
+    assertThat(Iterables.getOnlyElement(second.getReceived(VoteReply.class)).leaseNanos())
+        .isBetween(LeaderLease.DURATION_NANOS, LeaderLease.MAX_WAIT_NANOS);
+  }
+
+  @Test
+  void leaderAwaitsTheLeaseThatOnlyItsVoterHasGranted() {
+    startNode();
+    long term = second.awaitNext(VoteRequest.class).term();
+    second.send(new VoteReply(term, true, true, 0));
+    second.send(new VoteReply(term, false, true, LeaderLease.DURATION_NANOS));
+    second.send(new AppendReply(term, getLastSequence(), 1, true));
+
+    assertThat(node.stateMachines.get(0).group.getPredecessorLeaseNanos()).isPositive();
+    Membership smaller = new Membership(List.of(1, 2), List.of());
+    assertThat(node.service.changeMembership(0, smaller)).isEqualTo(ChangeResult.BUSY);
+    cluster.runMillis(50);
+    assertThat(node.service.changeMembership(0, smaller)).isEqualTo(ChangeResult.ACCEPTED);
   }
 
   @Test
@@ -75,10 +101,12 @@ class RaftRuleTest {
   void forgetsTheAcknowledgementsOfAnEndedSession() {
     startNode();
     long term = electNode();
-    second.send(new AppendReply(term, 100, 1, true));
+    second.send(new AppendReply(term, getLastSequence(), 1, true));
     stallDisk();
     node.stateMachines.get(0).proposeIfLeading(8);
-    second.send(new AppendReply(term, 101, 2, true));
+    cluster.runMillis(1);
+    assertThat(node.getStatus(0).lastIndex()).isEqualTo(2);
+    second.send(new AppendReply(term, getLastSequence(), 2, true));
     cluster.network.closeConnections(2);
     cluster.runMillis(1000);
     assertThat(node.getStatus(0).role()).isEqualTo(GroupStatus.Role.LEADER);
@@ -174,13 +202,18 @@ class RaftRuleTest {
   private void startNode() {
     cluster.startNode(node, true);
     cluster.waitUntil("recovery", node::isRecovered);
+    cluster.scheduler.runFor(Duration.ofNanos(LeaderLease.MAX_WAIT_NANOS));
   }
 
   private long electNode() {
     long term = second.awaitNext(VoteRequest.class).term();
-    second.send(new VoteReply(term, true, true));
-    second.send(new VoteReply(term, false, true));
+    second.send(new VoteReply(term, true, true, 0));
+    second.send(new VoteReply(term, false, true, 0));
     return term;
+  }
+
+  private long getLastSequence() {
+    return Iterables.getLast(second.getReceived(Append.class)).sequence();
   }
 
   private void stallDisk() {

@@ -155,7 +155,9 @@ final class Leader {
       @Nullable AttemptHandle handle,
       boolean isValidatedJson,
       RequestContext requestContext,
-      Consumer<Response> callback) {
+      Consumer<Response> originalCallback) {
+    Consumer<Response> callback =
+        isFence(request) ? delayUntilPredecessorLeaseEnds(originalCallback) : originalCallback;
     Response refusal =
         admission.checkRequest(
             request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
@@ -170,6 +172,35 @@ final class Leader {
     } else {
       dispatchRequest(request, requestContext, callback);
     }
+  }
+
+  private static boolean isFence(Request request) {
+    return request instanceof Command.Open
+        || request instanceof Command.Close
+        || request instanceof Command.Delete
+        || request instanceof Command.Supersede;
+  }
+
+  /**
+   * Withholds a fence's acknowledgement while a deposed leader, which lacks the fence, may still
+   * log the writes that it refuses. The fence itself and all other responses do not wait.
+   */
+  private Consumer<Response> delayUntilPredecessorLeaseEnds(Consumer<Response> callback) {
+    long leaseNanos = group.getPredecessorLeaseNanos();
+    if (leaseNanos == 0) {
+      return callback;
+    }
+    long endNanos = context.loop.nanoTime() + leaseNanos;
+    return response -> {
+      long remainingNanos = endNanos - context.loop.nanoTime();
+      if (remainingNanos <= 0
+          || response instanceof Response.Refused
+          || response instanceof Response.NotLeader) {
+        callback.accept(response);
+      } else {
+        context.loop.schedule(remainingNanos, () -> callback.accept(response));
+      }
+    };
   }
 
   Cancellable subscribe(
