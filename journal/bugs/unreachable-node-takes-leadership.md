@@ -8,7 +8,9 @@ a certificate without the advertised host, and a wrong `--host`.
 **Cause.** A node's outgoing sessions suffice to lead, but gateways must connect to it.
 The JVM cached its old IP address for 30 s.
 
-**Fix.** Partial. `bin/epochstream` limits the DNS cache to 1 s, which costs more lookups. The other triggers are open: stop the node, and correct it.
-Not tried: grant a `LeadershipRequest` only after a `Ping` to the advertised address. The node could still win an election.
+**Fix.** Until a node has accepted a connection from a peer, it asks its peers to dial it, and requests no leadership. After 3 s it counts as unsuitable, like
+a node with a full disk: it still campaigns, because it may have the only current log, and then hands over. `bin/epochstream` also limits the DNS cache to 1 s.
 
-**Test.** `UnreachableNodeTest` is expected to fail. No test in CI covers the DNS cache.
+Not chosen: the node dials its own address, which fails behind NAT without hairpinning. The check runs once per start, so it misses an address that breaks later.
+
+**Test.** `UnreachableNodeTest` and `FailoverTest.nodeThatAcceptsNoConnectionHandsOverUntilItDoes`. No test in CI covers the DNS cache.

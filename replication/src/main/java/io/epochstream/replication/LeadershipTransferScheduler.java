@@ -133,6 +133,7 @@ final class LeadershipTransferScheduler {
     }
     // Snapshot pages would delay a leader's commits, and its work would prolong the rebuild.
     if (!requestable.isEmpty()
+        && node.transport().getAddressVerifier().isVerified()
         && !node.transport().hasRecentLinkFailure()
         && replicas.values().stream().noneMatch(Replica::isRebuildingVoter)) {
       selectGroupsToRequest(requestable).forEach(this::requestGroup);

@@ -87,6 +87,7 @@ final class MessageCodec {
   private static final int CLOCK_REPORT = 90;
   private static final int ROLLBACK_NOTICE = 35;
   private static final int CLOSE_SNAPSHOT = 36;
+  private static final int DIAL_BACK_REQUEST = 60;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -139,6 +140,8 @@ final class MessageCodec {
     } else if (message instanceof PeerMessage.ClockReport report) {
       writeNumbers(output, CLOCK_REPORT, report.nodeId());
       Fields.writeZigZag(output, report.offsetMs());
+    } else if (message instanceof PeerMessage.DialBackRequest) {
+      writeNumbers(output, DIAL_BACK_REQUEST);
     } else if (message instanceof LeadershipOffer) {
       writeNumbers(output, LEADERSHIP_OFFER);
     } else if (message instanceof UrgentLeadershipOffer) {
@@ -244,6 +247,7 @@ final class MessageCodec {
       case ROLLBACK_NOTICE -> new RollbackNotice();
       case CLOCK_REPORT ->
           new PeerMessage.ClockReport(Fields.readVarInt(input), Fields.readZigZag(input));
+      case DIAL_BACK_REQUEST -> new PeerMessage.DialBackRequest();
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));

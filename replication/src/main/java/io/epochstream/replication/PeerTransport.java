@@ -66,6 +66,8 @@ final class PeerTransport {
   private final Map<Integer, PeerClock> clocks = new LinkedHashMap<>();
 
   private final TickInterval tickInterval;
+  private final AddressVerifier addressVerifier =
+      new AddressVerifier(() -> broadcast(new PeerMessage.DialBackRequest()));
 
   private long bootId;
   private @Nullable LoopWatchdog watchdog;
@@ -96,20 +98,18 @@ final class PeerTransport {
   }
 
   void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork, Supplier<CpuTimes> cpuTimes) {
-    watchdog =
-        new LoopWatchdog(
-            watchdogLoop,
-            watchdogNetwork,
-            cpuTimes,
-            peerId ->
-                new Handshake(
-                    clusterId,
-                    localId,
-                    peerId,
-                    /* bootId= */ 0,
-                    Handshake.WATCHDOG_SEQUENCE,
-                    FrameCounts.ZERO));
+    watchdog = new LoopWatchdog(watchdogLoop, watchdogNetwork, cpuTimes, this::createHeartbeat);
     updateWatchdogPeers();
+  }
+
+  /** Returns a handshake that starts no session. May be called on any thread. */
+  private Handshake createHeartbeat(int peerId) {
+    return new Handshake(
+        clusterId, localId, peerId, /* bootId= */ 0, Handshake.WATCHDOG_SEQUENCE, FrameCounts.ZERO);
+  }
+
+  AddressVerifier getAddressVerifier() {
+    return addressVerifier;
   }
 
   /** Closes all sessions, so that each peer must pass the handshake again. */
@@ -282,6 +282,9 @@ final class PeerTransport {
         }
       }
     }
+    if (!addressVerifier.isVerified() && peers.keySet().stream().anyMatch(this::isAlive)) {
+      addressVerifier.runTick();
+    }
     tickInterval.recordTick(peersResponsive);
     if (watchdog != null) {
       watchdog.expectTick(tickInterval.getNanos());
@@ -307,6 +310,8 @@ final class PeerTransport {
       if (senderClockMs != 0) {
         getClock(report.nodeId()).recordReport(senderClockMs + report.offsetMs());
       }
+    } else if (envelope.message() instanceof PeerMessage.DialBackRequest) {
+      dialBack(peerId);
     } else {
       listener.onMessage(peerId, envelope.groupId(), envelope.message());
     }
@@ -327,6 +332,17 @@ final class PeerTransport {
 
   private PeerClock getClock(int nodeId) {
     return clocks.computeIfAbsent(nodeId, unused -> new PeerClock(loop));
+  }
+
+  /** Sends one heartbeat on a new connection, which closes at the handshake timeout. */
+  private void dialBack(int peerId) {
+    HostAndPort address = addresses.apply(peerId);
+    if (address != null && !closed) {
+      Endpoint endpoint = new Endpoint(null);
+      Connection connection = network.connect(address, Service.PEER, endpoint);
+      endpoint.attach(connection);
+      createHeartbeat(peerId).send(connection);
+    }
   }
 
   private void updateWatchdogPeers() {
@@ -521,6 +537,9 @@ final class PeerTransport {
         logRefusal(handshake);
         close();
         return;
+      }
+      if (peer == null) {
+        addressVerifier.recordInboundConnection();
       }
       if (handshake.sequence() == Handshake.WATCHDOG_SEQUENCE) {
         fromWatchdog = true;

@@ -441,9 +441,9 @@ final class RaftConsensus implements Leadership.Listener {
     return log.getMembership().voters().contains(node.nodeId());
   }
 
-  /** A node with a full disk still campaigns, because all disks may be full. */
+  /** An unsuitable node still campaigns, because no other voter may be able to win. */
   private boolean isSuitableLeader() {
-    return isEligible() && !node.pressure().isLocalDiskFull();
+    return isEligible() && !node.pressure().isLocalDiskFull() && !node.transport().getAddressVerifier().hasFailed();
   }
 
   private boolean isEligible() {

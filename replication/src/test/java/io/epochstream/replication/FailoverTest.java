@@ -148,6 +148,19 @@ class FailoverTest {
   }
 
   @Test
+  void nodeThatAcceptsNoConnectionHandsOverUntilItDoes() {
+    cluster.undialableIds.add(1);
+    cluster.start();
+    assertThat(awaitSuccessor()).isLessThan(3500);
+    int electionCount = checker.getElectionCount();
+    cluster.runMillis(20_000);
+    assertThat(checker.getElectionCount()).isEqualTo(electionCount);
+
+    cluster.undialableIds.clear();
+    cluster.awaitPreferredLeaders();
+  }
+
+  @Test
   void shutdownHandsOverLeadership() {
     cluster.start().runMillis(500);
     boolean[] stopped = {false};

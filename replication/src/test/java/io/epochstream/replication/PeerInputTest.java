@@ -42,6 +42,7 @@ class PeerInputTest {
           new PeerMessage.VoterReport(new CommittedVoters(List.of(1, 900), 4)),
           new PeerMessage.RollbackNotice(),
           new PeerMessage.ClockReport(900, -60_000),
+          new PeerMessage.DialBackRequest(),
           new AppendReply(8, 9, 301, true),
           new AppendRejection(8, 9, POSITION),
           new StaleTerm(8),

@@ -5,9 +5,11 @@ import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -17,6 +19,10 @@ final class TestCluster {
   final Scheduler scheduler;
   final TestNetwork network;
   final List<TestNode> nodes = new ArrayList<>();
+
+  /** The nodes whose advertised address belongs to no host. */
+  final Set<Integer> undialableIds = new HashSet<>();
+
   final int groupCount;
   ReplicationSettings settings =
       ReplicationSettings.DEFAULTS.withLogLimits(16 << 10, 64 << 10, 4 << 10);

@@ -62,7 +62,7 @@ final class TestNode {
             clusterId,
             id,
             cluster.voterCount,
-            TestNetwork::getAddress,
+            peerId -> TestNetwork.getAddress(cluster.undialableIds.contains(peerId) ? 0 : peerId),
             cluster.settings,
             leader -> {
               leaders.put(leader.shardId(), leader);

@@ -3,7 +3,6 @@ package io.epochstream.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
-import io.epochstream.testsupport.KnownIssues;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,15 +32,11 @@ class UnreachableNodeTest {
                   "--advertise=" + cluster.getAddresses().get(0)));
       NodeServer server = NodeServer.start(options, RuntimeDecorator.NONE, failure::complete);
       try (server) {
-        KnownIssues.expectFailure(
-            "A node that its peers cannot connect to takes leaderships",
-            () -> {
-              Stopwatch stopwatch = Stopwatch.createStarted();
-              while (stopwatch.elapsed().compareTo(OBSERVATION_PERIOD) < 0) {
-                assertShardsAnswer(url);
-                Thread.sleep(500);
-              }
-            });
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        while (stopwatch.elapsed().compareTo(OBSERVATION_PERIOD) < 0) {
+          assertShardsAnswer(url);
+          Thread.sleep(500);
+        }
       }
       assertThat(failure).isNotDone();
     } finally {
