@@ -389,7 +389,7 @@ final class PeerTransport {
     }
 
     void dialIfDue() {
-      if (dial != null || loop.nanoTime() - nextDialNanos < 0) {
+      if (closed || dial != null || loop.nanoTime() - nextDialNanos < 0) {
         return;
       }
       nextDialNanos =
