@@ -9,7 +9,8 @@ and the lost node returned. Both had id 4, and neither stayed ready.
 again once its record returns.
 
 If the lost node's address joins again, it now has two ids. Joins select the higher one, and `cluster relocate` accepts such a map. The
-lower id is down until an operator removes it.
+controller removes the lower id once it is down. A delayed join that reaches the replaced controller has the same effect
+(`ClusterRebuildTest.rebuiltControllerKeepsALostJoinAndOverridesALostDrain`).
 
 **Cost.** After a forced recovery, a new node has an id such as 20001, and each map's array of nodes has that length. Such nodes attach to
 a few ancestors in the relay tree.

@@ -140,7 +140,9 @@ final class Election {
   void handleVoteRequest(int peerId, VoteRequest request) {
     if (log.getVotedFor() == HardState.NO_VOTE && request.last().isAtLeast(log.getLastPosition())) {
       castVote(request.term(), peerId);
-      node.transport().sendWhenDurable(peerId, log, new VoteReply(request.term(), false, true, lease.getRemainingNanos()));
+      node.transport()
+          .sendWhenDurable(
+              peerId, log, new VoteReply(request.term(), false, true, lease.getRemainingNanos()));
     }
   }
 

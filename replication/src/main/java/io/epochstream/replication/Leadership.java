@@ -11,7 +11,6 @@ import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -155,7 +154,8 @@ final class Leadership {
   private void startConfirmations() {
     confirmationScheduled = false;
     if (!confirmations.isEmpty()) {
-      dueConfirmationSequence = Math.max(dueConfirmationSequence, confirmations.getLast().sequence());
+      dueConfirmationSequence =
+          Math.max(dueConfirmationSequence, confirmations.getLast().sequence());
       scheduleFlush();
     }
   }

@@ -218,7 +218,9 @@ final class MessageCodec {
       case VOTE_REQUEST ->
           new VoteRequest(
               readVarLong(input), readBoolean(input), readPosition(input), readVarLong(input));
-      case VOTE_REPLY -> new VoteReply(readVarLong(input), readBoolean(input), readBoolean(input), readVarLong(input));
+      case VOTE_REPLY ->
+          new VoteReply(
+              readVarLong(input), readBoolean(input), readBoolean(input), readVarLong(input));
       case RESIGNATION -> new Resignation(readVarLong(input), readVarInt(input));
       case TRANSFER_REQUIRED -> new TransferRequired(readVarLong(input));
 

@@ -86,6 +86,7 @@ sealed interface PeerMessage {
 
   /** The wall clock of {@code nodeId}, which the sender no longer reaches, minus the sender's. */
   record ClockReport(int nodeId, long offsetMs) implements PeerMessage {}
+
   /** Asks the recipient to connect to the sender's address, for its {@link AddressVerifier}. */
   record DialBackRequest() implements PeerMessage {}
 

@@ -443,7 +443,9 @@ final class RaftConsensus implements Leadership.Listener {
 
   /** An unsuitable node still campaigns, because no other voter may be able to win. */
   private boolean isSuitableLeader() {
-    return isEligible() && !node.pressure().isLocalDiskFull() && !node.transport().getAddressVerifier().hasFailed();
+    return isEligible()
+        && !node.pressure().isLocalDiskFull()
+        && !node.transport().getAddressVerifier().hasFailed();
   }
 
   private boolean isEligible() {

@@ -37,7 +37,8 @@ class RaftRuleTest {
     assertThat(second.getReceived(StaleTerm.class)).containsExactly(new StaleTerm(7));
     second.send(new VoteRequest(7, false, LogPosition.ORIGIN, 0));
     second.send(new VoteRequest(8, false, LogPosition.ORIGIN, 0));
-    assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(8, false, true, 0));
+    assertThat(second.getReceived(VoteReply.class))
+        .containsExactly(new VoteReply(8, false, true, 0));
   }
 
   @Test
@@ -48,7 +49,8 @@ class RaftRuleTest {
     third.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0));
     assertThat(second.getReceived(VoteReply.class)).isEmpty();
     cluster.runMillis(1000);
-    assertThat(second.getReceived(VoteReply.class)).containsExactly(new VoteReply(1, false, true, 0));
+    assertThat(second.getReceived(VoteReply.class))
+        .containsExactly(new VoteReply(1, false, true, 0));
     assertThat(third.getReceived(VoteReply.class)).isEmpty();
   }
 

@@ -254,6 +254,7 @@ public final class Planner {
     if (nodesChanged) {
       nodesChanged = false;
       massOutage = (massOutage || !downSinceNanos.isEmpty()) && MassOutage.isInProgress(map);
+      removeSupersededIds();
     }
     if (mapChanged) {
       mapChanged = false;
@@ -284,7 +285,11 @@ public final class Planner {
       node.version = node.version.createSuccessor(term);
       records.add(node.toRecord());
       if (node.state == NodeRecord.State.REMOVED) {
-        addresses.remove(node.info.address());
+        HostAndPort address = node.info.address();
+        if (placement.nodes.values().stream()
+            .noneMatch(other -> other.info.address().equals(address))) {
+          addresses.remove(address);
+        }
         recordRemoval(node.toRecord());
       }
     }
@@ -375,6 +380,19 @@ public final class Planner {
       removingNodes.add(node);
     } else {
       removingNodes.remove(node);
+    }
+  }
+
+  /** An address has two ids if a controller that a rebuild has replaced admitted it too. */
+  private void removeSupersededIds() {
+    if (addresses.size() == placement.nodes.size()) {
+      return;
+    }
+    for (PlacedNode node : placement.nodes.values()) {
+      NodeRecord latest = node.down ? map.findNodeAt(node.info.address()) : null;
+      if (latest != null && latest.id() > node.getId() && !latest.down()) {
+        setNodeState(List.of(node.getId()), NodeRecord.State.REMOVING);
+      }
     }
   }
 

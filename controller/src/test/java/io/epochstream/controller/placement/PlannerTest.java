@@ -299,6 +299,26 @@ final class PlannerTest {
   }
 
   @Test
+  void lowerIdOfAnAddressIsRemovedOnceItIsDown() {
+    PlannerFixture cluster = new PlannerFixture(3, 1, 1);
+    NodeInfo joiner = cluster.createNode();
+    cluster.rebuildController(10_000);
+    cluster.planner.addNode(joiner);
+    cluster.runForSeconds(30);
+    NodeRecord later = cluster.map.findNode(10_001);
+    cluster.map.mergeRecord(
+        new NodeRecord(later.version(), joiner, later.ringSlot(), State.ACTIVE, false, false));
+    cluster.planner = cluster.createPlanner();
+
+    cluster.planner.setNodeDown(joiner.id(), true);
+    cluster.runForSeconds(30);
+    cluster.planner.addNode(joiner);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.map.streamMembers().map(NodeRecord::id)).containsExactly(1, 2, 3, 10_001);
+  }
+
+  @Test
   void eachRebuiltControllerStartsABlockOfNodeIds() {
     PlannerFixture cluster = new PlannerFixture(3, 1, 1);
     cluster.rebuildController(10_000);

@@ -24,7 +24,8 @@ import org.junit.jupiter.api.Test;
 /** A leader is paused or cut off while its successor acknowledges the open of a higher epoch. */
 class DeposedLeaderWriteTest {
   private static final String RECORD = "a record of the superseded attempt";
-  private static final Command APPEND = new Command.Append(createId(1), 0, RecordBatch.ofStrings(RECORD));
+  private static final Command APPEND =
+      new Command.Append(createId(1), 0, RecordBatch.ofStrings(RECORD));
 
   private final SimulatedCluster cluster =
       ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS);
@@ -73,7 +74,8 @@ class DeposedLeaderWriteTest {
         cluster.nodes.stream().filter(node -> !node.equals(leader)).toList();
     others.forEach(node -> cluster.network.getLink(node.getHost(), "client").holdPackets());
     leader.runOnReplication(ReplicationService::disconnectPeers);
-    cluster.awaitCondition("a successor", () -> others.stream().anyMatch(DeposedLeaderWriteTest::isServing));
+    cluster.awaitCondition(
+        "a successor", () -> others.stream().anyMatch(DeposedLeaderWriteTest::isServing));
 
     List<Response> openResponses = new ArrayList<>();
     others.forEach(
@@ -81,7 +83,8 @@ class DeposedLeaderWriteTest {
             node.runOnReplica(
                 createOpen(2).getRoutingHash(),
                 replica -> replica.submit(createOpen(2), openResponses::add)));
-    cluster.awaitCondition("the fence", () -> openResponses.stream().anyMatch(Response.Opened.class::isInstance));
+    cluster.awaitCondition(
+        "the fence", () -> openResponses.stream().anyMatch(Response.Opened.class::isInstance));
     assertThat(isServing(leader)).isTrue();
     List<Response> appendResponses = sendRequest(client, zombieChannel, APPEND);
     cluster.network.releaseHeldPackets();
@@ -117,7 +120,9 @@ class DeposedLeaderWriteTest {
 
   /** Returns as soon as the open is acknowledged, so that the leader's lease is valid. */
   private void openFirstAttempt() {
-    Response response = cluster.awaitResult("the open", client.loop, callback -> zombieChannel.send(createOpen(1), callback));
+    Response response =
+        cluster.awaitResult(
+            "the open", client.loop, callback -> zombieChannel.send(createOpen(1), callback));
     assertThat(response).isInstanceOf(Response.Opened.class);
   }
 
