@@ -1,5 +1,7 @@
 package io.epochstream.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
@@ -34,6 +36,8 @@ public record GenerationLocator(
       StreamInfo stream = described.stream();
       String next = stream.next();
       onLocated.accept(stream.redirection() != null && next != null ? next : generation);
+    } else if (response instanceof Response.Absent absent && absent.redirection() != null) {
+      onLocated.accept(requireNonNull(absent.next()));
     } else if (wasDeleted(response)) {
       // The leader refuses this unless the generation's workflow may still write.
       sendRequest(createSeedRequest(), notified -> onLocated.accept(generation));

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class GenerationCoordinator {
   private final ShardState shard;
   private final StreamStateMachine machine;
+  private final ForkRetention forkRetention;
 
   /**
    * One operation of a group: {@code command} on the stream {@code stream}, or its maintenance if
@@ -40,6 +41,7 @@ public final class GenerationCoordinator {
   public GenerationCoordinator(ShardState shard, StreamStateMachine machine) {
     this.shard = shard;
     this.machine = machine;
+    forkRetention = new ForkRetention(shard);
   }
 
   /**
@@ -52,7 +54,9 @@ public final class GenerationCoordinator {
           || stream.header.seedPlan != null
           || (stream.isGeneration() && mayChangeDirectory(open, stream));
     }
-    if (command == null && stream.exists() && StreamNames.isConversation(stream.getName())) {
+    if (command == null
+        && (stream.getNext() != null
+            || (stream.exists() && StreamNames.isConversation(stream.getName())))) {
       return true;
     }
     return stream.isGeneration()
@@ -68,7 +72,7 @@ public final class GenerationCoordinator {
       return !stream.isLinked() && stream.isInConversation();
     }
     if (command == null) {
-      return stream.exists() || stream.getNext() != null;
+      return stream.exists();
     }
     return command instanceof Command.Create
         || command instanceof Command.Delete
@@ -83,6 +87,9 @@ public final class GenerationCoordinator {
       @Nullable Command command, StreamState stream, StreamLookup streams) {
     if (command instanceof Command.Open open && stream.getNext() != null) {
       return OpenRouter.loadStreams(stream, open.seed(), streams);
+    }
+    if (command == null && !ForkRetention.loadStreams(stream, streams)) {
+      return false;
     }
     String plainName = StreamNames.getPlainName(stream.getName());
     // Both loads start before either is awaited.
@@ -124,17 +131,25 @@ public final class GenerationCoordinator {
     if (response != null) {
       return new Result(response, List.of());
     }
-    if (!stream.isGeneration() || (command instanceof Command.Open && stream.getNext() != null)) {
+    StreamUpdate postponement =
+        command == null ? forkRetention.findPostponement(stream, streams) : null;
+    if (postponement == null) {
+      return executeOnStream(command, stream, streams);
+    }
+    List<Step> steps = new ArrayList<>(executeStep(postponement, stream).steps());
+    // A fixed expiry may still be due.
+    steps.addAll(executeOnStream(null, stream, streams).steps());
+    return new Result(StreamStateMachine.DONE, steps);
+  }
+
+  private Result executeOnStream(
+      @Nullable Command command, StreamState stream, StreamLookup streams) {
+    if (!stream.isGeneration()
+        || (command == null && !stream.exists())
+        || (command instanceof Command.Open && stream.getNext() != null)) {
       return executeStep(command, stream);
     }
     StreamState conversation = streams.getStream(StreamNames.getConversation(stream.getName()));
-    if (command == null && !stream.exists()) {
-      return executeStep(
-          hasRunningFork(conversation, streams)
-              ? new StreamUpdate.RetainTombstone(stream.getName())
-              : null,
-          stream);
-    }
     return executeOnGeneration(command, stream, conversation, streams);
   }
 
@@ -205,16 +220,6 @@ public final class GenerationCoordinator {
     String name = conversation.findAliasName();
     StreamState alias = name == null ? null : streams.getStream(name);
     return alias != null && alias.exists() ? alias : null;
-  }
-
-  /**
-   * The surviving children of a fork still name a superseded generation, and need its {@code next}.
-   */
-  private static boolean hasRunningFork(StreamState conversation, StreamLookup streams) {
-    StreamState alias = findAlias(conversation, streams);
-    return alias != null
-        && (alias.getNext() != null
-            || (!alias.isClosed() && alias.header.lineage.origin() == Lineage.Origin.SEED));
   }
 
   /**

@@ -87,9 +87,17 @@ final class GenerationWrites {
       stream.header.conversationDelta = link.conversationDelta();
       stream.markChanged();
     } else {
-      lifecycle.restartGracePeriod(stream);
+      postponeRemoval(stream, ((StreamUpdate.Postpone) update).deadlineMs());
     }
     return StreamStateMachine.DONE;
+  }
+
+  private static void postponeRemoval(StreamState stream, long deadlineMs) {
+    stream.header.retentionDeadlineMs = Math.max(stream.header.retentionDeadlineMs, deadlineMs);
+    if (stream.getTtlDeadlineMs() < deadlineMs) {
+      stream.ttlRenewedAtMs = deadlineMs - stream.header.expiry.ttlMs();
+    }
+    stream.markChanged();
   }
 
   private Response beginSeed(StreamUpdate.BeginSeed seed, StreamState stream) {

@@ -9,6 +9,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
@@ -207,6 +208,12 @@ public final class StreamState {
   /** Returns the name of the successor, which a tombstone keeps, or null. */
   public @Nullable String getNext() {
     return header.lineage.next();
+  }
+
+  /** Returns the answer to a describe of a stream that does not exist. */
+  public Response.Absent describeAbsence() {
+    return new Response.Absent(
+        header.deletedIncarnation, header.lineage.next(), header.lineage.redirection());
   }
 
   public boolean isRedirected() {

@@ -44,8 +44,11 @@ public sealed interface StreamUpdate extends Command.Internal {
       @Nullable ForkNotice notice)
       implements StreamUpdate {}
 
-  /** Keeps a tombstone for another grace period. */
-  record RetainTombstone(String stream) implements StreamUpdate {}
+  /**
+   * Postpones the purge of a tombstone, or a stream's delete by the retention or its TTL, until the
+   * shard time {@code deadlineMs}.
+   */
+  record Postpone(String stream, long deadlineMs) implements StreamUpdate {}
 
   /**
    * Creates a generation that copies {@code parts} before it accepts opens. See {@link

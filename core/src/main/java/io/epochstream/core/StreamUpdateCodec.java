@@ -25,7 +25,7 @@ public final class StreamUpdateCodec {
   private static final int VACATE = 2;
   private static final int LINK = 3;
   private static final int SET_DIRECTORY = 4;
-  private static final int RETAIN_TOMBSTONE = 5;
+  private static final int POSTPONE = 5;
   private static final int BEGIN_SEED = 6;
   private static final int COPY_COMMIT = 7;
 
@@ -45,8 +45,8 @@ public final class StreamUpdateCodec {
       set.directory().writeTo(output);
       writeVarLong(output, set.closedRecordCount());
       writeOptional(output, set.notice(), (buffer, notice) -> notice.writeTo(buffer));
-    } else if (update instanceof StreamUpdate.RetainTombstone) {
-      output.writeByte(RETAIN_TOMBSTONE);
+    } else if (update instanceof StreamUpdate.Postpone postpone) {
+      writeVarLong(output.writeByte(POSTPONE), postpone.deadlineMs());
     } else if (update instanceof StreamUpdate.BeginSeed seed) {
       writeString(output.writeByte(BEGIN_SEED), seed.contentType());
       ValueCodec.writeExpiry(output, seed.expiry());
@@ -79,7 +79,7 @@ public final class StreamUpdateCodec {
               NameDirectory.readFrom(input),
               readVarLong(input),
               readOptional(input, ForkNotice::readFrom));
-      case RETAIN_TOMBSTONE -> new StreamUpdate.RetainTombstone(stream);
+      case POSTPONE -> new StreamUpdate.Postpone(stream, readVarLong(input));
       case BEGIN_SEED ->
           new StreamUpdate.BeginSeed(
               stream,

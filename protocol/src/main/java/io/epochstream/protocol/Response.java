@@ -19,9 +19,20 @@ public sealed interface Response {
 
   record Described(StreamInfo stream) implements Response {}
 
-  /** The stream does not exist. {@code deletedIncarnation} is that of its tombstone, or 0. */
+  /**
+   * The stream does not exist.
+   *
+   * @param deletedIncarnation that of its tombstone, or 0
+   * @param next the tombstone's {@link StreamInfo#next}
+   * @param redirection the tombstone's {@link StreamInfo#redirection}
+   */
   @InternalApi
-  record Absent(long deletedIncarnation) implements Response {}
+  record Absent(long deletedIncarnation, @Nullable String next, @Nullable Redirection redirection)
+      implements Response {
+    public Absent(long deletedIncarnation) {
+      this(deletedIncarnation, null, null);
+    }
+  }
 
   /**
    * The result of a create or a plain append.

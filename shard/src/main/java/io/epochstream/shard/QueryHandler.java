@@ -172,7 +172,7 @@ final class QueryHandler {
     if (deletedIncarnation <= query.maxDeletedIncarnation()) {
       return stream.exists()
           ? new Response.Described(getInfo(stream))
-          : new Response.Absent(deletedIncarnation);
+          : stream.describeAbsence();
     }
     String reason =
         "had incarnation %d, which was deleted before the reader got it"

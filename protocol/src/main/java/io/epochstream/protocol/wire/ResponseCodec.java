@@ -18,6 +18,7 @@ import static io.epochstream.protocol.wire.ValueCodec.writeStreamInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -72,6 +73,8 @@ public final class ResponseCodec {
     } else if (response instanceof Response.Absent absent) {
       output.writeByte(ABSENT);
       writeVarLong(output, absent.deletedIncarnation());
+      writeOptional(output, absent.next(), Fields::writeString);
+      writeOptional(output, absent.redirection(), ValueCodec::writeRedirection);
     } else if (response instanceof Response.Written written) {
       output.writeByte(WRITTEN);
       writeStreamInfo(output, written.stream());
@@ -135,7 +138,7 @@ public final class ResponseCodec {
       case APPENDED -> new Response.Appended(readVarLong(input));
       case COMMITTED -> new Response.Committed(readVarLong(input), readVarLong(input));
       case DESCRIBED -> new Response.Described(readStreamInfo(input));
-      case ABSENT -> new Response.Absent(readVarLong(input));
+      case ABSENT -> new Response.Absent(readVarLong(input), readOptional(input, Fields::readString), readOptional(input, ValueCodec::readRedirection));
       case WRITTEN ->
           new Response.Written(
               readStreamInfo(input),

@@ -6,6 +6,7 @@ import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
@@ -24,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 record Cluster(StreamAdmin admin) {
   private static final int ATTEMPT_PAGE_SIZE = 1000;
 
-  /** What is stored under a name. {@code info} is null if the stream is absent or deleted. */
-  record Entry(@Nullable StreamInfo info, boolean wasDeleted) {
+  /**
+   * What is stored under a name. {@code info} is null if the stream is absent or deleted. {@code
+   * next} and {@code redirection} outlive a delete.
+   */
+  record Entry(@Nullable StreamInfo info, boolean wasDeleted, @Nullable String next, @Nullable Redirection redirection) {
     /** Returns whether nothing is known of the name, so that a seed or a redirect takes effect. */
     boolean isUnused() {
       return info == null && !wasDeleted;
@@ -51,9 +55,11 @@ record Cluster(StreamAdmin admin) {
         awaitResult(
             admin.sendRequest(
                 new Query.DescribeAwaited(name, Query.DescribeAwaited.ANY), Response.class));
-    return response instanceof Response.Described described
-        ? new Entry(described.stream(), /* wasDeleted= */ false)
-        : new Entry(null, ((Response.Absent) response).deletedIncarnation() != 0);
+    if (response instanceof Response.Absent absent) {
+      return new Entry(null, absent.deletedIncarnation() != 0, absent.next(), absent.redirection());
+    }
+    StreamInfo stream = ((Response.Described) response).stream();
+    return new Entry(stream, /* wasDeleted= */ false, stream.next(), stream.redirection());
   }
 
   /** A plain name selects its alias, unless a stream is stored under it. */
@@ -65,6 +71,13 @@ record Cluster(StreamAdmin admin) {
   Optional<StreamInfo> findStoredStream(String name) {
     return findStream(name)
         .filter(stream -> StreamNames.isPlain(stream.name()) == StreamNames.isPlain(name));
+  }
+
+  /** Returns the successor of the stream or tombstone that is stored under {@code name}. */
+  Optional<String> findNext(String name) {
+    return StreamNames.isPlain(name)
+        ? findStoredStream(name).map(StreamInfo::next)
+        : Optional.ofNullable(describeName(name).next());
   }
 
   void forEachCommit(StreamInfo stream, Consumer<CommitInfo> action) {

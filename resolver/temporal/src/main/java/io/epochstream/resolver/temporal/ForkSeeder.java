@@ -51,9 +51,9 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
         fork.successorSeeder().accept(current);
         entry = cluster.describeName(current);
       }
-      StreamInfo stream = entry.info();
-      if (stream != null && stream.next() != null) {
-        current = stream.next();
+      String next = entry.next();
+      if (next != null) {
+        current = next;
       } else if (chain.size() > 1 && fork.forkTimes().applyAsLong(current) > fork.createdAtMs()) {
         seedDiscardedFork(fork, chain);
         return;

@@ -5,7 +5,6 @@ import static io.epochstream.resolver.temporal.Cluster.awaitResult;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Redirection;
-import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.temporal.format.RunScope;
 import io.epochstream.resolver.temporal.history.ResetPoint;
@@ -89,9 +88,8 @@ final class Generations {
     if (entry.isUnused()) {
       return Optional.empty();
     }
-    StreamInfo stream = entry.info();
-    String next = stream == null ? null : stream.next();
-    Redirection redirection = stream == null ? null : stream.redirection();
+    String next = entry.next();
+    Redirection redirection = entry.redirection();
     return Optional.of(
         next != null && redirection != null
             ? new Location(next, redirection)
@@ -163,7 +161,7 @@ final class Generations {
     String last = stream;
     for (Optional<String> next = Optional.of(stream);
         next.isPresent();
-        next = cluster.findStoredStream(last).map(StreamInfo::next)) {
+        next = cluster.findNext(last)) {
       last = next.get();
     }
     return last;

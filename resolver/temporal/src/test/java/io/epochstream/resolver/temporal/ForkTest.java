@@ -6,17 +6,19 @@ import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.util.Durations;
-import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -251,16 +253,51 @@ class ForkTest extends ResolverTestBase {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow workflow = system.startWorkflow();
     Point point = workflow.write("a", "b");
-    system
-        .client
-        .getAdmin()
-        .deleteStream(workflow.getStreamName(), StreamAdmin.ANY_INCARNATION)
-        .join();
+    system.deleteStream(workflow.getStreamName());
 
     workflow.reset(point);
     workflow.write("again");
 
     assertThat(system.readTexts(workflow.getStreamName())).containsExactly("again");
+  }
+
+  @Test
+  void secondResetOfARunKeepsItsRecordsAfterTheRetention(@TempDir Path directory)
+      throws IOException {
+    replaceSystem(directory, "--retention-ms=200");
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point beforeB = workflow.write("a", "b");
+    Point beforeC = workflow.write("c");
+    workflow.reset(beforeB);
+    workflow.write("first reset");
+    system.waitForRetention();
+
+    workflow.reset(beforeC);
+    workflow.write("second reset");
+
+    assertThat(system.readTexts(workflow.getStreamName()))
+        .containsExactly("a", "b", "second reset");
+  }
+
+  @Test
+  void cronRunsContinueOneStreamAfterARedirectIsDeleted() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow =
+        system.createWorkflow().start(options -> options.setCronSchedule("@every 1s"));
+    workflow.write("run 0");
+    String first = workflow.getStreamName();
+    workflow.complete();
+    workflow.write("run 1");
+
+    system.deleteStream(workflow.getGenerationName());
+    assertThat(workflow.getStreamName()).isEqualTo(first);
+    workflow.complete();
+    workflow.reset(workflow.write("run 2", "discarded"));
+    workflow.write("again");
+
+    assertThat(system.readTexts(workflow.getPlainName()))
+        .containsExactly("run 0", "run 1", "run 2", "again");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.temporal.format.CompletionStamp;
 import io.epochstream.resolver.temporal.format.RunScope;
 import io.epochstream.resolver.temporal.format.TaskPosition;
@@ -340,6 +341,10 @@ final class ScriptedWorkflow {
 
   String getPlainName() {
     return TestSystem.NAMER.apply(workflowId);
+  }
+
+  String getGenerationName() {
+    return StreamNames.pinGeneration(getPlainName(), getRunId());
   }
 
   String getStreamName() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
@@ -85,6 +86,20 @@ final class TestSystem implements AutoCloseable {
 
   StreamInfo describeStream(String stream) {
     return client.getAdmin().describeStream(stream).join();
+  }
+
+  void deleteStream(String stream) {
+    client.getAdmin().deleteStream(stream, StreamAdmin.ANY_INCARNATION).join();
+  }
+
+  /** Returns once {@code --retention-ms} has passed for every stream that has ended already. */
+  void waitForRetention() {
+    ScriptedWorkflow workflow = startWorkflow();
+    workflow.write("record");
+    String stream = workflow.getStreamName();
+    workflow.complete();
+    client.getAdmin().closeStream(stream, StreamAdmin.ANY_INCARNATION, "completed").join();
+    waitUntil("the retention has passed", () -> client.getAdmin().findStream(stream).join().isEmpty());
   }
 
   List<String> readTexts(String stream) {

@@ -186,19 +186,30 @@ class UpgradeTest extends ResolverTestBase {
     upgradeWorkers(workflow);
     system.startResolver(WITHOUT_SCANS);
     Point point = workflow.write("b", "c");
-    ScriptedWorkflow witness = system.startWorkflow();
-    witness.write("witness");
-    String witnessStream = witness.getStreamName();
-    completeAndClose(witness, witnessStream);
-    waitUntil(
-        "the retention has passed",
-        () -> system.client.getAdmin().findStream(witnessStream).join().isEmpty());
+    system.waitForRetention();
 
     assertThat(workflow.getStreamName()).isEqualTo(workflow.getPlainName());
     workflow.reset(point);
     workflow.write("again");
 
     assertThat(system.readTexts(workflow.getStreamName())).containsExactly("a", "b", "again");
+  }
+
+  @Test
+  void bindingOutlastsADeleteOfItsRedirect() {
+    ScriptedWorkflow workflow = startReleasedWorkflow(2);
+    workflow.write("a");
+    upgradeWorkers(workflow);
+    system.startResolver(WITHOUT_SCANS);
+    workflow.write("b");
+
+    system.deleteStream(workflow.getGenerationName());
+    Point point = workflow.write("c", "discarded");
+
+    assertThat(workflow.getStreamName()).isEqualTo(workflow.getPlainName());
+    workflow.reset(point);
+    workflow.write("again");
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("a", "b", "c", "again");
   }
 
   @Test
@@ -225,7 +236,7 @@ class UpgradeTest extends ResolverTestBase {
     workflows.forEach(workflow -> workflow.write("before"));
     Resolver resolver = system.startResolver(WITHOUT_SCANS);
     for (ScriptedWorkflow workflow : workflows) {
-      String generation = StreamNames.pinGeneration(workflow.getPlainName(), workflow.getRunId());
+      String generation = workflow.getGenerationName();
       waitUntil(
           "it is bound", () -> system.client.getAdmin().findStream(generation).join().isPresent());
     }
