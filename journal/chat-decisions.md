@@ -22,6 +22,7 @@ equivalent chunks. Actions are updates, and a validator keeps refusals out of th
 | Who writes `finish` | The model activity, which saves one activity. A Stop can still follow it | The workflow |
 | A superseded stream | Chunks. `reset-step` removes only the last step, and `start` resets a message only during a resume | The transport ends the read and calls `resumeStream()`. So it needs the `Chat` |
 | Approval responses in `ai` 6, which has no such chunk | Showing the call as requested until its result. `validateUIMessages` refuses such a message | The transport calls `addToolApprovalResponse` for each response in the stream |
+| A Stop in a run that then fails. At first its retry answered again | Failing without a retry, which misses timeouts and skips the caller's code. A query of the failed run, which needs a replay and so fails after an incompatible deployment | The Stop's workflow task also sets a memo. A retry reads it in one activity, before it accepts any other action |
 
 `getChat` was optional at first. A page of 0.2.0 then started without an error, and its `onToolCall` got stopped calls, because the lookahead was gone.
 
@@ -29,8 +30,7 @@ equivalent chunks. Actions are updates, and a validator keeps refusals out of th
 
 - Each model activity stores the conversation and the answer's message in the history, so both must fit in a payload.
 - A worker must be running to acknowledge an action.
-- A workflow retry starts without the failed run's decisions. `runAnswer` swallows a model failure after a Stop, but a later failure in the
-  caller's own code would answer again.
+- A workflow retry starts without the failed run's output and approvals, so a stopped answer's retry has an empty message.
 - In a stored answer with two open calls of one id, the earlier call stays open. The manual's workflows never wrote one.
 
 ## Measurements

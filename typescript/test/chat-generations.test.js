@@ -5,6 +5,7 @@ import {
   createText,
   defineChatFixture,
   importDefaultModules,
+  waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts } from "./support/chat.js";
 
@@ -55,4 +56,29 @@ test("after a retry of the workflow, pages show only the new run", async (contex
   const pages = [fixture.askQuestion(), await fixture.reloadPage()];
   await fixture.expectAgreement(...pages);
   expect(pages.map(describeParts)).toEqual(Array(2).fill(["step-start", "Done"]));
+});
+
+const FOUR_ATTEMPTS = { workflowType: "answerQuestionInFourAttempts", retry: { initialInterval: 10 } };
+
+test.for(["Stop", "cancellation"])("the retries of the workflow keep a %s", async (action, context) => {
+  const fixture = await createFixture(context, {
+    responses: [[...createText("Partial", false), waitForAbort]],
+    startOptions: FOUR_ATTEMPTS,
+  });
+  const page = fixture.askQuestion();
+  await expect.poll(() => describeParts(page)).toContain("Partial");
+  if (action === "Stop") {
+    expect(await page.stopAnswer()).toEqual(ACCEPTED);
+  } else {
+    await fixture.getHandle().cancel();
+  }
+  expect(await fixture.expectAgreement()).toMatchObject({ status: "stopped" });
+  expect(fixture.prompts).toHaveLength(1);
+});
+
+test("the retries of the workflow answer again without a Stop", async (context) => {
+  const fixture = await createFixture(context, { startOptions: FOUR_ATTEMPTS });
+  fixture.askQuestion();
+  expect(await fixture.expectAgreement()).toMatchObject({ status: "finished" });
+  expect(fixture.prompts).toHaveLength(3);
 });

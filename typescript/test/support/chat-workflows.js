@@ -1,4 +1,11 @@
-import { CancellationScope, defineSignal, proxyActivities, setHandler } from "@temporalio/workflow";
+import {
+  ApplicationFailure,
+  CancellationScope,
+  defineSignal,
+  proxyActivities,
+  setHandler,
+  workflowInfo,
+} from "@temporalio/workflow";
 import { runAnswer } from "epochstream/ai/workflow";
 
 const { runTool, generateAnswer, writeAbort } = proxyActivities({
@@ -17,6 +24,14 @@ export function answerQuestion(input) {
     activityOptions: { retry: { maximumAttempts: 2, initialInterval: 10 } },
     ...input.context,
   });
+}
+
+/** Attempts 1 and 3 fail after the answer, and attempt 2 fails before it. */
+export async function answerQuestionInFourAttempts(input) {
+  const { attempt } = workflowInfo();
+  const result = attempt === 2 ? undefined : await answerQuestion(input);
+  if (attempt < 4) throw ApplicationFailure.retryable(`attempt ${attempt} failed`);
+  return result;
 }
 
 /** The workflow of release 0.3.0's manual. */

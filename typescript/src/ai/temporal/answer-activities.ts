@@ -6,6 +6,7 @@ import { type ModelResult, writeAnswer } from "../answer-writer.js";
 import { type Chunk, mergeDeltas, parseNumber } from "../chunks.js";
 import { closeInterruptedToolCalls } from "../conversation.js";
 import type { AnswerActivities, ModelCallInput, ModelCallResult } from "../workflow/protocol.js";
+import { wasAnswerStopped } from "./earlier-stop.js";
 
 export interface ModelCall<Message extends UIMessage = UIMessage, AnswerContext = unknown> {
   chatId: string;
@@ -83,6 +84,7 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
         await write(chunk);
       }
     },
+    epochstreamWasStopped: wasAnswerStopped,
   };
 }
 

@@ -183,10 +183,7 @@ export class AnswerState {
   }
 
   /** `getRefusal` must have returned undefined for `action`. */
-  applyAction(action: Action, nowMs: number): void {
-    if (action.type === "stop") {
-      return this.stop("stopped");
-    }
+  applyAction(action: Exclude<Action, { type: "stop" }>, nowMs: number): void {
     const part = this.#findTarget(action)!;
     if (action.type === "claim") {
       const deadlineMs = nowMs + this.#rules.claimTimeoutMs;

@@ -7,6 +7,19 @@ import type { Chunk } from "../chunks.js";
 export const ACTION_UPDATE = "epochstreamAction";
 /** The type of the failure that rejects that update. Its message is a `RefusalReason`. */
 export const REFUSAL_FAILURE_TYPE = "EpochStreamActionRefused";
+/** The key of the `StopMemo` in a run's memo. */
+export const STOP_MEMO = "epochstreamStop";
+
+/** What a run leaves for its retry, which gets none of its updates. Continue-as-new copies the memo. */
+export interface StopMemo {
+  answerId: string;
+  isStopped: boolean;
+}
+
+export interface EarlierRun {
+  answerId: string;
+  runId: string;
+}
 
 /** The argument of an answer's workflow. */
 export interface AnswerInput<
@@ -33,4 +46,5 @@ export interface ModelCallResult {
 export interface AnswerActivities {
   epochstreamCallModel: (input: ModelCallInput) => Promise<ModelCallResult>;
   epochstreamWriteChunks: (chunks: Chunk[]) => Promise<void>;
+  epochstreamWasStopped: (run: EarlierRun) => Promise<boolean>;
 }

@@ -9,6 +9,8 @@ import {
   log,
   proxyActivities,
   setHandler,
+  upsertMemo,
+  workflowInfo,
 } from "@temporalio/workflow";
 import type { UIMessage } from "ai";
 import { getUtf8Length } from "../../json.js";
@@ -16,7 +18,14 @@ import type { Action, ToolResult } from "../actions.js";
 import type { Chunk } from "../chunks.js";
 import { getToolName, type ToolPart } from "../tool-parts.js";
 import { AnswerState } from "./answer-state.js";
-import { ACTION_UPDATE, type AnswerActivities, type AnswerInput, REFUSAL_FAILURE_TYPE } from "./protocol.js";
+import {
+  ACTION_UPDATE,
+  type AnswerActivities,
+  type AnswerInput,
+  REFUSAL_FAILURE_TYPE,
+  STOP_MEMO,
+  type StopMemo,
+} from "./protocol.js";
 
 /** Workflow code that runs a tool call, usually an activity. A stop cancels it, and waits for it. */
 export type WorkflowTool = (input: never, context: { toolCallId: string }) => unknown;
@@ -83,6 +92,8 @@ class AnswerRun {
   readonly #scopes = new Set<CancellationScope>();
   /** Counts the accepted actions. A claim changes the next deadline. */
   #actionCount = 0;
+  /** The last value in the run's `StopMemo`. */
+  #isStoppedInMemo: boolean | undefined;
 
   constructor(input: AnswerInput, options: AnswerOptions) {
     const { answerId, messages, continuedMessage } = input;
@@ -106,15 +117,27 @@ class AnswerRun {
 
   stop(): void {
     this.#state.stop("stopped");
+    this.#updateStopMemo();
     this.#cancelScopesIfStopped();
   }
 
   async runToEnd(): Promise<AnswerResult<UIMessage>> {
     const state = this.#state;
+    const isRetry = workflowInfo().attempt > 1;
+    const restoration = isRetry && state.stopReason === undefined ? this.#restoreStop() : undefined;
+    const handleUpdate = async (action: Action) => {
+      if (restoration !== undefined && action.type !== "stop") {
+        await restoration;
+      }
+      this.#handleAction(action);
+    };
     // The validator keeps refusals out of the history.
-    setHandler(defineUpdate<void, [Action]>(ACTION_UPDATE), (action) => this.#handleAction(action), {
+    setHandler(defineUpdate<void, [Action]>(ACTION_UPDATE), handleUpdate, {
       validator: (action: Action) => this.#checkAction(action),
     });
+    if (restoration !== undefined) {
+      await restoration;
+    }
     let finishReason: Chunk<"finish">["finishReason"];
     let failure: { error: unknown } | undefined;
     let needsModelCall = true;
@@ -141,6 +164,26 @@ class AnswerRun {
     return { message: state.message, status: state.stopReason ?? "finished" };
   }
 
+  /** Stops the answer if a run that this one retries was stopped. */
+  async #restoreStop(): Promise<void> {
+    const runId = workflowInfo().continuedFromExecutionRunId!;
+    if (
+      await this.#createShortActivities().epochstreamWasStopped({ answerId: this.#input.answerId, runId })
+    ) {
+      this.stop();
+    }
+    // The search of a further retry ends at this run.
+    this.#updateStopMemo();
+  }
+
+  #updateStopMemo(): void {
+    const isStopped = this.#state.stopReason === "stopped";
+    if (workflowInfo().retryPolicy && isStopped !== this.#isStoppedInMemo) {
+      this.#isStoppedInMemo = isStopped;
+      upsertMemo({ [STOP_MEMO]: { answerId: this.#input.answerId, isStopped } satisfies StopMemo });
+    }
+  }
+
   #checkAction(action: Action): void {
     const refusal = this.#state.getRefusal(action);
     if (refusal !== undefined) {
@@ -151,9 +194,12 @@ class AnswerRun {
   #handleAction(action: Action): void {
     // An interceptor can delay the handler after its validator.
     this.#checkAction(action);
-    this.#state.applyAction(action, Date.now());
+    if (action.type === "stop") {
+      this.stop();
+    } else {
+      this.#state.applyAction(action, Date.now());
+    }
     this.#actionCount++;
-    this.#cancelScopesIfStopped();
   }
 
   /** Returns once every decision is written, and no call waits for the user, a page or a tool. */
@@ -163,7 +209,7 @@ class AnswerRun {
       state.startTools().forEach((part) => void this.#runTool(part));
       const chunks = state.takeChunks();
       if (chunks.length > 0) {
-        await this.#writeChunks(chunks);
+        await this.#createShortActivities().epochstreamWriteChunks(chunks);
         continue;
       }
       const actionCount = this.#actionCount;
@@ -189,14 +235,13 @@ class AnswerRun {
     return epochstreamCallModel({ chatId, answerId, context, messages: this.#earlierMessages, message });
   }
 
-  #writeChunks(chunks: Chunk[]): Promise<void> {
-    const { epochstreamWriteChunks } = proxyActivities<AnswerActivities>({
+  #createShortActivities(): Omit<AnswerActivities, "epochstreamCallModel"> {
+    return proxyActivities<AnswerActivities>({
       taskQueue: this.#options.activityOptions?.taskQueue,
-      // A dead worker delays a write by this timeout. Writes are retried without a limit.
+      // A dead worker delays an activity by this timeout. They are retried without a limit.
       startToCloseTimeout: "10 seconds",
       retry: { maximumInterval: "5 seconds" },
     });
-    return epochstreamWriteChunks(chunks);
   }
 
   async #runTool(part: ToolPart): Promise<void> {

@@ -170,9 +170,7 @@ final class QueryHandler {
           stream, ErrorCode.STREAM_REPLACED, "was deleted, but a restore has undone that");
     }
     if (deletedIncarnation <= query.maxDeletedIncarnation()) {
-      return stream.exists()
-          ? new Response.Described(getInfo(stream))
-          : stream.describeAbsence();
+      return stream.exists() ? new Response.Described(getInfo(stream)) : stream.describeAbsence();
     }
     String reason =
         "had incarnation %d, which was deleted before the reader got it"

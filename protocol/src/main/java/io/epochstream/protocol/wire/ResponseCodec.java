@@ -138,7 +138,11 @@ public final class ResponseCodec {
       case APPENDED -> new Response.Appended(readVarLong(input));
       case COMMITTED -> new Response.Committed(readVarLong(input), readVarLong(input));
       case DESCRIBED -> new Response.Described(readStreamInfo(input));
-      case ABSENT -> new Response.Absent(readVarLong(input), readOptional(input, Fields::readString), readOptional(input, ValueCodec::readRedirection));
+      case ABSENT ->
+          new Response.Absent(
+              readVarLong(input),
+              readOptional(input, Fields::readString),
+              readOptional(input, ValueCodec::readRedirection));
       case WRITTEN ->
           new Response.Written(
               readStreamInfo(input),

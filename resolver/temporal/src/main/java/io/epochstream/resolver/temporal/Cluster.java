@@ -29,7 +29,11 @@ record Cluster(StreamAdmin admin) {
    * What is stored under a name. {@code info} is null if the stream is absent or deleted. {@code
    * next} and {@code redirection} outlive a delete.
    */
-  record Entry(@Nullable StreamInfo info, boolean wasDeleted, @Nullable String next, @Nullable Redirection redirection) {
+  record Entry(
+      @Nullable StreamInfo info,
+      boolean wasDeleted,
+      @Nullable String next,
+      @Nullable Redirection redirection) {
     /** Returns whether nothing is known of the name, so that a seed or a redirect takes effect. */
     boolean isUnused() {
       return info == null && !wasDeleted;

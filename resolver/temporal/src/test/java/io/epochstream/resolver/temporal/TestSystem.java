@@ -99,7 +99,8 @@ final class TestSystem implements AutoCloseable {
     String stream = workflow.getStreamName();
     workflow.complete();
     client.getAdmin().closeStream(stream, StreamAdmin.ANY_INCARNATION, "completed").join();
-    waitUntil("the retention has passed", () -> client.getAdmin().findStream(stream).join().isEmpty());
+    waitUntil(
+        "the retention has passed", () -> client.getAdmin().findStream(stream).join().isEmpty());
   }
 
   List<String> readTexts(String stream) {
