@@ -2,6 +2,7 @@ package io.epochstream.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
@@ -15,7 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Finds the stream that an open of {@code generation} would write to, and creates nothing. If that
+ * Finds the stream that an open of {@code generation} would write to, and creates no stream. If that
  * depends on the resolver, it wakes one and reports {@link ErrorCode#NOT_SEEDED}. A generation that
  * was deleted after its close is {@link ErrorCode#FENCED}.
  */
@@ -42,7 +43,7 @@ public record GenerationLocator(
       // The leader refuses this unless the generation's workflow may still write.
       sendRequest(createSeedRequest(), notified -> onLocated.accept(generation));
     } else if (seed == SeedPolicy.NONE) {
-      onLocated.accept(generation);
+      registerGeneration();
     } else if (seed == SeedPolicy.REQUIRED) {
       requestSeed();
     } else {
@@ -57,8 +58,13 @@ public record GenerationLocator(
         : wasDeleted(response)) {
       requestSeed();
     } else {
-      onLocated.accept(generation);
+      registerGeneration();
     }
+  }
+
+  /** A lookup needs only the grant {@code read}, so it ignores a refusal. */
+  private void registerGeneration() {
+    sender.accept(new Command.Register(generation, reference), response -> onLocated.accept(generation));
   }
 
   private static boolean wasDeleted(Response response) {

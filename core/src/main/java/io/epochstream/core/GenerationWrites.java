@@ -64,6 +64,18 @@ final class GenerationWrites {
     return StreamStateMachine.DONE;
   }
 
+  Response executeRegister(Command.Register command, StreamState stream) {
+    long remainingMs = stream.header.retentionDeadlineMs - shard.getTimeMs();
+    boolean isCurrent =
+        command.reference().equals(stream.header.reference)
+            && remainingMs > shard.getSettings().tombstoneGraceMs() / 2;
+    if (stream.isUnused() && !isCurrent) {
+      stream.header.reference = command.reference();
+      lifecycle.restartGracePeriod(stream);
+    }
+    return StreamStateMachine.DONE;
+  }
+
   private void createPlaceholder(StreamState stream, Lineage lineage) {
     stream.header.lineage = lineage;
     lifecycle.createStream(

@@ -136,6 +136,9 @@ public final class RequestValidator {
       checkSeed(seed);
     } else if (command instanceof Command.Redirect redirect) {
       checkRedirect(redirect);
+    } else if (command instanceof Command.Register register) {
+      checkGenerationName("stream", register.stream());
+      checkText("reference", register.reference(), limits.getMaxReferenceBytes());
     } else if (command instanceof Command.RenewTtl renewal) {
       checkSafeInteger("readerId", renewal.readerId());
       if (renewal.leaseMs() < 0 || renewal.leaseMs() > Command.RenewTtl.MAX_LEASE_MS) {

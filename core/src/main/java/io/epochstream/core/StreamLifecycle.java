@@ -227,7 +227,7 @@ final class StreamLifecycle {
   }
 
   /** Makes the row of an absent stream stay for the tombstones' grace period. */
-  private void restartGracePeriod(StreamState stream) {
+  void restartGracePeriod(StreamState stream) {
     stream.header.retentionDeadlineMs =
         LongMath.saturatedAdd(
             shard.getTimeMs(), Math.max(1, shard.getSettings().tombstoneGraceMs()));

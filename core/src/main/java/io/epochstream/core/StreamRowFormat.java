@@ -31,6 +31,7 @@ final class StreamRowFormat {
   private static final int SEED_PLAN_FLAG = 4;
   private static final int DIRECTORY_FLAG = 8;
   private static final int KEPT_PRODUCERS_FLAG = 16;
+  private static final int REGISTERED_REFERENCE_FLAG = 32;
 
   private StreamRowFormat() {}
 
@@ -39,12 +40,17 @@ final class StreamRowFormat {
     StreamHeader header = stream.header;
     boolean hasLineage = !header.lineage.equals(Lineage.NONE);
     boolean hasDirectory = !header.directory.equals(NameDirectory.EMPTY);
+    boolean isRegistered = !stream.exists() && !header.reference.isEmpty();
     output.writeByte(
         (hasLineage ? LINEAGE_FLAG : 0)
             | (stream.isLinked() ? LINK_FLAG : 0)
             | (header.seedPlan != null ? SEED_PLAN_FLAG : 0)
             | (hasDirectory ? DIRECTORY_FLAG : 0)
-            | (header.keptProducersIncarnation != 0 ? KEPT_PRODUCERS_FLAG : 0));
+            | (header.keptProducersIncarnation != 0 ? KEPT_PRODUCERS_FLAG : 0)
+            | (isRegistered ? REGISTERED_REFERENCE_FLAG : 0));
+    if (isRegistered) {
+      writeString(output, header.reference);
+    }
     if (hasLineage) {
       header.lineage.writeTo(output);
     }
@@ -76,6 +82,9 @@ final class StreamRowFormat {
     }
     StreamHeader header = stream.header;
     int flags = input.readByte();
+    if ((flags & REGISTERED_REFERENCE_FLAG) != 0) {
+      header.reference = readString(input);
+    }
     if ((flags & LINEAGE_FLAG) != 0) {
       header.lineage = Lineage.readFrom(input);
     }

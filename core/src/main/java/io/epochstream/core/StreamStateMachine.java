@@ -75,6 +75,8 @@ public final class StreamStateMachine {
       return generationWrites.executeSupersede(supersede, stream);
     } else if (command instanceof Command.Redirect redirect) {
       return generationWrites.executeRedirect(redirect, stream);
+    } else if (command instanceof Command.Register register) {
+      return generationWrites.executeRegister(register, stream);
     } else if (command instanceof StreamUpdate update) {
       return generationWrites.executeUpdate(update, stream);
     }

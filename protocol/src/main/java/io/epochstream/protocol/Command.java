@@ -151,6 +151,14 @@ public sealed interface Command extends Request {
   record Redirect(String stream, String next, Redirection redirection) implements Command {}
 
   /**
+   * Stores which run may write an unused generation, which stays absent. A resolver can then end its
+   * readers after the engine has deleted that run. The reference stays for at least half of the
+   * tombstones' grace period. Answered by {@link Response.Done}.
+   */
+  @InternalApi
+  record Register(String stream, String reference) implements Command {}
+
+  /**
    * Closes a stream. Answered by {@link Response.Described}.
    *
    * @param incarnation the expected incarnation, or 0 for any

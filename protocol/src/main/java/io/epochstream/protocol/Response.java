@@ -25,12 +25,13 @@ public sealed interface Response {
    * @param deletedIncarnation that of its tombstone, or 0
    * @param next the tombstone's {@link StreamInfo#next}
    * @param redirection the tombstone's {@link StreamInfo#redirection}
+   * @param reference that of a {@link Command.Register}, or empty
    */
   @InternalApi
-  record Absent(long deletedIncarnation, @Nullable String next, @Nullable Redirection redirection)
+  record Absent(long deletedIncarnation, @Nullable String next, @Nullable Redirection redirection, String reference)
       implements Response {
     public Absent(long deletedIncarnation) {
-      this(deletedIncarnation, null, null);
+      this(deletedIncarnation, null, null, "");
     }
   }
 

@@ -4,6 +4,7 @@ import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
@@ -295,6 +296,29 @@ class GenerationTest {
         .isEqualTo(new AttemptId("chat~old", "owner", new Epoch(101, 9, 1), "writer"));
     assertThat(getTarget(new TestAttempt(FIRST, "child", 2, 1).open()))
         .isEqualTo(new AttemptId("chat~old", "old/child", new Epoch(1, 2, 1), "writer"));
+  }
+
+  @Test
+  void registeredGenerationStaysAbsentAndKeepsItsReferenceForAGracePeriod() {
+    long graceMs = ShardSettings.DEFAULT.tombstoneGraceMs();
+    Command register = new Command.Register(FIRST, "reference");
+    Query describe = new Query.DescribeAwaited(FIRST, Query.DescribeAwaited.ANY);
+    shard.execute(register, new Command.Register(SECOND, "registered"));
+    int entryCount = shard.log.size();
+    shard.execute(register);
+    assertThat(shard.log).hasSize(entryCount);
+    write(SECOND, "workflow", 1, START_MS, "a");
+    shard.execute(new Command.Register(SECOND, "late"));
+
+    shard.runFor(graceMs * 3 / 4);
+    shard.execute(register);
+    shard.runFor(graceMs * 3 / 4);
+    restartLeader();
+    assertThat(shard.call(describe)).isEqualTo(new Response.Absent(0, null, null, "reference"));
+    assertThat(shard.listStreams(NAME, 10)).containsExactly(SECOND);
+    assertThat(shard.describeStream(SECOND).reference()).isNotIn("registered", "late");
+    shard.runFor(graceMs);
+    assertThat(shard.call(describe)).isEqualTo(new Response.Absent(0));
   }
 
   @Test

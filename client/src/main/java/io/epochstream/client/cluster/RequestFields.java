@@ -80,6 +80,8 @@ final class RequestFields {
       checkText("reason", close.reason());
     } else if (command instanceof Command.Supersede supersede) {
       checkText("next", supersede.next());
+    } else if (command instanceof Command.Register register) {
+      checkText("reference", register.reference());
     } else if (command instanceof Command.Redirect redirect) {
       checkText("next", redirect.next());
       checkPresent("redirection", redirect.redirection());

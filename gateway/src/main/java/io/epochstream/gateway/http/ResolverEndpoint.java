@@ -2,10 +2,12 @@ package io.epochstream.gateway.http;
 
 import io.epochstream.client.GenerationLocator;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.ResolverRequest.Reason;
 import io.epochstream.protocol.Response;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** Serves {@code POST /v1/resolver/*}, with which a writer asks a resolver to act. */
 final class ResolverEndpoint {
@@ -31,12 +33,21 @@ final class ResolverEndpoint {
         JsonBody.parseObject(
             exchange.getRequest().getBody(), List.of("stream", "seed", "reference"));
     new GenerationLocator(
-            exchange::forwardRequest,
+            (request, callback) -> forwardOrRefuse(exchange, request, callback),
             fields.getString("stream"),
             AttemptCommandParser.parseSeedPolicy(fields),
             fields.getString("reference"),
             stream -> exchange.sendJson(200, Map.of("stream", stream)),
             exchange::sendRefusal)
         .start();
+  }
+
+  /** Passes the gateway's own refusal to {@code callback}, like that of a leader. */
+  private static void forwardOrRefuse(HttpExchange exchange, Request request, Consumer<Response> callback) {
+    try {
+      exchange.forwardRequest(request, callback);
+    } catch (RefusalException e) {
+      callback.accept(e.getRefusal());
+    }
   }
 }

@@ -53,6 +53,7 @@ public final class RequestCodec {
   private static final int SUPERSEDE = 22;
   private static final int SEED = 23;
   private static final int REDIRECT = 24;
+  private static final int REGISTER = 29;
   private static final int ORDERED_PREPARE = 30;
   private static final int RENEW_LEASE = 31;
   private static final int DESCRIBE = 64;
@@ -173,6 +174,10 @@ public final class RequestCodec {
       writeString(output, redirect.stream());
       writeString(output, redirect.next());
       ValueCodec.writeRedirection(output, redirect.redirection());
+    } else if (command instanceof Command.Register register) {
+      output.writeByte(REGISTER);
+      writeString(output, register.stream());
+      writeString(output, register.reference());
     } else if (command instanceof Command.Close close) {
       output.writeByte(CLOSE);
       writeString(output, close.stream());
@@ -269,6 +274,7 @@ public final class RequestCodec {
       case REDIRECT ->
           new Command.Redirect(
               readString(input), readString(input), ValueCodec.readRedirection(input));
+      case REGISTER -> new Command.Register(readString(input), readString(input));
       case CLOSE -> new Command.Close(readString(input), readVarLong(input), readString(input));
       case DELETE -> new Command.Delete(readString(input), readVarLong(input));
       case TRIM -> new Command.Trim(readString(input), readVarLong(input), readVarLong(input));

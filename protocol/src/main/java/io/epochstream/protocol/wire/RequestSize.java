@@ -42,6 +42,8 @@ public final class RequestSize {
       return estimateSeedBytes(seed);
     } else if (request instanceof Command.Supersede supersede) {
       return estimateBytes(supersede.stream()) + estimateBytes(supersede.next());
+    } else if (request instanceof Command.Register register) {
+      return estimateBytes(register.stream()) + estimateBytes(register.reference());
     } else if (request instanceof Command.Redirect redirect) {
       return estimateBytes(redirect.stream())
           + estimateBytes(redirect.next())

@@ -75,6 +75,7 @@ public final class ResponseCodec {
       writeVarLong(output, absent.deletedIncarnation());
       writeOptional(output, absent.next(), Fields::writeString);
       writeOptional(output, absent.redirection(), ValueCodec::writeRedirection);
+      writeString(output, absent.reference());
     } else if (response instanceof Response.Written written) {
       output.writeByte(WRITTEN);
       writeStreamInfo(output, written.stream());
@@ -142,7 +143,7 @@ public final class ResponseCodec {
           new Response.Absent(
               readVarLong(input),
               readOptional(input, Fields::readString),
-              readOptional(input, ValueCodec::readRedirection));
+              readOptional(input, ValueCodec::readRedirection), readString(input));
       case WRITTEN ->
           new Response.Written(
               readStreamInfo(input),

@@ -42,6 +42,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.StreamNames;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -240,6 +244,25 @@ class SecuredClusterTest {
       assertThat(reader.openReader("binary").hasNext()).isTrue();
       assertThatThrownBy(() -> reader.openReader("binary2").hasNext())
           .hasMessageContaining("no read grant");
+    }
+  }
+
+  @Test
+  void lookupWithAReadGrantSucceedsWithoutRegistering() throws Exception {
+    String token = createToken(600, Grant.forStream(READ, "lookup"));
+    String generation = StreamNames.pinGeneration("lookup", "run");
+    String body = "{\"stream\": \"lookup\\u001frun\", \"reference\": \"reference\"}";
+    HttpRequest request =
+        HttpRequest.newBuilder(cluster.getUrls().get(0).resolve("/v1/resolver/locate"))
+            .header("Authorization", "Bearer " + token)
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+    try (EpochStreamClient reader = createClient(() -> token)) {
+      assertThat(reader.getAdmin().locateStream(generation, SeedPolicy.IF_PLAIN, "reference").join())
+          .isEqualTo(generation);
+      Query describe = new Query.DescribeAwaited(generation, Query.DescribeAwaited.ANY);
+      assertThat(reader.getAdmin().sendRequest(describe, Response.Absent.class).join().reference()).isEmpty();
     }
   }
 

@@ -4,6 +4,7 @@ import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeDelivery;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Redirection;
@@ -55,10 +56,7 @@ record Cluster(StreamAdmin admin) {
   }
 
   Entry describeName(String name) {
-    Response response =
-        awaitResult(
-            admin.sendRequest(
-                new Query.DescribeAwaited(name, Query.DescribeAwaited.ANY), Response.class));
+    Response response = describeAwaited(name);
     if (response instanceof Response.Absent absent) {
       return new Entry(null, absent.deletedIncarnation() != 0, absent.next(), absent.redirection());
     }
@@ -82,6 +80,20 @@ record Cluster(StreamAdmin admin) {
     return StreamNames.isPlain(name)
         ? findStoredStream(name).map(StreamInfo::next)
         : Optional.ofNullable(describeName(name).next());
+  }
+
+  /** Returns the reference that was registered for an absent generation, or an empty one. */
+  String getRegisteredReference(String generation) {
+    return describeAwaited(generation) instanceof Response.Absent absent ? absent.reference() : "";
+  }
+
+  void registerGeneration(String generation, String reference) {
+    awaitResult(admin.sendRequest(new Command.Register(generation, reference), Response.Done.class));
+  }
+
+  private Response describeAwaited(String name) {
+    return awaitResult(
+        admin.sendRequest(new Query.DescribeAwaited(name, Query.DescribeAwaited.ANY), Response.class));
   }
 
   void forEachCommit(StreamInfo stream, Consumer<CommitInfo> action) {

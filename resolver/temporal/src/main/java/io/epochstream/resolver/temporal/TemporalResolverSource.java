@@ -293,8 +293,13 @@ public final class TemporalResolverSource implements MigratingSource {
                         : temporal.findDescription(firstRun.withRunId("")))
             .map(description -> description.getWorkflowExecutionInfo())
             .orElse(null);
-    if (info == null
-        || (StreamNames.isPlain(stream) && RunEnd.toEndReason(info.getStatus()).isEmpty())) {
+    if (info == null) {
+      if (wasRegisteredFor(stream, firstRun.workflowId())) {
+        endGenerationOfDeletedRun(stream, firstRun);
+      }
+      return;
+    }
+    if (StreamNames.isPlain(stream) && RunEnd.toEndReason(info.getStatus()).isEmpty()) {
       return;
     }
     Run run = Run.fromExecution(info.getExecution());
@@ -305,11 +310,27 @@ public final class TemporalResolverSource implements MigratingSource {
     boolean hasFirstRunExpired = !StreamNames.isPlain(stream) && !run.equals(firstRun);
     if (hasFirstRunExpired && !origin.computeScope().generation().equals(firstRun.runId())) {
       // The latest run belongs to a fork, a cron run or another execution.
-      generations.seedEmpty(stream, firstRun, /* startedAtMs= */ 0);
-      ends.closeIfEnded(stream, firstRun, namespaceId);
+      endGenerationOfDeletedRun(stream, firstRun);
     } else if (info.hasCloseTime() || origin.isFork()) {
       createGenerationOfRun(origin);
+    } else {
+      // The run may be deleted before the next check, and long after its lookup.
+      cluster.registerGeneration(stream, formatReference(firstRun));
     }
+  }
+
+  /** Without that, a name that Temporal does not know may be another Temporal cluster's. */
+  private boolean wasRegisteredFor(String stream, String workflowId) {
+    return StreamNames.isGeneration(stream)
+        && parseOwnReference(cluster.getRegisteredReference(stream))
+            .filter(reference -> reference.workflowId().equals(workflowId))
+            .filter(reference -> temporal.isOnlyCopyOf(reference.namespaceId()))
+            .isPresent();
+  }
+
+  private void endGenerationOfDeletedRun(String stream, Run firstRun) {
+    generations.seedEmpty(stream, firstRun, /* startedAtMs= */ 0);
+    ends.closeIfEnded(stream, firstRun, namespaceId);
   }
 
   private void createGenerationOfRun(RunOrigin origin) {

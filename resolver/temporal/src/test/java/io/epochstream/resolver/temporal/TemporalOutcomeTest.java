@@ -12,6 +12,11 @@ import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import java.time.Duration;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.Resolver;
+import io.epochstream.resolver.temporal.format.WorkflowReference;
+import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -171,6 +176,52 @@ class TemporalOutcomeTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
 
     assertThat(system.readToEnd(stream)).containsExactly(reusesId ? "unknown" : "completed");
+  }
+
+  @Test
+  void readerOfAWorkflowThatNeverWroteEndsAfterItsHistoryIsDeleted() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    String stream = workflow.getStreamName();
+    workflow.complete();
+    workflow.deleteHistory(workflow.getRunId());
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(stream)).containsExactly("unknown");
+  }
+
+  @Test
+  void readerWithoutALookupEndsAfterItsRunningWorkflowIsDeleted() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    String stream = workflow.getGenerationName();
+    Resolver resolver = system.startResolver(FAST_SCANS);
+    var texts = CompletableFuture.supplyAsync(() -> system.readToEnd(stream));
+    Cluster cluster = new Cluster(system.client.getAdmin());
+    waitUntil("it is registered", () -> !cluster.getRegisteredReference(stream).isEmpty());
+    resolver.close();
+    workflow.deleteHistory(workflow.getRunId());
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(texts.join()).containsExactly("unknown");
+  }
+
+  @Test
+  void unknownRunOfAnotherPrefixOrTemporalClusterIsNotEnded() {
+    var source =
+        new TemporalResolverSource(system.client, system.service, "default", UnaryOperator.identity());
+    String unused = source.getGroup();
+    String runId = UUID.randomUUID().toString();
+    String foreign = StreamNames.pinGeneration("foreign", runId);
+    new Cluster(system.client.getAdmin())
+        .registerGeneration(
+            foreign, new WorkflowReference("other-id", "default", false, runId, "foreign").toText());
+    String unregistered = StreamNames.pinGeneration("unregistered", runId);
+
+    for (String stream : List.of(foreign, unregistered, system.startWorkflow().getStreamName())) {
+      assertThat(source.createStreamIfEnded(stream)).isFalse();
+      assertThat(system.client.getAdmin().findStream(stream).join()).isEmpty();
+    }
   }
 
   @Test
