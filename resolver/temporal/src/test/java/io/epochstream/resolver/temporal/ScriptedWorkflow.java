@@ -35,6 +35,7 @@ import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
+import io.temporal.api.workflowservice.v1.RespondWorkflowTaskFailedRequest;
 import io.temporal.api.workflowservice.v1.SignalWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.StartWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.TerminateWorkflowExecutionRequest;
@@ -363,6 +364,46 @@ final class ScriptedWorkflow {
         .join();
   }
 
+  /** Prepares an attempt for the next workflow task, and fails that task after {@code action}. */
+  void failTaskAfterPrepare(Runnable action) {
+    PollWorkflowTaskQueueResponse task = pollTask();
+    String runId = task.getWorkflowExecution().getRunId();
+    Epoch epoch =
+        new Epoch(
+            0,
+            TaskPosition.getWorkflowTask(/* activityCount= */ 0, task.getStartedEventId()),
+            Timestamps.toMicros(task.getStartedTime()));
+    AttemptWriter writer =
+        system.client.openAttempt(
+            AttemptSpec.builder(getGenerationName(), epoch, Timestamps.toMillis(task.getStartedTime()))
+                .reference(formatReference(runId))
+                .build());
+    writer.append("\"record\"");
+    writer.prepare();
+    action.run();
+    failTask(task);
+  }
+
+  void failTask() {
+    failTask(pollTask());
+  }
+
+  private void failTask(PollWorkflowTaskQueueResponse task) {
+    temporal.respondWorkflowTaskFailed(
+        RespondWorkflowTaskFailedRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setTaskToken(task.getTaskToken())
+            .build());
+  }
+
+  private PollWorkflowTaskQueueResponse pollTask() {
+    return temporal.pollWorkflowTaskQueue(
+        PollWorkflowTaskQueueRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setTaskQueue(taskQueue)
+            .build());
+  }
+
   private Point completeTask(Function<PollWorkflowTaskQueueResponse, List<Command>> commands) {
     temporal.signalWorkflowExecution(
         SignalWorkflowExecutionRequest.newBuilder()
@@ -370,12 +411,7 @@ final class ScriptedWorkflow {
             .setWorkflowExecution(createExecution(""))
             .setSignalName("continue")
             .build());
-    PollWorkflowTaskQueueResponse task =
-        temporal.pollWorkflowTaskQueue(
-            PollWorkflowTaskQueueRequest.newBuilder()
-                .setNamespace(NAMESPACE)
-                .setTaskQueue(taskQueue)
-                .build());
+    PollWorkflowTaskQueueResponse task = pollTask();
     assertThat(task.getNextPageToken()).isEmpty();
     temporal.respondWorkflowTaskCompleted(
         RespondWorkflowTaskCompletedRequest.newBuilder()

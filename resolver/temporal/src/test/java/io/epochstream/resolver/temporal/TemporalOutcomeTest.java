@@ -18,6 +18,9 @@ import io.epochstream.resolver.temporal.format.WorkflowReference;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import io.epochstream.client.Outcome;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -101,6 +104,25 @@ class TemporalOutcomeTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
 
     assertThat(system.readToEnd(stream)).containsExactly("kept", "outcome-lost");
+  }
+
+  /** Only the first failure of a workflow task adds an event to the history. */
+  @Test
+  void retriedWorkflowTaskHasFailedBeforeItsNextRetryStarts() {
+    var source = new TemporalResolverSource(system.client, system.service, "default", TestSystem.NAMER);
+    String unused = source.getGroup();
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Supplier<Stream<Outcome>> outcomes =
+        () ->
+            new Cluster(system.client.getAdmin())
+                .listPreparedAttempts(workflow.getGenerationName()).stream().map(source::getOutcome);
+    workflow.failTask();
+    workflow.failTaskAfterPrepare(() -> assertThat(outcomes.get()).containsExactly(Outcome.RUNNING));
+
+    workflow.failTaskAfterPrepare(
+        () -> assertThat(outcomes.get()).containsExactlyInAnyOrder(Outcome.FAILED, Outcome.RUNNING));
+
+    assertThat(outcomes.get()).containsExactly(Outcome.FAILED, Outcome.FAILED);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.resolver.temporal.format.CompletionStamp;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.api.enums.v1.PendingActivityState;
+import io.temporal.api.enums.v1.PendingWorkflowTaskState;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.PendingActivityInfo;
 import io.temporal.api.workflow.v1.PendingWorkflowTaskInfo;
@@ -71,8 +72,11 @@ public record OutcomeReader(RunHistories histories) {
     long startedAtMicros = attempt.id().epoch().attempt();
     PendingWorkflowTaskInfo pending =
         histories.getNamespace().describeRun(run).getPendingWorkflowTask();
-    return Timestamps.toMicros(pending.getScheduledTime()) > startedAtMicros
-            && Timestamps.toMicros(pending.getStartedTime()) > startedAtMicros
+    // The attempt's own task has started, so one that waits for a worker is another.
+    boolean isOtherTask =
+        pending.getState() == PendingWorkflowTaskState.PENDING_WORKFLOW_TASK_STATE_SCHEDULED
+            || Timestamps.toMicros(pending.getStartedTime()) > startedAtMicros;
+    return isOtherTask && Timestamps.toMicros(pending.getScheduledTime()) > startedAtMicros
         ? Outcome.FAILED
         : Outcome.RUNNING;
   }
