@@ -28,3 +28,18 @@ Another 200, with overlapping steps inside plain steps and delayed commits, matc
 step was not among them has failed, whatever this execution checkpoints later. It decides those attempts before its first step, so a workflow that
 writes nothing more is covered too. Comparing the checkpoint's start time with the `prepare` was rejected: they come from two clocks, and an error
 would withdraw records. An attempt stays undecided if the cluster is down for the whole recovery, or if 0.2.0 itself checkpointed the caller.
+
+**Why no adapter can decide those.** Take a plain step that calls `output.runStep` under 0.2.0, catches its errors and returns nothing. The cluster applies the nested `prepare`.
+
+| | History 1 | History 2 |
+| --- | --- | --- |
+| The reply to `prepare` | Arrives | Is lost, so the call throws |
+| The adapter sends | A commit, which is lost and only logged | An abort, which is lost and only logged |
+| The nested call | Returns, so its records must commit | Has failed, so they must be withdrawn |
+
+Both leave the same prepared attempt, with the same epoch, writer, reference and records. Both leave the same checkpoint: the caller's step id, name, times and
+empty result. DBOS stores nothing for the nested call, and a replay skips the caller, so its code cannot be asked again. Any rule on that data therefore loses
+records in history 1 or shows a failed call's in history 2. A caller that does not catch has such a pair too: its retry omits the call, and DBOS stores no attempt number.
+A recovery during an outage of the cluster adds a checkpoint of the same form, which does not say which execution wrote it.
+
+Answering `lost` would end the wait, but would delete records that an operator can still commit. So the outcome stays `unknown`, and the manual states that limit.
