@@ -10,3 +10,6 @@ An independent model-run test of the Temporal plugins found this in both. It was
 
 **Fix, cost and tests.** The write [waits through the outage](outage-fails-child-of-continued-root.md). The tests of the failed fix required a write without
 an answer from Temporal, so they were replaced. Their successors require that the same attempt succeeds afterwards, in the right stream.
+
+**After generations.** A write needs only the namespace's id, which a worker read at its first write. Porting the TypeScript test to a real worker behind a proxy
+showed that this write still failed in an outage. The plugins now read the id beforehand. The test is in `temporal-outage.test.js`.

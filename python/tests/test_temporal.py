@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import dataclasses
 import uuid
@@ -14,6 +15,7 @@ from temporalio.worker import ActivityInboundInterceptor, Interceptor, Replayer,
 
 from epochstream import Client, events
 from epochstream.temporal import EpochStreamPlugin, InMemoryOutput, get_stream_name
+from epochstream.temporal._temporal_calls import TemporalCalls
 
 
 @dataclasses.dataclass
@@ -177,6 +179,20 @@ async def test_result_passes_interceptors_and_codec(run_system):
         handle = await system.start_steps(["write_async", "a"])
         assert await handle.result() == ["A"]
         assert await system.read_output(handle) == ([["a", 2]], "completed")
+
+
+async def test_worker_reads_namespace_before_first_write(run_system, monkeypatch):
+    described = asyncio.Event()
+    describe_namespace = TemporalCalls.describe_namespace
+
+    async def record_call(calls):
+        namespace = await describe_namespace(calls)
+        described.set()
+        return namespace
+
+    monkeypatch.setattr(TemporalCalls, "describe_namespace", record_call)
+    async with run_system():
+        await asyncio.wait_for(described.wait(), 60)
 
 
 async def test_replays_history_from_worker_without_plugin(run_system, temporal_cluster):

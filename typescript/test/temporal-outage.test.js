@@ -2,10 +2,12 @@ import { once } from "node:events";
 import { createServer, request } from "node:http";
 import { pipeline } from "node:stream";
 import { setTimeout } from "node:timers/promises";
+import { NativeConnection } from "@temporalio/worker";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { EpochStreamPlugin, write } from "../dist/temporal/index.js";
 import { TemporalCalls } from "../dist/temporal/temporal-calls.js";
 import { expectFailure } from "./support/known-issues.js";
+import { startProxy } from "./support/proxy.js";
 import { createFixture, STREAM_PREFIX, urls } from "./support/temporal-fixture.js";
 
 const SLOT_COUNT = 24;
@@ -81,6 +83,51 @@ test.concurrent.for([
     expect(hasRunDuringOutage).toBe(true),
   );
 });
+
+test.concurrent.for(["child", "abandonedChild"])(
+  "the first write of a worker, for a %s, needs no answer from Temporal",
+  async (operation, context) => {
+    const fixture = await createFixture(context);
+    const { expect, scripts, server, testId, temporalClient } = fixture;
+    let isTemporalDown = false;
+    const proxy = await startProxy(`http://${server.address}`, async function* (chunks) {
+      for await (const chunk of chunks) {
+        if (isTemporalDown) return;
+        yield chunk;
+      }
+    });
+    const connection = await NativeConnection.connect({ address: new URL(proxy.url).host });
+    context.onTestFinished(() => connection.close());
+    await fixture.startWorker({ connection });
+    const [hasStarted, mayWrite, mayReturn] = Array.from({ length: 3 }, fixture.createLatch);
+    scripts.writeInOutage = async () => {
+      hasStarted.release();
+      await mayWrite;
+      await write("child");
+      await mayReturn;
+    };
+    const activity = ["activity", "writeInOutage", { taskQueue: testId, retry: { maximumAttempts: 1 } }];
+    // An abandoned child outlasts its root's continue-as-new.
+    await fixture.startWorkflow([
+      [operation, [activity]],
+      ["continueAsNew", []],
+    ]);
+    await hasStarted;
+    const reader = await fixture.followExecution({ workflowId: `${testId}#1` });
+    if (operation === "abandonedChild") {
+      await temporalClient.workflow.getHandle(testId).result();
+    }
+
+    isTemporalDown = true;
+    proxy.closeConnections();
+    mayWrite.release();
+    await expect.poll(fixture.listAttemptStates).toEqual(["open"]);
+    isTemporalDown = false;
+    mayReturn.release();
+
+    await reader.expectTranscript("child", "end:completed");
+  },
+);
 
 test("the namespace's id is read again after a minute, and stays in use while Temporal fails", async () => {
   vi.useFakeTimers();

@@ -114,6 +114,8 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
     checkWorkerOptions(worker.options);
     const session = new WorkerSession(worker, this.client, this.#options);
     this.#sessions.set(worker.options.sinks?.epochstream ?? session, session);
+    // An outage of Temporal must not fail the worker's first write. That write repeats a failed call.
+    session.calls.describeNamespace().catch(() => {});
     // Added last, it is outside every other plugin's interceptor, so that it completes with their final result.
     worker.options.interceptors.activity.unshift(
       createOutputInterceptor(({ info }, headers) => new ClusterAttempt(session, info, headers)),

@@ -1,9 +1,11 @@
 import asyncio
+import contextlib
 import logging
 from collections.abc import Coroutine
 from typing import Any
 
 from temporalio.api.history.v1 import HistoryEvent
+from temporalio.service import RPCError
 from temporalio.worker import Worker
 
 from .._client import Client
@@ -31,6 +33,12 @@ class WorkerSession:
         self.loop = asyncio.get_running_loop()
         self.identity = worker.config(active_config=True).get("identity") or worker.client.identity
         self._tasks: set[asyncio.Task[object]] = set()
+        self._prefetch = self.loop.create_task(self._prefetch_namespace())
+
+    async def _prefetch_namespace(self) -> None:
+        """An outage of Temporal must not fail the first write, which repeats a failed call."""
+        with contextlib.suppress(RPCError):
+            await self.calls.describe_namespace()
 
     def start_task(self, run: Run, coroutine: Coroutine[Any, Any, object]) -> None:
         def finish_task(task: "asyncio.Task[object]") -> None:
@@ -53,6 +61,7 @@ class WorkerSession:
 
     async def close(self) -> None:
         """Gives the last commits and closes time to arrive."""
+        self._prefetch.cancel()
         try:
             if self._tasks:
                 await asyncio.wait(self._tasks, timeout=_SHUTDOWN_TIMEOUT_SECONDS)

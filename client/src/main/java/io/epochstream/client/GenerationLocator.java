@@ -16,9 +16,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Finds the stream that an open of {@code generation} would write to, and creates no stream. If that
- * depends on the resolver, it wakes one and reports {@link ErrorCode#NOT_SEEDED}. A generation that
- * was deleted after its close is {@link ErrorCode#FENCED}.
+ * Finds the stream that an open of {@code generation} would write to, and creates no stream. If
+ * that depends on the resolver, it wakes one and reports {@link ErrorCode#NOT_SEEDED}. A generation
+ * that was deleted after its close is {@link ErrorCode#FENCED}.
  */
 @InternalApi
 public record GenerationLocator(
@@ -64,7 +64,8 @@ public record GenerationLocator(
 
   /** A lookup needs only the grant {@code read}, so it ignores a refusal. */
   private void registerGeneration() {
-    sender.accept(new Command.Register(generation, reference), response -> onLocated.accept(generation));
+    sender.accept(
+        new Command.Register(generation, reference), response -> onLocated.accept(generation));
   }
 
   private static boolean wasDeleted(Response response) {

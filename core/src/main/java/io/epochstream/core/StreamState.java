@@ -213,7 +213,10 @@ public final class StreamState {
   /** Returns the answer to a describe of a stream that does not exist. */
   public Response.Absent describeAbsence() {
     return new Response.Absent(
-        header.deletedIncarnation, header.lineage.next(), header.lineage.redirection(), header.reference);
+        header.deletedIncarnation,
+        header.lineage.next(),
+        header.lineage.redirection(),
+        header.reference);
   }
 
   public boolean isRedirected() {

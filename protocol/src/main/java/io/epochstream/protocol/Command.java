@@ -151,8 +151,8 @@ public sealed interface Command extends Request {
   record Redirect(String stream, String next, Redirection redirection) implements Command {}
 
   /**
-   * Stores which run may write an unused generation, which stays absent. A resolver can then end its
-   * readers after the engine has deleted that run. The reference stays for at least half of the
+   * Stores which run may write an unused generation, which stays absent. A resolver can then end
+   * its readers after the engine has deleted that run. The reference stays for at least half of the
    * tombstones' grace period. Answered by {@link Response.Done}.
    */
   @InternalApi

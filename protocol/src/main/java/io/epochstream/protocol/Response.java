@@ -28,7 +28,11 @@ public sealed interface Response {
    * @param reference that of a {@link Command.Register}, or empty
    */
   @InternalApi
-  record Absent(long deletedIncarnation, @Nullable String next, @Nullable Redirection redirection, String reference)
+  record Absent(
+      long deletedIncarnation,
+      @Nullable String next,
+      @Nullable Redirection redirection,
+      String reference)
       implements Response {
     public Absent(long deletedIncarnation) {
       this(deletedIncarnation, null, null, "");

@@ -78,6 +78,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       outputs.addLocalAttempt(getRunId(info), header, info, buffer);
       return output;
     }
+    streams.prefetchNamespaceId(info);
     try {
       ActivityOutput output =
           executeWithSink(input, record -> getOrOpenWriter(info, header).append(record));

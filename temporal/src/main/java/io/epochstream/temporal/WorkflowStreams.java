@@ -16,6 +16,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.resolver.temporal.format.RunScope;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.epochstream.resolver.temporal.format.WorkflowReference;
+import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.WorkflowExecution;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -44,6 +46,7 @@ final class WorkflowStreams implements AutoCloseable {
   private final UnaryOperator<String> streamNamer;
   private final boolean separateChildStreams;
   private final TemporalLookups lookups = new TemporalLookups();
+  private final AtomicBoolean hasPrefetched = new AtomicBoolean();
   private final WaitLimiter waitLimiter = new WaitLimiter();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
@@ -65,6 +68,17 @@ final class WorkflowStreams implements AutoCloseable {
 
   boolean separatesChildStreams() {
     return separateChildStreams;
+  }
+
+  /** Starts the worker's one lookup, so that an outage of Temporal cannot fail its first write. */
+  void prefetchNamespaceId(ActivityInfo activity) {
+    if (!hasPrefetched.getAndSet(true)) {
+      ByteString token = ByteString.copyFrom(activity.getTaskToken());
+      // A write repeats a failed lookup.
+      var unused =
+          executor.submit(
+              () -> lookups.getNamespaceId(workerService.get(), activity.getNamespace(), token));
+    }
   }
 
   String getStreamName(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
 import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -14,6 +15,29 @@ import org.junit.jupiter.api.condition.EnabledIf;
     value = TemporalDevServer.TEST_CONDITION,
     disabledReason = TemporalDevServer.MISSING_PROGRAM)
 class NamespaceIdTest extends TemporalTestBase {
+  @Test
+  void idIsReadBeforeTheFirstWrite() {
+    CountDownLatch described = new CountDownLatch(1);
+    replaceWorker(
+        createPluginBuilder().runResolver(false),
+        TestInterceptors.rewriteResponses(
+            DescribeNamespaceResponse.class,
+            response -> {
+              described.countDown();
+              return response;
+            }));
+    worker.addScript(
+        "write",
+        () -> {
+          awaitLatch(described);
+          EpochStream.write("record");
+        });
+
+    startWorkflow(() -> TestWorker.runActivity("write"));
+
+    assertThat(readStream()).containsExactly("record", "end:completed");
+  }
+
   @Test
   void taskOfARecreatedNamespaceGetsItsNewId() {
     AtomicReference<String> namespaceId = new AtomicReference<>();

@@ -43,7 +43,8 @@ final class ResolverEndpoint {
   }
 
   /** Passes the gateway's own refusal to {@code callback}, like that of a leader. */
-  private static void forwardOrRefuse(HttpExchange exchange, Request request, Consumer<Response> callback) {
+  private static void forwardOrRefuse(
+      HttpExchange exchange, Request request, Consumer<Response> callback) {
     try {
       exchange.forwardRequest(request, callback);
     } catch (RefusalException e) {

@@ -143,7 +143,8 @@ public final class ResponseCodec {
           new Response.Absent(
               readVarLong(input),
               readOptional(input, Fields::readString),
-              readOptional(input, ValueCodec::readRedirection), readString(input));
+              readOptional(input, ValueCodec::readRedirection),
+              readString(input));
       case WRITTEN ->
           new Response.Written(
               readStreamInfo(input),

@@ -27,6 +27,10 @@ import io.epochstream.client.UnavailableException;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.server.node.EmbeddedCluster;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -42,10 +46,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.Response;
-import io.epochstream.protocol.SeedPolicy;
-import io.epochstream.protocol.StreamNames;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -257,12 +257,15 @@ class SecuredClusterTest {
             .header("Authorization", "Bearer " + token)
             .POST(HttpRequest.BodyPublishers.ofString(body))
             .build();
-    assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode()).isEqualTo(200);
+    assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).statusCode())
+        .isEqualTo(200);
     try (EpochStreamClient reader = createClient(() -> token)) {
-      assertThat(reader.getAdmin().locateStream(generation, SeedPolicy.IF_PLAIN, "reference").join())
+      assertThat(
+              reader.getAdmin().locateStream(generation, SeedPolicy.IF_PLAIN, "reference").join())
           .isEqualTo(generation);
       Query describe = new Query.DescribeAwaited(generation, Query.DescribeAwaited.ANY);
-      assertThat(reader.getAdmin().sendRequest(describe, Response.Absent.class).join().reference()).isEmpty();
+      assertThat(reader.getAdmin().sendRequest(describe, Response.Absent.class).join().reference())
+          .isEmpty();
     }
   }
 

@@ -88,12 +88,14 @@ record Cluster(StreamAdmin admin) {
   }
 
   void registerGeneration(String generation, String reference) {
-    awaitResult(admin.sendRequest(new Command.Register(generation, reference), Response.Done.class));
+    awaitResult(
+        admin.sendRequest(new Command.Register(generation, reference), Response.Done.class));
   }
 
   private Response describeAwaited(String name) {
     return awaitResult(
-        admin.sendRequest(new Query.DescribeAwaited(name, Query.DescribeAwaited.ANY), Response.class));
+        admin.sendRequest(
+            new Query.DescribeAwaited(name, Query.DescribeAwaited.ANY), Response.class));
   }
 
   void forEachCommit(StreamInfo stream, Consumer<CommitInfo> action) {

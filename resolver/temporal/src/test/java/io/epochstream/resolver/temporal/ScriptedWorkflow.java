@@ -375,7 +375,8 @@ final class ScriptedWorkflow {
             Timestamps.toMicros(task.getStartedTime()));
     AttemptWriter writer =
         system.client.openAttempt(
-            AttemptSpec.builder(getGenerationName(), epoch, Timestamps.toMillis(task.getStartedTime()))
+            AttemptSpec.builder(
+                    getGenerationName(), epoch, Timestamps.toMillis(task.getStartedTime()))
                 .reference(formatReference(runId))
                 .build());
     writer.append("\"record\"");

@@ -6,22 +6,22 @@ import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstream.client.Outcome;
 import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
+import io.epochstream.resolver.temporal.format.WorkflowReference;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import java.time.Duration;
-import io.epochstream.protocol.StreamNames;
-import io.epochstream.resolver.Resolver;
-import io.epochstream.resolver.temporal.format.WorkflowReference;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import io.epochstream.client.Outcome;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,18 +109,22 @@ class TemporalOutcomeTest extends ResolverTestBase {
   /** Only the first failure of a workflow task adds an event to the history. */
   @Test
   void retriedWorkflowTaskHasFailedBeforeItsNextRetryStarts() {
-    var source = new TemporalResolverSource(system.client, system.service, "default", TestSystem.NAMER);
+    var source =
+        new TemporalResolverSource(system.client, system.service, "default", TestSystem.NAMER);
     String unused = source.getGroup();
     ScriptedWorkflow workflow = system.startWorkflow();
     Supplier<Stream<Outcome>> outcomes =
         () ->
             new Cluster(system.client.getAdmin())
-                .listPreparedAttempts(workflow.getGenerationName()).stream().map(source::getOutcome);
+                .listPreparedAttempts(workflow.getGenerationName()).stream()
+                    .map(source::getOutcome);
     workflow.failTask();
-    workflow.failTaskAfterPrepare(() -> assertThat(outcomes.get()).containsExactly(Outcome.RUNNING));
+    workflow.failTaskAfterPrepare(
+        () -> assertThat(outcomes.get()).containsExactly(Outcome.RUNNING));
 
     workflow.failTaskAfterPrepare(
-        () -> assertThat(outcomes.get()).containsExactlyInAnyOrder(Outcome.FAILED, Outcome.RUNNING));
+        () ->
+            assertThat(outcomes.get()).containsExactlyInAnyOrder(Outcome.FAILED, Outcome.RUNNING));
 
     assertThat(outcomes.get()).containsExactly(Outcome.FAILED, Outcome.FAILED);
   }
@@ -231,13 +235,15 @@ class TemporalOutcomeTest extends ResolverTestBase {
   @Test
   void unknownRunOfAnotherPrefixOrTemporalClusterIsNotEnded() {
     var source =
-        new TemporalResolverSource(system.client, system.service, "default", UnaryOperator.identity());
+        new TemporalResolverSource(
+            system.client, system.service, "default", UnaryOperator.identity());
     String unused = source.getGroup();
     String runId = UUID.randomUUID().toString();
     String foreign = StreamNames.pinGeneration("foreign", runId);
     new Cluster(system.client.getAdmin())
         .registerGeneration(
-            foreign, new WorkflowReference("other-id", "default", false, runId, "foreign").toText());
+            foreign,
+            new WorkflowReference("other-id", "default", false, runId, "foreign").toText());
     String unregistered = StreamNames.pinGeneration("unregistered", runId);
 
     for (String stream : List.of(foreign, unregistered, system.startWorkflow().getStreamName())) {
