@@ -39,8 +39,10 @@ upgraded, and every fifth workflow was then reset. The conformance suite's oracl
 | 0.2.0 | 35 of 35 | 35 of 35 |
 | 0.3.0 | 35 of 35 | 35 of 35 |
 
-`UpgradeTest` repeats the stored formats with scripted workers. The background pass was run with 20 streams. At one request each, two million would take about 17 minutes
-with one resolver and 42 with four, whose first member has two fifths of the default rate.
+`UpgradeTest` repeats the stored formats with scripted workers. `MigrationBenchmark` times the background pass, with one node, one resolver and Temporal's development server.
+On a shared machine with a load average near 50 on 32 cores, it bound 3,000 workflows in 5.5 s with 3,005 requests, and in 24 s with 5,249. The second run's streams were old enough
+for the sweep, whose 100 requests per second would explain that difference. Every redirect was right, and every hundredth workflow then wrote without a resolver.
+At those rates, two million take 1 to 4.5 hours. The default rate limit alone would allow 17 minutes with one resolver, and 42 with four. A workflow that writes meanwhile is bound at once.
 
 ## What remains
 
