@@ -1,5 +1,6 @@
 package io.epochstream.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Lists;
@@ -11,6 +12,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -97,7 +99,7 @@ public final class AsyncAttemptWriter {
     return id;
   }
 
-  /** Returns the number of records appended so far. */
+  /** Returns the next sequence: the number of records and rollbacks so far. */
   public long getRecordCount() {
     return nextSequence;
   }
@@ -115,10 +117,7 @@ public final class AsyncAttemptWriter {
    * @throws EpochStreamException if the attempt has failed
    */
   public boolean tryAppend(RecordBatch records) {
-    if (failure != null) {
-      throw failure;
-    }
-    checkState(preparation == null && !aborted, "append after prepare or abort of %s", id);
+    checkWritable("append");
     if (records.getRecordCount() == 0) {
       return true;
     }
@@ -146,6 +145,40 @@ public final class AsyncAttemptWriter {
     if (failure == null && !aborted) {
       client.send(new Command.Append(id, sequence, records), appendCallback);
     }
+  }
+
+  /**
+   * Queues a rollback of the appended records with these {@code sequences}. It takes the next
+   * sequence.
+   *
+   * @throws EpochStreamException if the attempt has failed
+   */
+  public void rollBack(SequenceRanges sequences) {
+    checkWritable("rollback");
+    checkArgument(
+        !sequences.isEmpty() && sequences.getEndSequence() <= nextSequence,
+        "sequences is %s, expected at least one, and all below %s",
+        sequences,
+        nextSequence);
+    long sequence = nextSequence++;
+    Runnable send =
+        () -> {
+          if (failure == null && !aborted) {
+            client.send(new Command.Rollback(id, sequence, sequences), appendCallback);
+          }
+        };
+    if (deferredCommands == null) {
+      send.run();
+    } else {
+      deferredCommands.add(send);
+    }
+  }
+
+  private void checkWritable(String operation) {
+    if (failure != null) {
+      throw failure;
+    }
+    checkState(preparation == null && !aborted, "%s after prepare or abort of %s", operation, id);
   }
 
   /** Sends the queued appends without further linger. */

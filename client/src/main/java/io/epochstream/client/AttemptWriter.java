@@ -8,6 +8,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.wire.WireProtocol;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class AttemptWriter {
   /** The bound on the records that wait for the event loop or for space in the client's buffer. */
   private static final int MAX_QUEUED_BYTES = 64 << 10;
 
+  /** Marks the position of a rollback among the queued batches, by identity. */
+  private static final RecordBatch ROLLBACK_MARKER = RecordBatch.ofStrings("");
+
   private final ClientThread thread;
   private volatile AttemptId id;
   private final CompletableFuture<Void> opened = new CompletableFuture<>();
@@ -43,7 +47,9 @@ public final class AttemptWriter {
   private final Object lock = new Object();
   private final List<RecordBatch> queuedBatches = new ArrayList<>();
   private CompletableFuture<Void> queueDrained = CompletableFuture.completedFuture(null);
+  private final List<SequenceRanges> queuedRollbacks = new ArrayList<>();
   private long queuedBytes;
+  private long nextSequence;
   private boolean sealed;
   private @Nullable EpochStreamException failure;
 
@@ -79,26 +85,60 @@ public final class AttemptWriter {
 
   /** Appends {@code records}. Blocks only while the client's buffer is full. */
   public void append(RecordBatch records) {
+    long unusedSequence = appendRecords(records);
+  }
+
+  /** Returns a savepoint, whose records can be withdrawn until {@link #prepare}. */
+  public Savepoint createSavepoint() {
+    return new Savepoint(
+        new Savepoint.Target() {
+          @Override
+          public long appendRecords(RecordBatch records) {
+            return AttemptWriter.this.appendRecords(records);
+          }
+
+          @Override
+          public void withdrawRecords(SequenceRanges sequences) {
+            synchronized (lock) {
+              checkWritable("rollback");
+              queuedRollbacks.add(sequences);
+              long unusedSequence = queueBatch(ROLLBACK_MARKER);
+            }
+          }
+        });
+  }
+
+  private long appendRecords(RecordBatch records) {
     while (true) {
       CompletableFuture<Void> drained;
       synchronized (lock) {
-        if (failure != null) {
-          throw EpochStreamException.fromRefusal(failure.getRefusal());
-        }
-        checkState(!sealed, "append after prepare or abort of %s", id);
+        checkWritable("append");
         if (queuedBytes < MAX_QUEUED_BYTES) {
-          if (queuedBatches.isEmpty()) {
-            thread.execute(this::drainQueue);
-            queueDrained = new CompletableFuture<>();
-          }
-          queuedBatches.add(records);
-          queuedBytes += BufferBudget.getCostBytes(records);
-          return;
+          return queueBatch(records);
         }
         drained = queueDrained;
       }
       thread.awaitResult(drained);
     }
+  }
+
+  private void checkWritable(String operation) {
+    if (failure != null) {
+      throw EpochStreamException.fromRefusal(failure.getRefusal());
+    }
+    checkState(!sealed, "%s after prepare or abort of %s", operation, id);
+  }
+
+  /** Returns the sequence of the first record. */
+  private long queueBatch(RecordBatch records) {
+    if (queuedBatches.isEmpty()) {
+      thread.execute(this::drainQueue);
+      queueDrained = new CompletableFuture<>();
+    }
+    queuedBatches.add(records);
+    queuedBytes += BufferBudget.getCostBytes(records);
+    nextSequence += records.getRecordCount();
+    return nextSequence - records.getRecordCount();
   }
 
   /**
@@ -189,6 +229,11 @@ public final class AttemptWriter {
   private void drainQueue() {
     synchronized (lock) {
       while (!queuedBatches.isEmpty()) {
+        if (isRollback(queuedBatches.get(0))) {
+          queuedBatches.remove(0);
+          getDelegate().rollBack(queuedRollbacks.remove(0));
+          continue;
+        }
         List<RecordBatch> merged = queuedBatches.subList(0, countMergeableBatches());
         if (!getDelegate().tryAppend(RecordBatch.concat(merged))) {
           return;
@@ -205,14 +250,20 @@ public final class AttemptWriter {
     int batchCount = 1;
     for (; batchCount < queuedBatches.size(); batchCount++) {
       sizeBytes += queuedBatches.get(batchCount).getSizeBytes();
-      if (sizeBytes > WireProtocol.MAX_MERGED_BYTES) {
+      if (sizeBytes > WireProtocol.MAX_MERGED_BYTES || isRollback(queuedBatches.get(batchCount))) {
         break;
       }
     }
     return batchCount;
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isRollback(RecordBatch batch) {
+    return batch == ROLLBACK_MARKER;
+  }
+
   private void clearQueue() {
+    queuedRollbacks.clear();
     queuedBatches.clear();
     queuedBytes = 0;
     queueDrained.complete(null);

@@ -6,6 +6,7 @@ import com.google.common.math.LongMath;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.client.tail.AttemptKey;
+import io.epochstream.client.tail.HeldRecords;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
@@ -140,7 +141,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     }
     LOG.warn("A reader resumes after {}: {}", refusal.code(), refusal.detail());
     TailPosition position = requireNonNull(cursor).getPosition();
-    Map<AttemptKey, Long> provisionalCounts = cursor.getProvisionalCounts();
+    Map<AttemptKey, HeldRecords> provisionalCounts = cursor.getProvisionalCounts();
     long maxDeletedIncarnation = cursor.getMaxDeletedIncarnation();
     loop.schedule(
         RESUME_DELAY_NANOS,

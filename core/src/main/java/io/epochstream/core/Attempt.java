@@ -3,6 +3,9 @@ package io.epochstream.core;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.SequenceRanges;
+import io.epochstream.protocol.StreamChange;
+import org.jspecify.annotations.Nullable;
 
 /** An undecided attempt. Only the state machine modifies it. */
 public final class Attempt {
@@ -12,6 +15,13 @@ public final class Attempt {
     PREPARED,
     HIDDEN
   }
+
+  /**
+   * The result of {@code count} rollbacks.
+   *
+   * @param withdrawn the sequences of the withdrawn records, and of the rollbacks themselves
+   */
+  record Rollbacks(int count, SequenceRanges withdrawn) {}
 
   private final String producer;
   private final Epoch epoch;
@@ -32,7 +42,12 @@ public final class Attempt {
   /** Set when the attempt leaves its producer, for callers that still hold this object. */
   boolean isDecided;
 
-  long recordCount;
+  /** Each staged record and each rollback has taken one sequence. */
+  long nextSequence;
+
+  /** Null until the first rollback. */
+  @Nullable Rollbacks rollbacks;
+
   long stagedBytes;
   long lastWriteMs;
 
@@ -63,7 +78,8 @@ public final class Attempt {
     copy.lastNumberAtPrepare = lastNumberAtPrepare;
     copy.phase = phase;
     copy.closesStream = closesStream;
-    copy.recordCount = recordCount;
+    copy.nextSequence = nextSequence;
+    copy.rollbacks = rollbacks;
     copy.stagedBytes = stagedBytes;
     return copy;
   }
@@ -85,9 +101,28 @@ public final class Attempt {
     return number;
   }
 
-  /** Returns the number of staged records, which is also the next sequence. */
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  /** Returns the number of staged records that no rollback has withdrawn. */
   public long getRecordCount() {
-    return recordCount;
+    return rollbacks == null
+        ? nextSequence
+        : nextSequence - rollbacks.withdrawn().getSequenceCount();
+  }
+
+  public int getRollbackCount() {
+    return rollbacks == null ? 0 : rollbacks.count();
+  }
+
+  /** Returns the sequences that readers skip: the withdrawn records and the rollbacks. */
+  public SequenceRanges getWithdrawnSequences() {
+    return rollbacks == null ? SequenceRanges.EMPTY : rollbacks.withdrawn();
+  }
+
+  public StreamChange.StagedAttempt describeStagedRecords() {
+    return new StreamChange.StagedAttempt(producer, epoch, getRecordCount(), getRollbackCount());
   }
 
   /** Returns the time since the last accepted write. */
@@ -115,6 +150,11 @@ public final class Attempt {
 
   public AttemptInfo getInfo(String streamName, long nowMs) {
     return new AttemptInfo(
-        getId(streamName), isPrepared(), reference, startedAtMs, recordCount, getIdleMs(nowMs));
+        getId(streamName),
+        isPrepared(),
+        reference,
+        startedAtMs,
+        getRecordCount(),
+        getIdleMs(nowMs));
   }
 }

@@ -21,7 +21,11 @@ record AttemptDecision(
 
   static AttemptDecision of(Attempt attempt, long offset) {
     return new AttemptDecision(
-        attempt.getProducer(), attempt.getEpoch(), attempt.writerHash, offset, attempt.recordCount);
+        attempt.getProducer(),
+        attempt.getEpoch(),
+        attempt.writerHash,
+        offset,
+        attempt.getRecordCount());
   }
 
   static long hashWriter(String writer) {

@@ -51,7 +51,7 @@ final class AttemptOutcomes {
     } else {
       lifecycle.endIfDecided(stream);
     }
-    return new Response.Committed(offset, attempt.recordCount);
+    return new Response.Committed(offset, attempt.getRecordCount());
   }
 
   Response executeAbort(Command.Abort command, StreamState stream) {

@@ -98,7 +98,7 @@ final class AttemptTransitions {
       }
     }
     long offset = stream.header.nextOffset;
-    stream.header.nextOffset += attempt.recordCount;
+    stream.header.nextOffset += attempt.getRecordCount();
     producer.setFences(producer.getFences().withFinishedTask(epoch));
     removeAttempt(stream, producer, attempt, offset);
     effects.onAttemptCommitted(stream, attempt, offset);

@@ -13,12 +13,13 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SequenceRanges;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes open, append and prepare.
+ * Executes open, append, rollback and prepare.
  *
  * <p>Each looks for the writer's undecided attempt before it checks a fence, so a pipeline that is
  * resent after a failover succeeds even if a successor or a close has arrived in between. All
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttemptWrites {
   private static final Response NOTHING_PREPARED = new Response.Opened(List.of());
+
+  /** A rollback counts as an empty record toward the limit on staged bytes. */
+  private static final int ROLLBACK_BYTES = 1;
 
   private final ShardState shard;
   private final StreamEffects effects;
@@ -181,12 +185,9 @@ final class AttemptWrites {
     if (attempt == null || !attempt.getWriter().equals(id.writer())) {
       return refuseWrite(id, stream, producer);
     }
-    long nextSequence = attempt.recordCount;
+    long nextSequence = attempt.nextSequence;
     if (command.sequence() > nextSequence && !attempt.isPrepared()) {
-      return Refusals.refuseAttempt(
-          ErrorCode.SEQUENCE_GAP,
-          id,
-          "expects sequence " + nextSequence + ", not " + command.sequence());
+      return refuseGap(id, attempt, command.sequence());
     }
     long storedCount = nextSequence - command.sequence();
     int batchCount = command.records().getRecordCount();
@@ -202,7 +203,7 @@ final class AttemptWrites {
       return Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
     }
     effects.onRecordsStaged(stream, attempt, nextSequence, records);
-    return new Response.Appended(attempt.recordCount);
+    return new Response.Appended(attempt.nextSequence);
   }
 
   /** The only rule that accepts records. {@link #executeAppend} explains why it does not apply. */
@@ -210,12 +211,12 @@ final class AttemptWrites {
       StreamState stream, Attempt attempt, long sequence, int recordCount, int sizeBytes) {
     if (attempt.isDecided
         || attempt.isPrepared()
-        || sequence != attempt.recordCount
+        || sequence != attempt.nextSequence
         || recordCount == 0
         || attempt.stagedBytes + sizeBytes > getMaxStagedBytes()) {
       return false;
     }
-    attempt.recordCount += recordCount;
+    attempt.nextSequence += recordCount;
     attempt.stagedBytes += sizeBytes;
     attempt.lastWriteMs = shard.getTimeMs();
     transitions.recordWrite(stream);
@@ -224,6 +225,49 @@ final class AttemptWrites {
 
   private long getMaxStagedBytes() {
     return shard.getSettings().limits().maxStagedBytesPerAttempt();
+  }
+
+  Response executeRollback(Command.Rollback command, StreamState stream) {
+    AttemptId id = command.attempt();
+    ProducerState producer = stream.producers.get(id.producer());
+    Attempt attempt = producer.findAttempt(id.epoch());
+    if (attempt == null || !attempt.getWriter().equals(id.writer())) {
+      return refuseWrite(id, stream, producer);
+    }
+    long sequence = command.sequence();
+    SequenceRanges withdrawn =
+        command
+            .sequences()
+            .computeUnion(SequenceRanges.of(sequence, sequence + 1))
+            .computeUnion(attempt.getWithdrawnSequences());
+    if (withdrawn.equals(attempt.getWithdrawnSequences())) {
+      return new Response.Appended(attempt.nextSequence);
+    }
+    if (attempt.isPrepared()) {
+      return refusePrepared(id, attempt);
+    }
+    if (sequence > attempt.nextSequence) {
+      return refuseGap(id, attempt, sequence);
+    }
+    if (sequence < attempt.nextSequence) {
+      return Refusals.refuseAttempt(
+          ErrorCode.INVALID_REQUEST,
+          id,
+          "has used sequence %d for another write; the next is %d"
+              .formatted(sequence, attempt.nextSequence));
+    }
+    if (withdrawn.getRangeCount() > SequenceRanges.MAX_RANGE_COUNT) {
+      return Refusals.refuseLimit(
+          id, SequenceRanges.MAX_RANGE_COUNT, "ranges of withdrawn records");
+    }
+    if (!tryStageRecords(stream, attempt, sequence, /* recordCount= */ 1, ROLLBACK_BYTES)) {
+      return Refusals.refuseLimit(id, getMaxStagedBytes(), "staged bytes");
+    }
+    producer.setRollbacks(
+        attempt, new Attempt.Rollbacks(attempt.getRollbackCount() + 1, withdrawn));
+    transitions.recordWrite(stream, producer);
+    effects.onRolledBack(stream, attempt);
+    return new Response.Appended(attempt.nextSequence);
   }
 
   Response executePrepare(Command.Prepare command, StreamState stream) {
@@ -235,20 +279,21 @@ final class AttemptWrites {
     }
     if (attempt.isPrepared()) {
       boolean isIdentical =
-          command.recordCount() == attempt.recordCount && command.close() == attempt.closesStream;
+          command.recordCount() == attempt.nextSequence && command.close() == attempt.closesStream;
       return isIdentical ? StreamStateMachine.DONE : refusePrepared(id, attempt);
     }
-    if (command.recordCount() != attempt.recordCount) {
+    if (command.recordCount() != attempt.nextSequence) {
       ErrorCode code =
-          command.recordCount() > attempt.recordCount
+          command.recordCount() > attempt.nextSequence
               ? ErrorCode.SEQUENCE_GAP
               : ErrorCode.INVALID_REQUEST;
       return Refusals.refuseAttempt(
           code,
           id,
           "has "
-              + attempt.recordCount
-              + " staged records, but recordCount is "
+              + attempt.nextSequence
+              + (attempt.rollbacks == null ? " staged records" : " appended records and rollbacks")
+              + ", but recordCount is "
               + command.recordCount());
     }
     List<Attempt> inDoubt =
@@ -301,12 +346,19 @@ final class AttemptWrites {
         refusal.code(), refusal.detail(), describeAttempts(stream, inDoubt), null, null);
   }
 
+  private static Refused refuseGap(AttemptId id, Attempt attempt, long sequence) {
+    return Refusals.refuseAttempt(
+        ErrorCode.SEQUENCE_GAP,
+        id,
+        "expects sequence " + attempt.nextSequence + ", not " + sequence);
+  }
+
   private static Refused refusePrepared(AttemptId id, Attempt attempt) {
     return Refusals.refuseAttempt(
         ErrorCode.ALREADY_PREPARED,
         id,
         "is already prepared with recordCount "
-            + attempt.recordCount
+            + attempt.nextSequence
             + " and close "
             + attempt.closesStream);
   }

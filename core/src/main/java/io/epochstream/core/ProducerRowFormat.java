@@ -10,6 +10,7 @@ import static io.epochstream.protocol.Fields.writeVarLong;
 import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.PlainProducer;
+import io.epochstream.protocol.SequenceRanges;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class ProducerRowFormat {
   private static final ImmutableList<Attempt.Phase> PHASES =
       ImmutableList.copyOf(Attempt.Phase.values());
+
+  /** Set in an attempt's phase byte if its rollbacks follow its other fields. */
+  private static final int ROLLBACKS_FLAG = 0x80;
 
   private ProducerRowFormat() {}
 
@@ -54,9 +58,15 @@ final class ProducerRowFormat {
         .writeLong(attempt.startedAtMs)
         .writeLong(attempt.deadlineMs)
         .writeLong(attempt.lastWriteMs);
-    output.writeByte(PHASES.indexOf(attempt.phase)).writeBoolean(attempt.closesStream);
-    writeVarLong(output, attempt.recordCount);
+    Attempt.Rollbacks rollbacks = attempt.rollbacks;
+    output.writeByte(PHASES.indexOf(attempt.phase) | (rollbacks == null ? 0 : ROLLBACKS_FLAG));
+    output.writeBoolean(attempt.closesStream);
+    writeVarLong(output, attempt.nextSequence);
     writeVarLong(output, attempt.stagedBytes);
+    if (rollbacks != null) {
+      writeVarLong(output, rollbacks.count());
+      rollbacks.withdrawn().writeTo(output);
+    }
   }
 
   private static Attempt readAttempt(ByteBuf input, int version, String producer) {
@@ -70,10 +80,15 @@ final class ProducerRowFormat {
             input.readLong(),
             input.readLong());
     attempt.lastWriteMs = input.readLong();
-    attempt.phase = PHASES.get(input.readUnsignedByte());
+    int phaseAndFlag = input.readUnsignedByte();
+    attempt.phase = PHASES.get(phaseAndFlag & ~ROLLBACKS_FLAG);
     attempt.closesStream = readBoolean(input);
-    attempt.recordCount = readVarLong(input);
+    attempt.nextSequence = readVarLong(input);
     attempt.stagedBytes = readVarLong(input);
+    if ((phaseAndFlag & ROLLBACKS_FLAG) != 0) {
+      attempt.rollbacks =
+          new Attempt.Rollbacks(Fields.readVarInt(input), SequenceRanges.readFrom(input));
+    }
     if (version == RowCodec.TEXT_SUFFIX_VERSION) {
       long unusedTextSuffix = readVarLong(input);
     }

@@ -80,7 +80,15 @@ public final class ProducerState {
   }
 
   private static long estimateBytes(Attempt attempt) {
-    return ATTEMPT_BYTES + 2L * (attempt.getWriter().length() + attempt.reference.length());
+    return ATTEMPT_BYTES
+        + 2L * (attempt.getWriter().length() + attempt.reference.length())
+        + attempt.getWithdrawnSequences().getSizeBytes();
+  }
+
+  void setRollbacks(Attempt attempt, Attempt.Rollbacks rollbacks) {
+    attemptBytes -= estimateBytes(attempt);
+    attempt.rollbacks = rollbacks;
+    attemptBytes += estimateBytes(attempt);
   }
 
   /** Sets the attempts of a decoded row, which are in the order of their epochs. */

@@ -18,6 +18,7 @@ import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamNames;
 import java.util.IntSummaryStatistics;
@@ -165,6 +166,22 @@ public final class RequestValidator {
     } else if (command instanceof Command.Abort abort) {
       checkAtLeast("startedAtMs", abort.startedAtMs(), 0);
       checkContentType(abort.contentType());
+    } else if (command instanceof Command.Rollback rollback) {
+      checkRollback(rollback);
+    }
+  }
+
+  private void checkRollback(Command.Rollback rollback) throws ViolationException {
+    SequenceRanges ranges = rollback.sequences();
+    checkLimit("sequences", ranges.getRangeCount(), SequenceRanges.MAX_RANGE_COUNT, "ranges");
+    if (ranges.isEmpty()) {
+      throw new ViolationException("sequences is empty, expected the ranges to withdraw");
+    }
+    if (rollback.sequence() < ranges.getEndSequence()
+        || rollback.sequence() >= Epoch.MAX_COMPONENT) {
+      throw new ViolationException(
+          "sequence is %d, expected the attempt's next sequence, which is at least the end %d of sequences"
+              .formatted(rollback.sequence(), ranges.getEndSequence()));
     }
   }
 

@@ -90,7 +90,7 @@ public final class StatePrefetcher {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       Attempt attempt = attempts[i];
-      sum += attempt.getNumber() + attempt.recordCount + readReference(attempt.phase);
+      sum += attempt.getNumber() + attempt.nextSequence + readReference(attempt.phase);
     }
     return sum;
   }

@@ -27,6 +27,9 @@ public interface StreamEffects {
   default void onRecordsStaged(
       StreamState stream, Attempt attempt, long sequence, RecordBatch records) {}
 
+  /** A rollback took the attempt's last sequence. */
+  default void onRolledBack(StreamState stream, Attempt attempt) {}
+
   /** A retry hid a prepared attempt from provisional readers. It may still commit. */
   default void onAttemptHidden(StreamState stream, Attempt attempt) {}
 

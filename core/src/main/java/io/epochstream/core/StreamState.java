@@ -447,11 +447,8 @@ public final class StreamState {
   /** Returns the attempts whose records a provisional reader sees. */
   public List<StreamChange.StagedAttempt> listVisibleAttempts() {
     return listAttempts().stream()
-        .filter(attempt -> !attempt.isHidden() && attempt.recordCount > 0)
-        .map(
-            attempt ->
-                new StreamChange.StagedAttempt(
-                    attempt.getProducer(), attempt.getEpoch(), attempt.recordCount))
+        .filter(attempt -> !attempt.isHidden() && attempt.nextSequence > 0)
+        .map(Attempt::describeStagedRecords)
         .toList();
   }
 }

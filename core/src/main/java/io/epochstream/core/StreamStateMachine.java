@@ -61,6 +61,8 @@ public final class StreamStateMachine {
       return attemptOutcomes.executeCommit(commit, stream);
     } else if (command instanceof Command.Abort abort) {
       return attemptOutcomes.executeAbort(abort, stream);
+    } else if (command instanceof Command.Rollback rollback) {
+      return attemptWrites.executeRollback(rollback, stream);
     } else if (command instanceof Command.PlainAppend append) {
       return plainWrites.executeAppend(append, stream);
     } else if (command instanceof Command.Create create) {

@@ -11,6 +11,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.SequenceRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,8 +29,29 @@ final class CommandGenerator {
   private long task;
   private long recordNumber;
 
+  private Command.Rollback lastRollback;
+
   CommandGenerator(Random random) {
     this.random = random;
+  }
+
+  /** Returns a rollback of any of an attempt's sequences, or the previous rollback again. */
+  Command generateRollback(StreamState stream) {
+    if (lastRollback == null || random.nextInt(4) > 0) {
+      AttemptId id = chooseId(stream, /* isNew= */ false);
+      Attempt attempt = stream.findAttempt(id.producer(), id.epoch());
+      long sequence =
+          attempt == null || random.nextInt(5) == 0
+              ? random.nextInt(1, 6)
+              : Math.max(1, attempt.getNextSequence());
+      SequenceRanges.Builder sequences = new SequenceRanges.Builder();
+      long requiredSequence = random.nextLong(sequence);
+      LongStream.range(0, sequence)
+          .filter(index -> index == requiredSequence || random.nextInt(3) == 0)
+          .forEach(index -> sequences.addRange(index, index + 1));
+      lastRollback = new Command.Rollback(id, sequence, sequences.build());
+    }
+    return lastRollback;
   }
 
   /** Returns an attempt command, a close or a delete. {@code stream} only biases the choice. */
@@ -43,7 +65,7 @@ final class CommandGenerator {
     AttemptId id = chooseId(stream, choice < 5 || choice == 19);
     Attempt attempt = stream.findAttempt(id.producer(), id.epoch());
     long count =
-        attempt == null || random.nextInt(5) == 0 ? random.nextInt(4) : attempt.getRecordCount();
+        attempt == null || random.nextInt(5) == 0 ? random.nextInt(4) : attempt.getNextSequence();
     long startedAtMs = nowMs + 500L * random.nextInt(-2, 12);
     if (choice < 6) {
       List<Long> concurrentTasks =

@@ -6,8 +6,12 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The attempt protocol for one name, stated over the complete history. It shares no code with the
@@ -24,7 +28,11 @@ final class ReferenceModel {
 
   private static final class Entry {
     final AttemptId id;
+
+    /** By sequence. A rollback has an empty string. */
     final List<String> records = new ArrayList<>();
+
+    final Set<Long> withdrawnSequences = new HashSet<>();
     Status status = Status.NEVER_OPENED;
     List<Long> concurrentTasks = List.of();
     long deadlineMs;
@@ -33,6 +41,13 @@ final class ReferenceModel {
 
     Entry(AttemptId id) {
       this.id = id;
+    }
+
+    List<String> listRemainingRecords() {
+      return LongStream.range(0, records.size())
+          .filter(sequence -> !withdrawnSequences.contains(sequence))
+          .mapToObj(sequence -> records.get((int) sequence))
+          .toList();
     }
 
     boolean isUndecided() {
@@ -94,7 +109,10 @@ final class ReferenceModel {
         .map(
             entry ->
                 new StreamChange.StagedAttempt(
-                    entry.id.producer(), entry.id.epoch(), entry.records.size()))
+                    entry.id.producer(),
+                    entry.id.epoch(),
+                    entry.listRemainingRecords().size(),
+                    Collections.frequency(entry.records, "")))
         .toList();
   }
 
@@ -167,6 +185,8 @@ final class ReferenceModel {
       return executeOpen(open, entry);
     } else if (!entry.isUndecided()) {
       return "NOT_OPEN";
+    } else if (command instanceof Command.Rollback rollback) {
+      return executeRollback(rollback, entry);
     }
     return command instanceof Command.Append append
         ? executeAppend(append, entry)
@@ -201,6 +221,21 @@ final class ReferenceModel {
     return new Response.Appended(entry.records.size()).toString();
   }
 
+  private static String executeRollback(Command.Rollback rollback, Entry entry) {
+    Set<Long> sequences = TestReplica.expandRanges(rollback.sequences());
+    sequences.add(rollback.sequence());
+    if (!entry.withdrawnSequences.containsAll(sequences)) {
+      if (entry.status == Status.PREPARED) {
+        return "ALREADY_PREPARED";
+      } else if (rollback.sequence() != entry.records.size()) {
+        return rollback.sequence() > entry.records.size() ? "SEQUENCE_GAP" : "INVALID_REQUEST";
+      }
+      entry.records.add("");
+      entry.withdrawnSequences.addAll(sequences);
+    }
+    return new Response.Appended(entry.records.size()).toString();
+  }
+
   private String executePrepare(Command.Prepare prepare, Entry entry) {
     long missingCount = prepare.recordCount() - entry.records.size();
     if (entry.status == Status.PREPARED) {
@@ -225,12 +260,12 @@ final class ReferenceModel {
     if (entry.status == Status.PREPARED) {
       entry.status = Status.COMMITTED;
       entry.offset = committed.size();
-      committed.addAll(entry.records);
+      committed.addAll(entry.listRemainingRecords());
       withdrawEntries(other -> other.isUndecided() && other.hasTaskOf(id));
       closedAtMs = entry.closesStream && closedAtMs == 0 ? nowMs : closedAtMs;
     }
     if (entry.status == Status.COMMITTED && entry.id.equals(id)) {
-      return new Response.Committed(entry.offset, entry.records.size()).toString();
+      return new Response.Committed(entry.offset, entry.listRemainingRecords().size()).toString();
     } else if (entry.status == Status.OPEN) {
       return "NOT_PREPARED";
     }

@@ -26,6 +26,29 @@ class StateMachinePropertiesTest {
   @Property(tries = 600, seed = "1", shrinking = ShrinkingMode.OFF)
   @StatisticsReport(onFailureOnly = true)
   void responsesAndRecordsMatchTheReferenceModel(@ForAll long seed) {
+    checkAgainstModel(seed, /* hasRollbacks= */ false);
+  }
+
+  @Property(tries = 600, seed = "5", shrinking = ShrinkingMode.OFF)
+  @StatisticsReport(onFailureOnly = true)
+  void rollbacksMatchTheReferenceModel(@ForAll long seed) {
+    checkAgainstModel(seed, /* hasRollbacks= */ true);
+    Statistics.label("rollback")
+        .coverage(
+            coverage -> {
+              for (String kind :
+                  List.of(
+                      "Appended",
+                      "ALREADY_PREPARED",
+                      "SEQUENCE_GAP",
+                      "INVALID_REQUEST",
+                      "FENCED")) {
+                coverage.check(kind).count(count -> count > 50);
+              }
+            });
+  }
+
+  private static void checkAgainstModel(long seed, boolean hasRollbacks) {
     Random random = new Random(seed);
     CommandGenerator generator = new CommandGenerator(random);
     TestReplica replica = new TestReplica();
@@ -38,7 +61,10 @@ class StateMachinePropertiesTest {
       if (random.nextInt(10) == 0) {
         replica.restart();
       }
-      Command command = generator.generateCommand(replica.stream, replica.nowMs);
+      Command command =
+          hasRollbacks && random.nextInt(6) == 0
+              ? generator.generateRollback(replica.stream)
+              : generator.generateCommand(replica.stream, replica.nowMs);
       boolean mayBeDropped = model.mayHaveDroppedOutcome(command);
       String expected = model.execute(command);
       Response response = replica.execute(command);
@@ -51,26 +77,28 @@ class StateMachinePropertiesTest {
       assertThat(List.copyOf(replica.staged.values())).isEqualTo(model.listStagedRecords());
       assertThat(replica.stream.listVisibleAttempts()).isEqualTo(model.listVisibleAttempts());
       assertThat(replica.stream.hasEnded()).isEqualTo(model.hasEnded());
-      Statistics.collect(
-          response instanceof Response.Refused refusal
-              ? refusal.code().name()
-              : response.getClass().getSimpleName());
+      Statistics.label(command instanceof Command.Rollback ? "rollback" : "other")
+          .collect(
+              response instanceof Response.Refused refusal
+                  ? refusal.code().name()
+                  : response.getClass().getSimpleName());
     }
-    Statistics.coverage(
-        coverage -> {
-          for (String kind :
-              List.of(
-                  "Committed",
-                  "FENCED",
-                  "IN_DOUBT",
-                  "WRITER_CONFLICT",
-                  "OUTCOME_CONFLICT",
-                  "ALREADY_RESOLVED",
-                  "SEQUENCE_GAP",
-                  "STREAM_CLOSED")) {
-            coverage.check(kind).count(count -> count > 500);
-          }
-        });
+    Statistics.label("other")
+        .coverage(
+            coverage -> {
+              for (String kind :
+                  List.of(
+                      "Committed",
+                      "FENCED",
+                      "IN_DOUBT",
+                      "WRITER_CONFLICT",
+                      "OUTCOME_CONFLICT",
+                      "ALREADY_RESOLVED",
+                      "SEQUENCE_GAP",
+                      "STREAM_CLOSED")) {
+                coverage.check(kind).count(count -> count > 500);
+              }
+            });
   }
 
   /**

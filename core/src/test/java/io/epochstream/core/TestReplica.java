@@ -13,12 +13,16 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SequenceRanges;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
 /**
  * Runs the state machine on one stream as a shard does, and rebuilds rows and records from its
@@ -148,6 +152,20 @@ final class TestReplica implements StreamEffects {
     events.add("stage " + attempt.getEpoch());
   }
 
+  static Set<Long> expandRanges(SequenceRanges ranges) {
+    Set<Long> sequences = new HashSet<>();
+    for (var cursor = ranges.createCursor(); cursor.hasRange(); cursor.advance()) {
+      LongStream.range(cursor.getFromSequence(), cursor.getToSequence()).forEach(sequences::add);
+    }
+    return sequences;
+  }
+
+  @Override
+  public void onRolledBack(StreamState state, Attempt attempt) {
+    staged.get(attempt.getNumber()).add("");
+    events.add("rollback " + attempt.getEpoch());
+  }
+
   @Override
   public void onAttemptHidden(StreamState state, Attempt attempt) {
     events.add("hide " + attempt.getEpoch());
@@ -161,8 +179,14 @@ final class TestReplica implements StreamEffects {
 
   @Override
   public void onAttemptCommitted(StreamState state, Attempt attempt, long offset) {
+    List<String> records = staged.remove(attempt.getNumber());
+    Set<Long> withdrawn = expandRanges(attempt.getWithdrawnSequences());
     addCommitted(
-        offset, attempt.getRecordCount() == 0 ? List.of() : staged.remove(attempt.getNumber()));
+        offset,
+        LongStream.range(0, attempt.getNextSequence())
+            .filter(sequence -> !withdrawn.contains(sequence))
+            .mapToObj(sequence -> records.get((int) sequence))
+            .toList());
     events.add("commit " + attempt.getEpoch());
   }
 

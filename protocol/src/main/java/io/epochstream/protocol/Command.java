@@ -83,8 +83,19 @@ public sealed interface Command extends Request {
   record Append(AttemptId attempt, long sequence, RecordBatch records) implements AttemptCommand {}
 
   /**
+   * Withdraws the staged records with these {@code sequences}. The rollback takes {@code sequence},
+   * as a record would, so a resend of it or of an earlier append changes nothing. Answered by
+   * {@link Response.Appended}.
+   *
+   * @param sequences each below {@code sequence}. They may include withdrawn ones
+   */
+  record Rollback(AttemptId attempt, long sequence, SequenceRanges sequences)
+      implements AttemptCommand {}
+
+  /**
    * Seals an attempt. Answered by {@link Response.Done}.
    *
+   * @param recordCount the next sequence: the number of appended records and rollbacks
    * @param ordered whether the leader also refuses with {@link ErrorCode#IN_DOUBT} while an attempt
    *     of another producer that was prepared before this one opened is undecided, unless a
    *     resolver has found it running since. It is not logged

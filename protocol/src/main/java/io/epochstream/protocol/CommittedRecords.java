@@ -3,5 +3,13 @@ package io.epochstream.protocol;
 /**
  * Consecutive committed records of one attempt. A plain append has an empty producer and epoch [0,
  * 0, 0].
+ *
+ * @param hasRollbacks whether the attempt had a rollback, so that a reader's provisional copy of it
+ *     need not be a prefix of its committed records
  */
-public record CommittedRecords(long offset, String producer, Epoch epoch, RecordBatch records) {}
+public record CommittedRecords(
+    long offset, String producer, Epoch epoch, RecordBatch records, boolean hasRollbacks) {
+  public CommittedRecords(long offset, String producer, Epoch epoch, RecordBatch records) {
+    this(offset, producer, epoch, records, /* hasRollbacks= */ false);
+  }
+}

@@ -79,6 +79,8 @@ public sealed interface Query extends Request {
    * Reads an undecided attempt's records. Answered by {@link Response.StagedRecords}, or refused
    * with {@link ErrorCode#NOT_OPEN} once the attempt is decided. A replica that has not applied the
    * outcome yet may still return records.
+   *
+   * @param sequence an index into the records that no rollback has withdrawn
    */
   record ReadStaged(
       String stream, long incarnation, String producer, Epoch epoch, long sequence, int maxBytes)

@@ -54,7 +54,12 @@ public sealed interface Response {
 
   record Records(StreamInfo stream, List<CommittedRecords> ranges) implements Response {}
 
-  record StagedRecords(RecordBatch records) implements Response {}
+  /** The records are among those that remained after {@code rollbackCount} rollbacks. */
+  record StagedRecords(RecordBatch records, int rollbackCount) implements Response {
+    public StagedRecords(RecordBatch records) {
+      this(records, 0);
+    }
+  }
 
   /** The answer to a {@link Query.Read} of a conversation. */
   record ConversationPage(StreamInfo stream, List<ConversationEntry> entries) implements Response {}

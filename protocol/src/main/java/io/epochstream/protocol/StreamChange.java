@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica tells the subscribers of one stream: a {@link Snapshot}, then every later change
- * in apply order. Only provisional subscribers get {@link Staged}, {@link Withdrawn} and a
- * snapshot's attempts.
+ * in apply order. Only provisional subscribers get {@link Staged}, {@link RolledBack}, {@link
+ * Withdrawn} and a snapshot's attempts.
  */
 @InternalApi
 public sealed interface StreamChange {
@@ -15,7 +15,7 @@ public sealed interface StreamChange {
    * first, after each resubscription, and when the stream is created or deleted.
    *
    * @param stream null if the stream does not exist
-   * @param attempts the visible undecided attempts that have records
+   * @param attempts the visible undecided attempts that have records or rollbacks
    * @param replacedIncarnation the deleted incarnation that preceded {@code stream}, as in {@link
    *     Response.Absent}; 0 if there is none or {@code stream} is null
    */
@@ -32,8 +32,16 @@ public sealed interface StreamChange {
     }
   }
 
-  record StagedAttempt(String producer, Epoch epoch, long recordCount) {}
+  record StagedAttempt(String producer, Epoch epoch, long recordCount, int rollbackCount) {
+    public StagedAttempt(String producer, Epoch epoch, long recordCount) {
+      this(producer, epoch, recordCount, /* rollbackCount= */ 0);
+    }
+  }
 
+  /** A rollback has left the records that {@code attempt} counts, and renumbered them from 0. */
+  record RolledBack(StagedAttempt attempt) implements StreamChange {}
+
+  /** {@code sequence} is an index into the records that no rollback has withdrawn. */
   record Staged(String producer, Epoch epoch, long sequence, RecordBatch records)
       implements StreamChange {}
 
@@ -46,8 +54,8 @@ public sealed interface StreamChange {
    * An attempt or a plain append committed.
    *
    * @param records all of its records, or null if they are large, not in memory, or were staged
-   *     visibly for a provisional subscriber; a subscriber that needs them then sends {@link
-   *     Query.Read}
+   *     visibly and without a rollback for a provisional subscriber; a subscriber that needs them
+   *     then sends {@link Query.Read}
    */
   record Committed(
       String producer, Epoch epoch, long offset, long recordCount, @Nullable RecordBatch records)

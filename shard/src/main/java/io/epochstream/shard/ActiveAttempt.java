@@ -15,7 +15,7 @@ final class ActiveAttempt extends AttemptBuffer {
   long retainedBytes;
 
   ActiveAttempt(CachedStream stream, Attempt attempt) {
-    super(attempt.getNumber(), attempt.getRecordCount());
+    super(attempt.getNumber(), attempt.getNextSequence());
     this.stream = stream;
     this.streamState = stream.getState();
     this.attempt = attempt;

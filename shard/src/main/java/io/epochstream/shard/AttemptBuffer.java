@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.PackedRecords;
 import io.epochstream.shard.store.RecordRun;
+import io.epochstream.shard.store.RollbackFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,9 +137,12 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
         firstSequence, openRunRecordCount == 0 ? runs : appendRun(runs, createOpenRun()));
   }
 
-  /** Returns all buffered records in one array. */
-  RecordBatch gatherRecords() {
-    return RecordRun.gatherRuns(copyRecords().runs());
+  /** Returns the buffered records that are not {@code withdrawn}, in one array. */
+  RecordBatch gatherRecords(SequenceRanges withdrawn) {
+    RecordBatch records = RecordRun.gatherRuns(copyRecords().runs());
+    return withdrawn.isEmpty()
+        ? records
+        : new RollbackFilter(withdrawn).filterRecords(firstSequence, records);
   }
 
   /** Returns the records that no write batch has captured yet. */

@@ -64,6 +64,8 @@ final class AttemptMemoryLimit {
                         open.attempt().producer(), stream.name, producerBytes, MAX_PRODUCER_BYTES));
       }
       percent = speculative.hasAttemptOfTask(open.attempt()) ? RETRY_PERCENT : NEW_TASK_PERCENT;
+    } else if (command instanceof Command.Rollback) {
+      percent = NEW_FENCE_PERCENT;
     } else if (command instanceof Command.Abort abort
         && speculative.isNewTaskOfActiveProducer(abort.attempt())) {
       percent = NEW_FENCE_PERCENT;

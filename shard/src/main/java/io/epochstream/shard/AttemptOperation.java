@@ -29,7 +29,7 @@ final class AttemptOperation extends Operation {
   private int streamHash;
   long attemptNumber;
 
-  /** The number of records that the attempt has before this operation. */
+  /** The attempt's next sequence before this operation. */
   long sequence;
 
   /** Empty except in an append. Once the entry is encoded, a view of the entry's array. */
@@ -50,7 +50,7 @@ final class AttemptOperation extends Operation {
    * Returns the operation for a command that has changed an attempt, or null if the command must be
    * logged with its names.
    *
-   * @param sequence the attempt's record count before the command
+   * @param sequence the attempt's next sequence before the command
    */
   static @Nullable AttemptOperation of(
       ObjectPool<AttemptOperation> pool,

@@ -33,6 +33,9 @@ final class ChangeRecorder implements StreamEffects {
   /** The size of an ordinary stream, for which the writer's constant per changed stream stands. */
   private static final int ORDINARY_STREAM_BYTES = 2048;
 
+  /** Stored at a rollback's sequence, so that a sequence stays an index into the stored records. */
+  private static final RecordBatch ROLLBACK_PLACEHOLDER = RecordBatch.ofStrings("");
+
   private final ShardState shard;
   private final StreamCache cache;
   private final StoreWriter writer;
@@ -88,14 +91,17 @@ final class ChangeRecorder implements StreamEffects {
         append.sequence);
     active.addRecords(append.records);
     if (append.callback != null) {
-      append.response = new Response.Appended(attempt.getRecordCount());
+      append.response = new Response.Appended(attempt.getNextSequence());
     }
     var subscription = subscriptions.findFirst(active.stream, /* provisional= */ true);
     if (subscription != null) {
       notifyProvisional(
           subscription,
           new StreamChange.Staged(
-              attempt.getProducer(), attempt.getEpoch(), append.sequence, append.records.unpack()));
+              attempt.getProducer(),
+              attempt.getEpoch(),
+              attempt.getRecordCount() - append.records.getRecordCount(),
+              append.records.unpack()));
     }
   }
 
@@ -163,6 +169,18 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   @Override
+  public void onRolledBack(StreamState state, Attempt attempt) {
+    ActiveAttempt active = requireNonNull(cache.findAttempt(attempt.getNumber()));
+    if (!active.isAttachedTo(writer.getFragments())) {
+      active.attachTo(writer.getFragments());
+    }
+    active.addRecords(PackedRecords.of(ROLLBACK_PLACEHOLDER));
+    notifyProvisional(
+        subscriptions.findFirst(getStream()),
+        new StreamChange.RolledBack(attempt.describeStagedRecords()));
+  }
+
+  @Override
   public void onAttemptHidden(StreamState state, Attempt attempt) {
     notifyProvisional(
         subscriptions.findFirst(getStream()),
@@ -172,14 +190,16 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onAttemptWithdrawn(StreamState state, Attempt attempt) {
     counters.addCount(ShardCounters.Counter.WITHDRAWN_ATTEMPTS, 1);
-    AttemptBuffer buffer = cache.removeAttempt(attempt);
-    if (buffer.hasChunks()) {
-      writer.addGarbage(
-          new Garbage(getStream().getId(), Garbage.Type.ATTEMPT, attempt.getNumber(), 0));
-    }
-
+    discardChunks(cache.removeAttempt(attempt));
     if (!attempt.isHidden()) {
       onAttemptHidden(state, attempt);
+    }
+  }
+
+  private void discardChunks(AttemptBuffer buffer) {
+    if (buffer.hasChunks()) {
+      writer.addGarbage(
+          new Garbage(getStream().getId(), Garbage.Type.ATTEMPT, buffer.getAttemptNumber(), 0));
     }
   }
 
@@ -194,9 +214,10 @@ final class ChangeRecorder implements StreamEffects {
             attempt.getProducer(),
             attempt.getEpoch(),
             shard.getCommitTimeMs(),
-            state.getConversationOffset(offset)),
+            state.getConversationOffset(offset),
+            attempt.getWithdrawnSequences()),
         cache.removeAttempt(attempt),
-        /* stagedVisibly= */ !attempt.isHidden());
+        /* stagedVisibly= */ !attempt.isHidden() && attempt.getRollbackCount() == 0);
   }
 
   @Override
@@ -297,8 +318,9 @@ final class ChangeRecorder implements StreamEffects {
     if (row.conversationOffset() != CommitInfo.NO_OFFSET && row.recordCount() > 0) {
       notifyConversation(row);
     }
-    if (row.recordCount() > 0
-        && writer.openChanges(getStream()).addCommit(writer.getFragments(), row, buffer)) {
+    if (row.recordCount() == 0) {
+      discardChunks(buffer);
+    } else if (writer.openChanges(getStream()).addCommit(writer.getFragments(), row, buffer)) {
       writer.addUnwrittenBytes(COMMIT_ROW_BYTES);
     }
   }
@@ -327,7 +349,7 @@ final class ChangeRecorder implements StreamEffects {
         subscription = subscription.next) {
       boolean needsRecords = !(stagedVisibly && subscription.provisional);
       if (needsRecords && records == null && buffer.fitsNotification()) {
-        records = buffer.gatherRecords();
+        records = buffer.gatherRecords(row.withdrawn());
       }
       subscription.subscriber.onChange(
           new StreamChange.Committed(

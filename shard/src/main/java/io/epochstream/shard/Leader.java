@@ -525,7 +525,7 @@ final class Leader {
     }
     long changeCount = speculative.getChangeCount();
     Attempt attempt = findAttempt(speculative, command);
-    long sequence = attempt == null ? 0 : attempt.getRecordCount();
+    long sequence = attempt == null ? 0 : attempt.getNextSequence();
     List<GenerationCoordinator.Step> group = new ArrayList<>();
     Response response = runCommand(command, speculative, group);
     requestContext.onExecuted(response);

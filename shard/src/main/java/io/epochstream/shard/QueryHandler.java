@@ -9,8 +9,8 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
-import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
@@ -114,24 +114,27 @@ final class QueryHandler {
         () ->
             submitRead(
                 reads,
-                () -> readStoredRecords(query).map(Response.StagedRecords::new),
+                () -> readStoredRecords(query),
                 response -> response.ifPresentOrElse(callback, onMiss)));
   }
 
   /** Blocks, on a thread of the read executor. */
-  private Optional<RecordBatch> readStoredRecords(Query.ReadStaged query) {
+  private Optional<Response.StagedRecords> readStoredRecords(Query.ReadStaged query) {
     StreamId id = new StreamId(query.getRoutingHash(), query.incarnation());
     RecordReader reader = new RecordReader(store, id, Math.min(query.maxBytes(), MAX_READ_BYTES));
     return Optional.ofNullable(
             StoredStream.readAttempt(store, query.stream(), id, query.producer(), query.epoch()))
         .map(
             attempt ->
-                reader.readAttempt(
-                    attempt.getNumber(),
-                    query.sequence(),
-                    attempt.getRecordCount(),
-                    BufferedRecords.NONE))
-        .filter(records -> records.getRecordCount() > 0);
+                new Response.StagedRecords(
+                    reader.readAttempt(
+                        attempt.getNumber(),
+                        query.sequence(),
+                        attempt.getRecordCount(),
+                        attempt.getWithdrawnSequences(),
+                        BufferedRecords.NONE),
+                    attempt.getRollbackCount()))
+        .filter(page -> page.records().getRecordCount() > 0);
   }
 
   private void queueStagedRead(Query.ReadStaged query, Runnable read) {
@@ -407,19 +410,24 @@ final class QueryHandler {
     }
     long attemptNumber = attempt.getNumber();
     long recordCount = attempt.getRecordCount();
+    int rollbackCount = attempt.getRollbackCount();
+    SequenceRanges withdrawn = attempt.getWithdrawnSequences();
     BufferedRecords buffered = requireNonNull(state.cache.findAttempt(attemptNumber)).copyRecords();
     RecordReader reader =
         new RecordReader(store, stream.getId(), Math.min(query.maxBytes(), MAX_READ_BYTES));
     submitRead(
         reads,
-        () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, buffered),
+        () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, withdrawn, buffered),
         records -> {
           if (records.getRecordCount() == 0 && reader.hasReachedLostRow()) {
             callback.accept(refuseLostRecord(stream.name, "sequence " + query.sequence()));
             return;
           }
           boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
-          callback.accept(isReclaimed ? refuseDecided(query) : new Response.StagedRecords(records));
+          callback.accept(
+              isReclaimed
+                  ? refuseDecided(query)
+                  : new Response.StagedRecords(records, rollbackCount));
         });
   }
 

@@ -95,8 +95,29 @@ class LogModel implements StreamEffects {
   }
 
   @Override
+  public void onRolledBack(StreamState stream, Attempt attempt) {
+    getStagedRecords(stream, attempt).add("the rollback");
+  }
+
+  List<String> getRemainingRecords(StreamState stream, Attempt attempt) {
+    List<String> records = new ArrayList<>(getStagedRecords(stream, attempt));
+    long removedCount = 0;
+    for (var range = attempt.getWithdrawnSequences().createCursor();
+        range.hasRange();
+        range.advance()) {
+      records
+          .subList(
+              (int) (range.getFromSequence() - removedCount),
+              (int) (range.getToSequence() - removedCount))
+          .clear();
+      removedCount += range.getToSequence() - range.getFromSequence();
+    }
+    return records;
+  }
+
+  @Override
   public void onAttemptCommitted(StreamState stream, Attempt attempt, long offset) {
-    addRecords(stream, offset, getStagedRecords(stream, attempt));
+    addRecords(stream, offset, getRemainingRecords(stream, attempt));
   }
 
   /** A seeded generation can start at a trim point. */

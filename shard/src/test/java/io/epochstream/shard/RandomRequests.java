@@ -9,6 +9,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
+import io.epochstream.protocol.SequenceRanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,12 +26,14 @@ final class RandomRequests {
   private final TestShard shard;
   private final Random random;
   private final LogModel model;
+  private final boolean hasRollbacks;
   private final List<ArrayDeque<Request>> scripts = new ArrayList<>();
   private final List<Request> history = new ArrayList<>();
   private AttemptId lastAttempt = new TestAttempt("s0", 0, 1).id();
   private long taskCount;
 
-  RandomRequests(TestShard shard, LogModel model) {
+  RandomRequests(TestShard shard, LogModel model, boolean hasRollbacks) {
+    this.hasRollbacks = hasRollbacks;
     this.shard = shard;
     this.random = shard.random;
     this.model = model;
@@ -94,12 +97,27 @@ final class RandomRequests {
       RecordBatch records = createRecords();
       script.add(new Command.Append(attempt.id(), recordCount, records));
       recordCount += records.getRecordCount();
+      if (hasRollbacks && random.nextInt(3) == 0) {
+        script.add(new Command.Rollback(attempt.id(), recordCount, pickSequences(recordCount)));
+        recordCount++;
+      }
     }
     script.add(attempt.prepare(recordCount));
     if (random.nextInt(40) > 0) {
       script.add(random.nextInt(6) == 0 ? attempt.abort() : attempt.commit());
     }
     return script;
+  }
+
+  private SequenceRanges pickSequences(long endSequence) {
+    SequenceRanges sequences = SequenceRanges.EMPTY;
+    for (int i = random.nextInt(3); i >= 0; i--) {
+      long from = random.nextLong(endSequence);
+      sequences =
+          sequences.computeUnion(
+              SequenceRanges.of(from, Math.min(endSequence, from + random.nextInt(1, 5))));
+    }
+    return sequences;
   }
 
   private RecordBatch createRecords() {

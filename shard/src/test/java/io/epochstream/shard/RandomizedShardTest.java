@@ -45,6 +45,20 @@ class RandomizedShardTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void replicasMatchTheModel(long seed) {
+    checkSeed(seed, /* hasRollbacks= */ false);
+  }
+
+  static LongStream listRollbackSeeds() {
+    return listSeeds().filter(seed -> seed % 3 == 0);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listRollbackSeeds")
+  void replicasMatchTheModelWithRollbacks(long seed) {
+    checkSeed(seed, /* hasRollbacks= */ true);
+  }
+
+  private void checkSeed(long seed, boolean hasRollbacks) {
     ReplicaSettings settings =
         ReplicaSettings.DEFAULT
             .withShardSettings(
@@ -53,7 +67,7 @@ class RandomizedShardTest {
             .withMemoryBudgetBytes(seed % 2 == 0 ? 1 << 20 : 64 << 20)
             .withWriteThresholds(1L << (8 + seed % 11), 500);
     shard = new TestShard(3, settings, seed);
-    RandomRequests requests = new RandomRequests(shard, model);
+    RandomRequests requests = new RandomRequests(shard, model, hasRollbacks);
     for (int i = 0; i < REQUEST_COUNT; i++) {
       if (seed % 2 == 0) {
         shard.fillCaches();
@@ -154,6 +168,10 @@ class RandomizedShardTest {
         assertThat(subscriber.provisional).isTrue();
         assertThat(nextSequences.merge(staged.producer() + staged.epoch(), recordCount, Long::sum))
             .isEqualTo(staged.sequence() + recordCount);
+      } else if (change instanceof StreamChange.RolledBack rolledBack) {
+        StreamChange.StagedAttempt attempt = rolledBack.attempt();
+        assertThat(nextSequences.put(attempt.producer() + attempt.epoch(), attempt.recordCount()))
+            .isGreaterThanOrEqualTo(attempt.recordCount());
       } else if (change instanceof StreamChange.Withdrawn withdrawn) {
         nextSequences.remove(withdrawn.producer() + withdrawn.epoch());
       } else if (change instanceof StreamChange.Committed committed) {
@@ -195,7 +213,7 @@ class RandomizedShardTest {
         expectedAttempts.add(id);
         var staged = (Response.StagedRecords) shard.call(new TestAttempt(id).readStaged(0));
         assertThat(TestAttempt.toStrings(staged.records()))
-            .isEqualTo(model.getStagedRecords(stream, attempt));
+            .isEqualTo(model.getRemainingRecords(stream, attempt));
       }
     }
     assertThat(shard.listAttempts(0, 2)).containsExactlyInAnyOrderElementsOf(expectedAttempts);

@@ -54,6 +54,8 @@ final class RequestFields {
       checkText("contentType", open.contentType());
       checkText("reference", open.reference());
       checkPresent("seed", open.seed());
+    } else if (command instanceof Command.Rollback rollback) {
+      checkPresent("sequences", rollback.sequences());
     } else if (command instanceof Command.Abort abort) {
       checkText("contentType", abort.contentType());
     }

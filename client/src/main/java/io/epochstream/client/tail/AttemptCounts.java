@@ -11,7 +11,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A positive record count for each of some attempts.
+ * A record count and a rollback count for each of some attempts.
  *
  * <p>Most streams have one running attempt. The last updated one is therefore kept in fields, where
  * each of its records costs one cache miss and no allocation.
@@ -22,6 +22,32 @@ final class AttemptCounts {
   private long latestCount;
   private long nameCharacterCount;
   private @Nullable Map<AttemptKey, Long> otherCounts;
+
+  /** Only the positive ones, and null until there is one. */
+  private @Nullable Map<AttemptKey, Integer> rollbackCounts;
+
+  /** Returns 0 for an absent attempt. */
+  int getRollbackCount(String producer, Epoch epoch) {
+    return rollbackCounts == null
+        ? 0
+        : rollbackCounts.getOrDefault(new AttemptKey(producer, epoch), 0);
+  }
+
+  /** Returns the attempts with a positive rollback count, as a copy. */
+  List<AttemptKey> listRolledBackAttempts() {
+    return rollbackCounts == null ? List.of() : List.copyOf(rollbackCounts.keySet());
+  }
+
+  /** Like {@link #setCount}. {@code rollbackCount} must not be lower than the attempt's. */
+  void setCounts(String producer, Epoch epoch, long recordCount, int rollbackCount) {
+    setCount(producer, epoch, recordCount);
+    if (rollbackCount > 0) {
+      if (rollbackCounts == null) {
+        rollbackCounts = new LinkedHashMap<>();
+      }
+      rollbackCounts.put(new AttemptKey(producer, epoch), rollbackCount);
+    }
+  }
 
   /** Returns 0 for an absent attempt. */
   long getCount(String producer, Epoch epoch) {
@@ -42,15 +68,20 @@ final class AttemptCounts {
     latestCount = count;
   }
 
-  /** Returns whether the attempt was present. */
-  boolean removeAttempt(AttemptKey key) {
+  void removeAttempt(AttemptKey key) {
+    removeCount(key);
+    if (rollbackCounts != null && rollbackCounts.remove(key) != null && rollbackCounts.isEmpty()) {
+      rollbackCounts = null;
+    }
+  }
+
+  private void removeCount(AttemptKey key) {
     if (isLatest(key.producer(), key.epoch())) {
       latestProducer = null;
     } else if (otherCounts == null || otherCounts.remove(key) == null) {
-      return false;
+      return;
     }
     nameCharacterCount -= key.producer().length();
-    return true;
   }
 
   /** Returns a copy of the attempts, least recently updated first. */
@@ -66,7 +97,9 @@ final class AttemptCounts {
   /** Returns the heap size of the producer names, plus {@code bytesPerAttempt} for each attempt. */
   long estimateBytes(int bytesPerAttempt) {
     long attemptCount =
-        (latestProducer == null ? 0L : 1L) + (otherCounts == null ? 0 : otherCounts.size());
+        (latestProducer == null ? 0L : 1L)
+            + (otherCounts == null ? 0 : otherCounts.size())
+            + (rollbackCounts == null ? 0 : rollbackCounts.size());
     return attemptCount * bytesPerAttempt + Character.BYTES * nameCharacterCount;
   }
 
@@ -77,6 +110,7 @@ final class AttemptCounts {
   void clear() {
     latestProducer = null;
     otherCounts = null;
+    rollbackCounts = null;
     nameCharacterCount = 0;
   }
 
@@ -85,7 +119,7 @@ final class AttemptCounts {
   }
 
   private void vacateLatest(AttemptKey key) {
-    removeAttempt(key);
+    removeCount(key);
     if (latestProducer != null) {
       if (otherCounts == null) {
         otherCounts = new LinkedHashMap<>();

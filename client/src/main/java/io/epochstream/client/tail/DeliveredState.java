@@ -21,10 +21,12 @@ final class DeliveredState {
   private @Nullable AttemptKey partialCommit;
 
   /** A consumer that already holds {@code initialCounts} gets none of those records again. */
-  DeliveredState(TailPosition start, Map<AttemptKey, Long> initialCounts) {
+  DeliveredState(TailPosition start, Map<AttemptKey, HeldRecords> initialCounts) {
     setPosition(start);
     initialCounts.forEach(
-        (key, count) -> provisionalCounts.setCount(key.producer(), key.epoch(), count));
+        (key, held) ->
+            provisionalCounts.setCounts(
+                key.producer(), key.epoch(), held.recordCount(), held.rollbackCount()));
     minRetainedRecordCount = initialCounts.isEmpty() ? MIN_RETAINED_RECORD_COUNT : 1;
   }
 
@@ -55,6 +57,19 @@ final class DeliveredState {
 
   long getProvisionalCount(String producer, Epoch epoch) {
     return provisionalCounts.getCount(producer, epoch);
+  }
+
+  int getRollbackCount(String producer, Epoch epoch) {
+    return provisionalCounts.getRollbackCount(producer, epoch);
+  }
+
+  /**
+   * Returns whether {@code event} starts at the first record of its attempt that is undelivered.
+   */
+  boolean isContinuedBy(TailEvent.Provisional event) {
+    return getProvisionalCount(event.producer(), event.epoch()) == event.sequence()
+        && (event.sequence() == 0
+            || getRollbackCount(event.producer(), event.epoch()) == event.rollbackCount());
   }
 
   long estimateAttemptBytes(int bytesPerAttempt) {
@@ -89,8 +104,11 @@ final class DeliveredState {
   /** Records the delivery of {@code event}, which must continue exactly from this state. */
   void applyEvent(TailEvent event) {
     if (event instanceof TailEvent.Provisional staged) {
-      provisionalCounts.setCount(
-          staged.producer(), staged.epoch(), staged.sequence() + staged.records().getRecordCount());
+      provisionalCounts.setCounts(
+          staged.producer(),
+          staged.epoch(),
+          staged.sequence() + staged.records().getRecordCount(),
+          staged.rollbackCount());
     } else if (event instanceof TailEvent.Records committed) {
       commitAttempt(
           committed.attemptKey(), committed.offset() + committed.records().getRecordCount());

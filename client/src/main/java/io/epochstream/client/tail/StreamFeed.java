@@ -16,6 +16,7 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.MemoryAccount;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,16 @@ import org.jspecify.annotations.Nullable;
  * subscription holds a lease on the stream's TTL.
  */
 final class StreamFeed implements ClusterChannel.Subscriber {
-  /** The events that a read returned, or its refusal. */
-  record Page(List<TailEvent> events, long sizeBytes, Response.@Nullable Refused refusal) {}
+  /**
+   * The events that a read returned, or its refusal.
+   *
+   * @param rolledBackAttempts the committed attempts in {@code events} that had a rollback
+   */
+  record Page(
+      List<TailEvent> events,
+      Set<AttemptKey> rolledBackAttempts,
+      long sizeBytes,
+      Response.@Nullable Refused refusal) {}
 
   /** The estimated size of an entry of {@link #stagedCounts}, without its producer's characters. */
   private static final int ATTEMPT_BYTES = 160;
@@ -165,7 +174,9 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     return pendingReads.containsKey(query);
   }
 
-  /** Sends a read, or joins an equal one in flight, which is safe because records never change. */
+  /**
+   * Sends a read, or joins an equal one in flight, whose page states which rollbacks it reflects.
+   */
   void readPage(Query query, long expectedBytes, Consumer<Page> callback) {
     List<Consumer<Page>> callbacks =
         pendingReads.computeIfAbsent(query, unused -> new ArrayList<>());
@@ -186,27 +197,40 @@ final class StreamFeed implements ClusterChannel.Subscriber {
 
   private Page createPage(Query query, Response response) {
     if (response instanceof Response.Refused refusal) {
-      return new Page(List.of(), 0, refusal);
+      return new Page(List.of(), Set.of(), 0, refusal);
     }
     if (query instanceof Query.ReadStaged read) {
-      RecordBatch records = ((Response.StagedRecords) response).records();
+      var page = (Response.StagedRecords) response;
+      RecordBatch records = page.records();
       TailEvent event =
           new TailEvent.Provisional(
-              stream, read.producer(), read.epoch(), read.sequence(), records);
+              stream,
+              read.producer(),
+              read.epoch(),
+              read.sequence(),
+              records,
+              page.rollbackCount());
       return new Page(
-          records.getRecordCount() == 0 ? List.of() : List.of(event), records.getSizeBytes(), null);
+          records.getRecordCount() == 0 ? List.of() : List.of(event),
+          Set.of(),
+          records.getSizeBytes(),
+          null);
     }
     List<TailEvent> events = new ArrayList<>();
     if (response instanceof Response.ConversationPage page) {
       page.entries().forEach(entry -> events.add(new TailEvent.Conversation(stream, entry)));
-      return new Page(events, ResponseSize.estimateBytes(response), null);
+      return new Page(events, Set.of(), ResponseSize.estimateBytes(response), null);
     }
+    Set<AttemptKey> rolledBackAttempts = new HashSet<>();
     for (CommittedRecords range : ((Response.Records) response).ranges()) {
       events.add(
           new TailEvent.Records(
               stream, range.offset(), range.producer(), range.epoch(), range.records()));
+      if (range.hasRollbacks()) {
+        rolledBackAttempts.add(new AttemptKey(range.producer(), range.epoch()));
+      }
     }
-    return new Page(events, ResponseSize.estimateBytes(response), null);
+    return new Page(events, rolledBackAttempts, ResponseSize.estimateBytes(response), null);
   }
 
   @Override
@@ -214,7 +238,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     if (change instanceof StreamChange.Staged staged) {
       var event =
           new TailEvent.Provisional(
-              stream, staged.producer(), staged.epoch(), staged.sequence(), staged.records());
+              stream,
+              staged.producer(),
+              staged.epoch(),
+              staged.sequence(),
+              staged.records(),
+              stagedCounts.getRollbackCount(staged.producer(), staged.epoch()));
       stagedCounts.setCount(
           event.producer(), event.epoch(), staged.sequence() + staged.records().getRecordCount());
       updateCharge();
@@ -233,6 +262,8 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       stagedCounts.removeAttempt(event.attemptKey());
       updateCharge();
       getCursors().forEach(cursor -> cursor.onWithdrawn(event));
+    } else if (change instanceof StreamChange.RolledBack rolledBack) {
+      applyRollback(rolledBack.attempt());
     } else if (change instanceof StreamChange.Ended ended) {
       stagedCounts.clear();
       end = new TailEvent.End(stream, ended.offset(), ended.reason(), ended.next());
@@ -254,16 +285,33 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     }
   }
 
-  private void applyCommit(StreamChange.Committed change) {
-    if (change.recordCount() == 0) {
-      return;
+  private void applyRollback(StreamChange.StagedAttempt attempt) {
+    setStagedCounts(attempt);
+    updateCharge();
+    if (attempt.recordCount() == 0) {
+      var event = new TailEvent.Withdraw(stream, attempt.producer(), attempt.epoch());
+      getCursors().forEach(cursor -> cursor.onWithdrawn(event));
+    } else {
+      getCursors().forEach(TailCursor::advance);
     }
+  }
+
+  private void setStagedCounts(StreamChange.StagedAttempt attempt) {
+    stagedCounts.setCounts(
+        attempt.producer(), attempt.epoch(), attempt.recordCount(), attempt.rollbackCount());
+  }
+
+  private void applyCommit(StreamChange.Committed change) {
     var commit =
         new TailEvent.Commit(
             stream, change.producer(), change.epoch(), change.offset(), change.recordCount());
+    boolean hasRollbacks = stagedCounts.getRollbackCount(change.producer(), change.epoch()) > 0;
     stagedCounts.removeAttempt(commit.attemptKey());
-    nextOffset = change.offset() + change.recordCount();
     updateCharge();
+    if (change.recordCount() == 0) {
+      return;
+    }
+    nextOffset = change.offset() + change.recordCount();
     RecordBatch batch = change.records();
     TailEvent.Records records =
         batch == null
@@ -271,11 +319,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             : new TailEvent.Records(
                 stream, change.offset(), change.producer(), change.epoch(), batch);
     if (batch == null || batch.getSizeBytes() <= ResponseSize.MAX_SMALL_BYTES) {
-      getCursors().forEach(cursor -> cursor.onCommitted(commit, records));
+      getCursors().forEach(cursor -> cursor.onCommitted(commit, records, hasRollbacks));
       return;
     }
     for (TailCursor cursor : getCursors()) {
-      cursor.onCommitted(commit, pageScheduler.canDeliver(batch.getSizeBytes()) ? records : null);
+      cursor.onCommitted(
+          commit, pageScheduler.canDeliver(batch.getSizeBytes()) ? records : null, hasRollbacks);
     }
   }
 
@@ -292,9 +341,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             ? null
             : new TailEvent.End(stream, nextOffset, endReason, info.getNextToRead());
     stagedCounts.clear();
-    for (StreamChange.StagedAttempt attempt : change.attempts()) {
-      stagedCounts.setCount(attempt.producer(), attempt.epoch(), attempt.recordCount());
-    }
+    change.attempts().forEach(this::setStagedCounts);
     updateCharge();
     getCursors().forEach(TailCursor::onSnapshot);
   }

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * DeliveredState}. In every other case (a new or paused cursor, a snapshot after a failover, a
  * commit without its records) {@link #advance} compares that state with the feed's and reads the
  * difference.
+ *
+ * <p>A rollback needs no event of its own. The cursor reads the attempt's remaining records, and
+ * delivers them together with a withdrawal of the whole attempt. An attempt with a rollback commits
+ * as {@link TailEvent.Records}, so no committed record depends on a provisional copy.
  */
 @InternalApi
 public final class TailCursor implements Cancellable {
@@ -91,14 +95,14 @@ public final class TailCursor implements Cancellable {
       TailView view,
       TailPosition start,
       boolean resumed,
-      @Nullable Map<AttemptKey, Long> provisionalCounts,
+      @Nullable Map<AttemptKey, HeldRecords> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
     this.loop = loop;
     this.feedProvider = feedProvider;
     this.feed = feedProvider.apply(stream);
     boolean isProvisional = view == TailView.PROVISIONAL;
-    Map<AttemptKey, Long> retainedCounts =
+    Map<AttemptKey, HeldRecords> retainedCounts =
         isProvisional && provisionalCounts != null && start.incarnation() != 0
             ? provisionalCounts
             : Map.of();
@@ -131,12 +135,15 @@ public final class TailCursor implements Cancellable {
    * Returns how many records of each undecided attempt were delivered, or null if the consumer may
    * hold others and has not got its reset yet.
    */
-  public @Nullable Map<AttemptKey, Long> getProvisionalCounts() {
+  public @Nullable Map<AttemptKey, HeldRecords> getProvisionalCounts() {
     return resetPending
         ? null
         : Maps.toMap(
             delivered.listProvisionalAttempts(),
-            key -> delivered.getProvisionalCount(key.producer(), key.epoch()));
+            key ->
+                new HeldRecords(
+                    delivered.getProvisionalCount(key.producer(), key.epoch()),
+                    delivered.getRollbackCount(key.producer(), key.epoch())));
   }
 
   /** Returns the position after all delivered events, including the one being delivered. */
@@ -285,7 +292,7 @@ public final class TailCursor implements Cancellable {
 
   void onStaged(TailEvent.Provisional event) {
     if (acceptsLiveEvents()
-        && delivered.getProvisionalCount(event.producer(), event.epoch()) == event.sequence()
+        && delivered.isContinuedBy(event)
         && (outcomesDelivered || event.sequence() > 0)) {
       deliverProvisional(event);
     } else {
@@ -293,19 +300,23 @@ public final class TailCursor implements Cancellable {
     }
   }
 
-  void onCommitted(TailEvent.Commit commit, TailEvent.@Nullable Records records) {
+  void onCommitted(
+      TailEvent.Commit commit, TailEvent.@Nullable Records records, boolean hasRollbacks) {
     boolean contiguous = acceptsLiveEvents() && delivered.getOffset() == commit.offset();
     if (contiguous) {
       dropReplacedAttempts(commit);
     }
     if (contiguous
+        && !hasRollbacks
         && delivered.getProvisionalCount(commit.producer(), commit.epoch())
             == commit.recordCount()) {
       deliverEvent(commit);
     } else if (contiguous && records != null) {
       deliverEvent(records);
     } else if (outcomesDelivered) {
-      delivered.offerPartialCommit(commit.attemptKey(), commit.offset());
+      if (!hasRollbacks) {
+        delivered.offerPartialCommit(commit.attemptKey(), commit.offset());
+      }
       outcomesDelivered = false;
     }
     if (!outcomesDelivered || !caughtUp) {
@@ -464,8 +475,13 @@ public final class TailCursor implements Cancellable {
     while (pendingRequestCount < MAX_CONCURRENT_STAGED_READS && unscannedAttempts.hasNext()) {
       AttemptKey key = unscannedAttempts.next();
       long stagedCount = feed.getStagedCounts().getCount(key.producer(), key.epoch());
-      long sequence = delivered.getProvisionalCount(key.producer(), key.epoch());
-      if (sequence < stagedCount) {
+      long sequence =
+          lacksRollback(key) ? 0 : delivered.getProvisionalCount(key.producer(), key.epoch());
+      // The consumer's earlier cursor may have delivered a rollback that the feed has yet to see.
+      boolean isAheadOfFeed =
+          delivered.getRollbackCount(key.producer(), key.epoch())
+              > feed.getStagedCounts().getRollbackCount(key.producer(), key.epoch());
+      if (sequence < stagedCount && !isAheadOfFeed) {
         readPage(
             new Query.ReadStaged(
                 feed.getStream(),
@@ -479,6 +495,24 @@ public final class TailCursor implements Cancellable {
     if (!unscannedAttempts.hasNext()) {
       // Releases the list.
       unscannedAttempts = Collections.emptyIterator();
+    }
+  }
+
+  /**
+   * Returns whether records of {@code key} were delivered before a rollback that the feed has seen.
+   */
+  private boolean lacksRollback(AttemptKey key) {
+    return delivered.getRollbackCount(key.producer(), key.epoch())
+            < feed.getStagedCounts().getRollbackCount(key.producer(), key.epoch())
+        && delivered.getProvisionalCount(key.producer(), key.epoch()) > 0;
+  }
+
+  /** Waits for the result of a read, so that the remaining records can follow without a gap. */
+  private void withdrawRolledBackAttempts() {
+    for (AttemptKey key : feed.getStagedCounts().listRolledBackAttempts()) {
+      if (lacksRollback(key)) {
+        deliverEvent(new TailEvent.Withdraw(feed.getStream(), key.producer(), key.epoch()));
+      }
     }
   }
 
@@ -513,6 +547,7 @@ public final class TailCursor implements Cancellable {
 
   private void onPage(StreamFeed.Page page) {
     pendingRequestCount--;
+    withdrawRolledBackAttempts();
     Response.Refused refusal = page.refusal();
     if (refusal != null && refusal.code() == ErrorCode.OVERLOADED) {
       pageSizer.onOverloaded();
@@ -539,7 +574,7 @@ public final class TailCursor implements Cancellable {
     pageSizer.onPageReceived(sizeBytes);
     if (paused ? scheduler.canDeliverWhilePaused(sizeBytes) : scheduler.canDeliver(sizeBytes)) {
       pageSizer.onPageDelivered(sizeBytes);
-      page.events().forEach(this::deliverIfContiguous);
+      page.events().forEach(event -> deliverIfContiguous(event, page));
     }
   }
 
@@ -556,10 +591,10 @@ public final class TailCursor implements Cancellable {
   }
 
   /** Delivers an event of a page, unless live events have superseded it since it was requested. */
-  private void deliverIfContiguous(TailEvent event) {
+  private void deliverIfContiguous(TailEvent event, StreamFeed.Page page) {
     if (event instanceof TailEvent.Records records
         && records.offset() == delivered.getReadOffset()) {
-      deliverCommitted(records);
+      deliverCommitted(records, page.rolledBackAttempts().contains(records.attemptKey()));
     } else if (event instanceof TailEvent.Conversation conversation
         && conversation.entry().offset() == delivered.getOffset()) {
       deliverEvent(event);
@@ -570,7 +605,9 @@ public final class TailCursor implements Cancellable {
       long announcedCount =
           feed.getStagedCounts().getCount(key.producer(), key.epoch()) - staged.sequence();
       if (announcedCount > 0
-          && delivered.getProvisionalCount(key.producer(), key.epoch()) == staged.sequence()) {
+          && staged.rollbackCount()
+              == feed.getStagedCounts().getRollbackCount(key.producer(), key.epoch())
+          && delivered.isContinuedBy(staged)) {
         deliverProvisional(truncateEvent(staged, announcedCount));
       }
     }
@@ -583,7 +620,12 @@ public final class TailCursor implements Cancellable {
     }
     RecordBatch records = event.records().slice(0, (int) maxRecordCount);
     return new TailEvent.Provisional(
-        event.stream(), event.producer(), event.epoch(), event.sequence(), records);
+        event.stream(),
+        event.producer(),
+        event.epoch(),
+        event.sequence(),
+        records,
+        event.rollbackCount());
   }
 
   private void deliverProvisional(TailEvent.Provisional event) {
@@ -592,7 +634,7 @@ public final class TailCursor implements Cancellable {
     }
   }
 
-  private void deliverCommitted(TailEvent.Records event) {
+  private void deliverCommitted(TailEvent.Records event, boolean hasRollbacks) {
     if (!event.attemptKey().equals(delivered.getPartialCommit())) {
       finishPartialCommit();
       // Records beyond the feed's tail may follow a withdrawal that the feed has not seen.
@@ -600,7 +642,9 @@ public final class TailCursor implements Cancellable {
         return;
       }
       dropReplacedAttempts(event);
-      delivered.offerPartialCommit(event.attemptKey(), event.offset());
+      if (!hasRollbacks) {
+        delivered.offerPartialCommit(event.attemptKey(), event.offset());
+      }
     }
     if (delivered.getPartialCommit() == null) {
       deliverEvent(event);

@@ -53,16 +53,34 @@ public sealed interface TailEvent {
   /** The next entry of a conversation, which has no other events but {@link CaughtUp}. */
   record Conversation(String stream, ConversationEntry entry) implements TailEvent {}
 
-  /** Staged records, which continue those of the attempt that were already delivered. */
+  /**
+   * Staged records, which continue those of the attempt that were already delivered.
+   *
+   * @param sequence the first record's index among those that {@code rollbackCount} rollbacks have
+   *     left
+   */
   record Provisional(
-      String stream, String producer, Epoch epoch, long sequence, RecordBatch records)
-      implements AttemptEvent {}
+      String stream,
+      String producer,
+      Epoch epoch,
+      long sequence,
+      RecordBatch records,
+      int rollbackCount)
+      implements AttemptEvent {
+    public Provisional(
+        String stream, String producer, Epoch epoch, long sequence, RecordBatch records) {
+      this(stream, producer, epoch, sequence, records, /* rollbackCount= */ 0);
+    }
+  }
 
   /** All {@code recordCount} records of the attempt were delivered, and are now committed. */
   record Commit(String stream, String producer, Epoch epoch, long offset, long recordCount)
       implements AttemptEvent {}
 
-  /** The consumer must drop the attempt's provisional records. */
+  /**
+   * The consumer must drop the attempt's provisional records. After a rollback, the remaining ones
+   * follow.
+   */
   record Withdraw(String stream, String producer, Epoch epoch) implements AttemptEvent {}
 
   /** The consumer must drop all provisional records. The surviving ones follow. */

@@ -56,7 +56,7 @@ public final class TailHub {
       String stream,
       TailView view,
       TailPosition start,
-      @Nullable Map<AttemptKey, Long> provisionalCounts,
+      @Nullable Map<AttemptKey, HeldRecords> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
     return addCursor(
@@ -76,7 +76,7 @@ public final class TailHub {
       FeedKey key,
       TailPosition start,
       boolean resumed,
-      @Nullable Map<AttemptKey, Long> provisionalCounts,
+      @Nullable Map<AttemptKey, HeldRecords> provisionalCounts,
       long maxDeletedIncarnation,
       TailListener listener) {
 

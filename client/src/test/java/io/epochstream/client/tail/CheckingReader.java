@@ -13,7 +13,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
 /**
  * Applies events as a browser would, checks each against the earlier ones, and resumes after an
@@ -29,6 +31,12 @@ final class CheckingReader implements TailListener {
 
   /** Whether at most one of two attempts may be shown, because the later one replaces the other. */
   BiPredicate<Epoch, Epoch> isExclusive = Epoch::isSameTask;
+
+  /** Whether an attempt has had a rollback, after which its withdrawal is not final. */
+  Predicate<Epoch> hasRollbacks = epoch -> false;
+
+  /** Runs after each provisional event, with all records that the reader holds of its attempt. */
+  BiConsumer<TailEvent.Provisional, List<String>> provisionalCheck = (event, records) -> {};
 
   TailCursor cursor;
   Response.Refused failure;
@@ -85,13 +93,16 @@ final class CheckingReader implements TailListener {
           .hasSize(1);
       assertThat(staged.sequence()).isEqualTo(records.size());
       records.addAll(decodeRecords(staged.records()));
+      provisionalCheck.accept(staged, records);
     } else if (event instanceof TailEvent.Commit commit) {
       assertThat(commit.offset()).isEqualTo(nextOffset);
       assertThat(provisional.get(commit.epoch())).hasSize((int) commit.recordCount());
       committed.addAll(decideAttempt(commit.epoch()));
       checkReplacedAttemptsDropped(commit.epoch());
     } else if (event instanceof TailEvent.Withdraw withdraw) {
-      assertThat(decideAttempt(withdraw.epoch())).isNotEmpty();
+      Epoch epoch = withdraw.epoch();
+      assertThat(hasRollbacks.test(epoch) ? provisional.remove(epoch) : decideAttempt(epoch))
+          .isNotEmpty();
     } else if (event instanceof TailEvent.Reset) {
       provisional.clear();
     } else if (event instanceof TailEvent.End end) {

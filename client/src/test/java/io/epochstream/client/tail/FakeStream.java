@@ -18,6 +18,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,6 +46,13 @@ final class FakeStream implements ClusterChannel, EventLoop {
   final Map<Epoch, List<String>> visible = new LinkedHashMap<>();
   final Map<Epoch, List<String>> hidden = new LinkedHashMap<>();
   final Set<Epoch> withdrawnEpochs = new HashSet<>();
+
+  /** By epoch, the remaining records before each rollback. */
+  final Map<Epoch, List<List<String>>> earlierRecords = new HashMap<>();
+
+  /** By epoch, the remaining records, also once the attempt is decided. */
+  final Map<Epoch, List<String>> latestRecords = new HashMap<>();
+
   final List<Request> requests = new ArrayList<>();
   private final List<Epoch> committedEpochs = new ArrayList<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
@@ -76,13 +84,32 @@ final class FakeStream implements ClusterChannel, EventLoop {
 
   void stageRecords(Epoch epoch, int count) {
     List<String> records = visible.computeIfAbsent(epoch, unused -> new ArrayList<>());
+    latestRecords.put(epoch, records);
     int sequence = records.size();
     for (int i = 0; i < count; i++) {
-      records.add(epoch + "/" + records.size());
+      records.add(epoch + "/" + records.size() + "'".repeat(getRollbackCount(epoch)));
     }
     publishChange(
         true,
         new StreamChange.Staged(PRODUCER, epoch, sequence, createBatch(records, sequence, count)));
+  }
+
+  /** Withdraws a random subset of a visible attempt's records. */
+  void rollBack(Epoch epoch) {
+    earlierRecords
+        .computeIfAbsent(epoch, unused -> new ArrayList<>())
+        .add(List.copyOf(visible.get(epoch)));
+    visible.get(epoch).removeIf(record -> random.nextInt(3) == 0);
+    publishChange(true, new StreamChange.RolledBack(describeAttempt(epoch)));
+  }
+
+  int getRollbackCount(Epoch epoch) {
+    return earlierRecords.getOrDefault(epoch, List.of()).size();
+  }
+
+  private StreamChange.StagedAttempt describeAttempt(Epoch epoch) {
+    return new StreamChange.StagedAttempt(
+        PRODUCER, epoch, visible.get(epoch).size(), getRollbackCount(epoch));
   }
 
   /** Hides an attempt, which may still commit. */
@@ -187,7 +214,8 @@ final class FakeStream implements ClusterChannel, EventLoop {
       return records == null
           ? new Response.Refused(ErrorCode.NOT_OPEN, "decided")
           : new Response.StagedRecords(
-              createBatch(records, (int) read.sequence(), PAGE_RECORD_COUNT));
+              createBatch(records, (int) read.sequence(), PAGE_RECORD_COUNT),
+              getRollbackCount(read.epoch()));
     }
     if (request instanceof Query.Read read) {
       List<CommittedRecords> ranges = new ArrayList<>();
@@ -196,7 +224,11 @@ final class FakeStream implements ClusterChannel, EventLoop {
           i++) {
         ranges.add(
             new CommittedRecords(
-                i, PRODUCER, committedEpochs.get(i), createBatch(committed, i, 1)));
+                i,
+                PRODUCER,
+                committedEpochs.get(i),
+                createBatch(committed, i, 1),
+                getRollbackCount(committedEpochs.get(i)) > 0));
       }
       Response refusal = new TailPosition(read.incarnation(), read.offset()).findRefusal(getInfo());
       return refusal != null ? refusal : new Response.Records(getInfo(), ranges);
@@ -217,9 +249,7 @@ final class FakeStream implements ClusterChannel, EventLoop {
   private void addSnapshot(Subscription subscription) {
     List<StreamChange.StagedAttempt> attempts = new ArrayList<>();
     if (subscription.provisional()) {
-      visible.forEach(
-          (epoch, records) ->
-              attempts.add(new StreamChange.StagedAttempt(PRODUCER, epoch, records.size())));
+      visible.keySet().forEach(epoch -> attempts.add(describeAttempt(epoch)));
     }
     subscription
         .changes()

@@ -2,6 +2,8 @@ package io.epochstream.client.tail;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.epochstream.protocol.Epoch;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,15 @@ import net.jqwik.api.ShrinkingMode;
 class TailCursorPropertiesTest {
   @Property(tries = 1000, seed = "1", shrinking = ShrinkingMode.OFF)
   void readersConvergeThroughPausesReconnectsAndFailovers(@ForAll long seed) {
+    checkConvergence(seed, /* hasRollbacks= */ false);
+  }
+
+  @Property(tries = 1000, seed = "2", shrinking = ShrinkingMode.OFF)
+  void readersNeverMixRecordsFromBeforeAndAfterARollback(@ForAll long seed) {
+    checkConvergence(seed, /* hasRollbacks= */ true);
+  }
+
+  private static void checkConvergence(long seed, boolean hasRollbacks) {
     FakeStream stream = new FakeStream(seed);
     RandomGenerator random = stream.getRandom();
     TailHub hub = new TailHub(stream, stream);
@@ -25,6 +36,9 @@ class TailCursorPropertiesTest {
     for (int step = 0; step < 120; step++) {
       if (step == creationStep) {
         stream.createStream();
+      } else if (hasRollbacks && random.nextInt(6) == 0 && !stream.visible.isEmpty()) {
+        stream.rollBack(
+            Iterables.get(stream.visible.keySet(), random.nextInt(stream.visible.size())));
       } else if (step > creationStep) {
         changeStream(stream, runningEpochs);
       }
@@ -36,6 +50,8 @@ class TailCursorPropertiesTest {
         // The tasks in one element of runningEpochs are sequential, and the others concurrent.
         reader.isExclusive =
             (first, second) -> (first.task() - second.task()) % runningEpochs.length == 0;
+        reader.hasRollbacks = epoch -> stream.getRollbackCount(epoch) > 0;
+        reader.provisionalCheck = (event, records) -> checkPrefix(stream, event, records);
         readers.add(reader);
       }
       injectFault(stream, readers.get(random.nextInt(readers.size())));
@@ -59,15 +75,31 @@ class TailCursorPropertiesTest {
       assertThat(reader.committed)
           .isEqualTo(stream.committed.subList((int) reader.startOffset, stream.committed.size()));
       assertThat(reader.provisional)
-          .isEqualTo(reader.view == TailView.PROVISIONAL ? stream.visible : Map.of());
+          .isEqualTo(
+              reader.view == TailView.PROVISIONAL
+                  ? Maps.filterValues(stream.visible, records -> !records.isEmpty())
+                  : Map.of());
       assertThat(reader.events).hasAtLeastOneElementOfType(TailEvent.CaughtUp.class);
       assertThat(reader.events)
           .filteredOn(TailEvent.Withdraw.class::isInstance)
-          .allMatch(event -> stream.withdrawnEpochs.contains(((TailEvent.Withdraw) event).epoch()));
+          .map(event -> ((TailEvent.Withdraw) event).epoch())
+          .allMatch(
+              epoch ->
+                  stream.withdrawnEpochs.contains(epoch) || stream.getRollbackCount(epoch) > 0);
       assertThat(reader.ended).isEqualTo(ended);
       reader.cursor.cancel();
     }
     assertThat(stream.getSubscriptionCount()).isZero();
+  }
+
+  private static void checkPrefix(
+      FakeStream stream, TailEvent.Provisional event, List<String> heldRecords) {
+    Epoch epoch = event.epoch();
+    List<String> expected =
+        event.rollbackCount() < stream.getRollbackCount(epoch)
+            ? stream.earlierRecords.get(epoch).get(event.rollbackCount())
+            : stream.latestRecords.get(epoch);
+    assertThat(heldRecords).isEqualTo(expected.subList(0, heldRecords.size()));
   }
 
   private static void changeStream(FakeStream stream, Epoch[] runningEpochs) {

@@ -11,6 +11,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.SequenceRanges;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.List;
 /** Converts the JSON form of an attempt operation to its command. */
 final class AttemptCommandParser {
   static final List<String> OPERATION_NAMES =
-      List.of("open", "append", "prepare", "commit", "abort");
+      List.of("open", "append", "rollback", "prepare", "commit", "abort");
 
   /**
    * An operation ignores the fields of the others, so that a client can reuse one base object. The
@@ -32,6 +33,7 @@ final class AttemptCommandParser {
           "writer",
           "sequence",
           "records",
+          "sequences",
           "producer",
           "startedAtMs",
           "concurrentTasks",
@@ -68,6 +70,8 @@ final class AttemptCommandParser {
               fields.getInteger("chainStartedAtMs", 0));
       case "append" ->
           new Command.Append(attempt, fields.getInteger("sequence"), fields.getRecords());
+      case "rollback" ->
+          new Command.Rollback(attempt, fields.getInteger("sequence"), parseRanges(fields));
       case "prepare" ->
           new Command.Prepare(
               attempt,
@@ -100,10 +104,32 @@ final class AttemptCommandParser {
       throw RefusalException.invalidRequest(
           "records is valid only in append, but op is \"%s\"", operation);
     }
+    if (!operation.equals("rollback") && fields.hasField("sequences")) {
+      throw RefusalException.invalidRequest(
+          "sequences is valid only in rollback, but op is \"%s\"", operation);
+    }
     if (!operation.equals("prepare") && fields.getFlag("close")) {
       throw RefusalException.invalidRequest(
           "close is valid only in prepare, but op is \"%s\"", operation);
     }
+  }
+
+  private static SequenceRanges parseRanges(JsonFields fields) {
+    List<Long> bounds = fields.getIntegers("sequences");
+    if (bounds.size() % 2 != 0) {
+      throw RefusalException.invalidRequest(
+          "sequences has %d elements, expected a start and an end for each range", bounds.size());
+    }
+    SequenceRanges.Builder ranges = new SequenceRanges.Builder();
+    try {
+      for (int index = 0; index < bounds.size(); index += 2) {
+        ranges.addRange(bounds.get(index), bounds.get(index + 1));
+      }
+    } catch (IllegalArgumentException e) {
+      throw RefusalException.invalidRequest(
+          "sequences is invalid: %s", String.valueOf(e.getMessage()));
+    }
+    return ranges.build();
   }
 
   static SeedPolicy parseSeedPolicy(JsonFields fields) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 final class AttemptRecordsEndpoint {
   private static final int PAGE_BYTES = 1 << 20;
   private static final byte[] NEXT_SEQUENCE = "{\"nextSequence\":".getBytes(UTF_8);
+  private static final byte[] ROLLBACK_COUNT = ",\"rollbackCount\":".getBytes(UTF_8);
 
   private AttemptRecordsEndpoint() {}
 
@@ -37,14 +38,18 @@ final class AttemptRecordsEndpoint {
           exchange.forwardRequest(
               new Query.ReadStaged(stream, incarnation, producer, epoch, sequence, PAGE_BYTES),
               Response.StagedRecords.class,
-              page -> sendPage(exchange, sequence, page.records(), kind));
+              page -> sendPage(exchange, sequence, page, kind));
         });
   }
 
   private static void sendPage(
-      HttpExchange exchange, long sequence, RecordBatch records, ContentKind kind) {
+      HttpExchange exchange, long sequence, Response.StagedRecords page, ContentKind kind) {
+    RecordBatch records = page.records();
     JsonOutput output = new JsonOutput(records.getSizeBytes());
     output.writeRaw(NEXT_SEQUENCE).writeNumber(sequence + records.getRecordCount());
+    if (page.rollbackCount() > 0) {
+      output.writeRaw(ROLLBACK_COUNT).writeNumber(page.rollbackCount());
+    }
     RecordFormats.writeRecordsField(output, records, kind);
     exchange.sendBytes(
         200, HttpHeaderValues.APPLICATION_JSON, output.writeAscii('}').toByteArray());

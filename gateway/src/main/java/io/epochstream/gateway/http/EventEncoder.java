@@ -28,6 +28,7 @@ final class EventEncoder {
   private static final byte[] SEQUENCE = encodeFieldStart("sequence");
   private static final byte[] OFFSET = encodeFieldStart("offset");
   private static final byte[] RECORD_COUNT = encodeFieldStart("recordCount");
+  private static final byte[] ROLLBACK_COUNT = encodeFieldStart("rollbackCount");
   private static final byte[] EVENT_END = "}\n".getBytes(UTF_8);
   private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
 
@@ -132,6 +133,9 @@ final class EventEncoder {
       output.writeRaw(PROVISIONAL_EVENT).writeRaw(quotedName);
       writeAttempt(staged.producer(), staged.epoch());
       writeNumber(SEQUENCE, staged.sequence());
+      if (staged.rollbackCount() > 0) {
+        writeNumber(ROLLBACK_COUNT, staged.rollbackCount());
+      }
       RecordFormats.writeRecordsField(output, staged.records(), kind);
     } else if (event instanceof TailEvent.Records records) {
       output.writeRaw(RECORDS_EVENT).writeRaw(quotedName);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.epochstream.client.tail.AttemptKey;
+import io.epochstream.client.tail.HeldRecords;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.Limits;
 import io.netty.handler.codec.http.HttpMethod;
@@ -37,7 +38,7 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
       int entryIndex,
       EventId.Entry start,
       boolean isResumed,
-      @Nullable Map<AttemptKey, Long> provisionalCounts) {}
+      @Nullable Map<AttemptKey, HeldRecords> provisionalCounts) {}
 
   static EventSources parseRequest(HttpExchange exchange, boolean followsConversations) {
     return exchange.getRequest().getMethod().equals(HttpMethod.POST)

@@ -38,7 +38,7 @@ final class JsonBody {
       Map.of(
           "ranges", List.of("stream", "incarnation", "fromOffset", "toOffset"),
           "streams", List.of("stream", "name", "lastEventId", "offset", "provisional"),
-          "provisional", List.of("producer", "epoch", "recordCount"));
+          "provisional", List.of("producer", "epoch", "recordCount", "rollbackCount"));
 
   private static final int MAX_LONG_DIGITS = 18;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
 import io.epochstream.client.tail.AttemptKey;
+import io.epochstream.client.tail.HeldRecords;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import java.util.Base64;
@@ -28,9 +30,9 @@ final class ProvisionalPosition {
   private static final int MAX_ID_BYTES = 3 << 10;
 
   private static final List<String> FIELD_NAMES =
-      List.of("stream", "producer", "epoch", "recordCount");
+      List.of("stream", "producer", "epoch", "recordCount", "rollbackCount");
 
-  private final Map<String, Map<AttemptKey, Long>> countsByStream = new HashMap<>();
+  private final Map<String, Map<AttemptKey, HeldRecords>> countsByStream = new HashMap<>();
   private final Set<String> unknownStreams = new HashSet<>();
 
   static ProvisionalPosition parseJson(byte[] json) {
@@ -44,8 +46,8 @@ final class ProvisionalPosition {
     return position;
   }
 
-  static Map<AttemptKey, Long> parseCounts(List<JsonFields> attempts) {
-    Map<AttemptKey, Long> counts = new LinkedHashMap<>();
+  static Map<AttemptKey, HeldRecords> parseCounts(List<JsonFields> attempts) {
+    Map<AttemptKey, HeldRecords> counts = new LinkedHashMap<>();
     for (JsonFields fields : attempts) {
       List<Long> epoch = fields.getIntegers("epoch");
       long recordCount = fields.getInteger("recordCount");
@@ -58,7 +60,7 @@ final class ProvisionalPosition {
           new AttemptKey(
               fields.getString("producer", AttemptId.DEFAULT_PRODUCER),
               new Epoch(epoch.get(0), epoch.get(1), epoch.get(2))),
-          recordCount);
+          new HeldRecords(recordCount, Ints.saturatedCast(fields.getInteger("rollbackCount", 0))));
     }
     return counts;
   }
@@ -72,12 +74,12 @@ final class ProvisionalPosition {
     }
   }
 
-  Map<AttemptKey, Long> getCounts(String stream) {
+  Map<AttemptKey, HeldRecords> getCounts(String stream) {
     return countsByStream.getOrDefault(stream, Map.of());
   }
 
   /** A null {@code counts} means that the reader may hold any records of {@code stream}. */
-  void setCounts(String stream, @Nullable Map<AttemptKey, Long> counts) {
+  void setCounts(String stream, @Nullable Map<AttemptKey, HeldRecords> counts) {
     if (counts == null) {
       unknownStreams.add(stream);
     } else {
@@ -101,9 +103,16 @@ final class ProvisionalPosition {
     return text.length() > MAX_ID_BYTES ? "" : ID_SEPARATOR + text;
   }
 
-  private static void addAttempt(ObjectNode entry, String stream, AttemptKey key, long count) {
+  private static void addAttempt(
+      ObjectNode entry, String stream, AttemptKey key, HeldRecords held) {
     Epoch epoch = key.epoch();
-    entry.put("stream", stream).put("producer", key.producer()).put("recordCount", count);
+    entry
+        .put("stream", stream)
+        .put("producer", key.producer())
+        .put("recordCount", held.recordCount());
+    if (held.rollbackCount() > 0) {
+      entry.put("rollbackCount", held.rollbackCount());
+    }
     entry.putArray("epoch").add(epoch.run()).add(epoch.task()).add(epoch.attempt());
   }
 }

@@ -12,6 +12,7 @@ import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.RecordBatch;
@@ -28,6 +29,11 @@ final class ChangeCodec {
 
   /** A snapshot with its replaced incarnation, which {@link #SNAPSHOT} omits because it is 0. */
   private static final int REPLACING_SNAPSHOT = 6;
+
+  private static final int ROLLED_BACK = 7;
+
+  /** Precedes the counts of an attempt with rollbacks. Any other staged attempt has records. */
+  private static final int ROLLBACKS_MARKER = 0;
 
   private ChangeCodec() {}
 
@@ -49,6 +55,8 @@ final class ChangeCodec {
       output.writeByte(WITHDRAWN);
       writeString(output, withdrawn.producer());
       writeEpoch(output, withdrawn.epoch());
+    } else if (change instanceof StreamChange.RolledBack rolledBack) {
+      writeStagedAttempt(output.writeByte(ROLLED_BACK), rolledBack.attempt());
     } else if (change instanceof StreamChange.Snapshot snapshot) {
       boolean replacesIncarnation = snapshot.replacedIncarnation() != 0;
       output.writeByte(replacesIncarnation ? REPLACING_SNAPSHOT : SNAPSHOT);
@@ -81,6 +89,7 @@ final class ChangeCodec {
               readVarLong(input),
               readOptional(input, RecordBatch::readFrom));
       case WITHDRAWN -> new StreamChange.Withdrawn(readString(input), readEpoch(input));
+      case ROLLED_BACK -> new StreamChange.RolledBack(readStagedAttempt(input));
       case SNAPSHOT, REPLACING_SNAPSHOT ->
           new StreamChange.Snapshot(
               readOptional(input, ValueCodec::readStreamInfo),
@@ -96,10 +105,20 @@ final class ChangeCodec {
   private static void writeStagedAttempt(ByteBuf output, StreamChange.StagedAttempt attempt) {
     writeString(output, attempt.producer());
     writeEpoch(output, attempt.epoch());
+    if (attempt.rollbackCount() > 0 || attempt.recordCount() == ROLLBACKS_MARKER) {
+      writeVarLong(output.writeByte(ROLLBACKS_MARKER), attempt.rollbackCount());
+    }
     writeVarLong(output, attempt.recordCount());
   }
 
   private static StreamChange.StagedAttempt readStagedAttempt(ByteBuf input) {
-    return new StreamChange.StagedAttempt(readString(input), readEpoch(input), readVarLong(input));
+    String producer = readString(input);
+    Epoch epoch = readEpoch(input);
+    long recordCount = readVarLong(input);
+    if (recordCount != ROLLBACKS_MARKER) {
+      return new StreamChange.StagedAttempt(producer, epoch, recordCount);
+    }
+    int rollbackCount = readVarInt(input);
+    return new StreamChange.StagedAttempt(producer, epoch, readVarLong(input), rollbackCount);
   }
 }

@@ -26,6 +26,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.SeedPolicy;
+import io.epochstream.protocol.SequenceRanges;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class RequestCodec {
   private static final int RENEW_TTL = 9;
   private static final int CREATE = 10;
   private static final int PLAIN_APPEND = 11;
+  private static final int ROLLBACK = 12;
 
   private static final int OPEN_WITH_OPTIONS = 20;
   private static final int ABORT_WITH_TYPE = 21;
@@ -156,6 +158,11 @@ public final class RequestCodec {
       if (hasType) {
         writeString(output, abort.contentType());
       }
+    } else if (command instanceof Command.Rollback rollback) {
+      output.writeByte(ROLLBACK);
+      attemptWriter.accept(output, rollback.attempt());
+      writeVarLong(output, rollback.sequence());
+      rollback.sequences().writeTo(output);
     } else if (command instanceof Command.Supersede supersede) {
       output.writeByte(SUPERSEDE);
       writeString(output, supersede.stream());
@@ -261,6 +268,9 @@ public final class RequestCodec {
       case ABORT_WITH_TYPE ->
           new Command.Abort(
               attemptReader.readAttempt(input), readVarLong(input), readString(input));
+      case ROLLBACK ->
+          new Command.Rollback(
+              attemptReader.readAttempt(input), readVarLong(input), SequenceRanges.readFrom(input));
       case SUPERSEDE -> new Command.Supersede(readString(input), readString(input));
       case SEED ->
           new Command.Seed(

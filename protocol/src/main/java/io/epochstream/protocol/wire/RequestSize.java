@@ -38,6 +38,8 @@ public final class RequestSize {
           + (long) TASK_BYTES * open.concurrentTasks().size();
     } else if (request instanceof Command.Abort abort) {
       return estimateNameBytes(abort.attempt()) + estimateBytes(abort.contentType());
+    } else if (request instanceof Command.Rollback rollback) {
+      return estimateNameBytes(rollback.attempt()) + rollback.sequences().getSizeBytes();
     } else if (request instanceof Command.Seed seed) {
       return estimateSeedBytes(seed);
     } else if (request instanceof Command.Supersede supersede) {

@@ -40,6 +40,8 @@ public final class ResponseCodec {
   private static final int REFUSED = 12;
   private static final int NOT_CREATED = 13;
   private static final int ABSENT = 14;
+  private static final int STAGED_RECORDS_WITH_ROLLBACKS = 15;
+  private static final int RECORDS_WITH_ROLLBACKS = 16;
   private static final int COMMIT_PAGE = 20;
   private static final int SUPERSEDED = 21;
   private static final int CONVERSATION_PAGE = 22;
@@ -85,12 +87,17 @@ public final class ResponseCodec {
       output.writeByte(NOT_CREATED);
       writeVarLong(output, notCreated.incarnation());
     } else if (response instanceof Response.Records records) {
-      output.writeByte(RECORDS);
+      boolean hasFlags = records.ranges().stream().anyMatch(CommittedRecords::hasRollbacks);
+      output.writeByte(hasFlags ? RECORDS_WITH_ROLLBACKS : RECORDS);
       writeStreamInfo(output, records.stream());
-      writeList(output, records.ranges(), ResponseCodec::writeRange);
+      writeList(output, records.ranges(), (buffer, range) -> writeRange(buffer, range, hasFlags));
     } else if (response instanceof Response.StagedRecords staged) {
-      output.writeByte(STAGED_RECORDS);
+      output.writeByte(
+          staged.rollbackCount() == 0 ? STAGED_RECORDS : STAGED_RECORDS_WITH_ROLLBACKS);
       staged.records().writeTo(output);
+      if (staged.rollbackCount() != 0) {
+        writeVarLong(output, staged.rollbackCount());
+      }
     } else if (response instanceof Response.CommitPage page) {
       output.writeByte(COMMIT_PAGE);
       writeStreamInfo(output, page.stream());
@@ -151,9 +158,12 @@ public final class ResponseCodec {
               readBoolean(input),
               readOptional(input, ValueCodec::readPlainProducer));
       case NOT_CREATED -> new Response.NotCreated(readVarLong(input));
-      case RECORDS ->
-          new Response.Records(readStreamInfo(input), readList(input, ResponseCodec::readRange));
+      case RECORDS, RECORDS_WITH_ROLLBACKS ->
+          new Response.Records(
+              readStreamInfo(input), readList(input, buffer -> readRange(buffer, tag != RECORDS)));
       case STAGED_RECORDS -> new Response.StagedRecords(RecordBatch.readFrom(input));
+      case STAGED_RECORDS_WITH_ROLLBACKS ->
+          new Response.StagedRecords(RecordBatch.readFrom(input), readVarInt(input));
       case ATTEMPT_PAGE ->
           new Response.AttemptPage(
               readList(input, ValueCodec::readAttemptInfo),
@@ -186,16 +196,23 @@ public final class ResponseCodec {
     };
   }
 
-  private static void writeRange(ByteBuf output, CommittedRecords range) {
+  private static void writeRange(ByteBuf output, CommittedRecords range, boolean hasFlag) {
     writeVarLong(output, range.offset());
     writeString(output, range.producer());
     writeEpoch(output, range.epoch());
     range.records().writeTo(output);
+    if (hasFlag) {
+      output.writeBoolean(range.hasRollbacks());
+    }
   }
 
-  private static CommittedRecords readRange(ByteBuf input) {
+  private static CommittedRecords readRange(ByteBuf input, boolean hasFlag) {
     return new CommittedRecords(
-        readVarLong(input), readString(input), readEpoch(input), RecordBatch.readFrom(input));
+        readVarLong(input),
+        readString(input),
+        readEpoch(input),
+        RecordBatch.readFrom(input),
+        hasFlag && readBoolean(input));
   }
 
   private static void writeEntry(ByteBuf output, ConversationEntry entry) {

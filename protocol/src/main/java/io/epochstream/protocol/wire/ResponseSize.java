@@ -61,6 +61,7 @@ public final class ResponseSize {
       sizeBytes += getVarLongSize(attempt.epoch().run()) + getVarLongSize(attempt.epoch().task());
       sizeBytes +=
           getVarLongSize(attempt.epoch().attempt()) + getVarLongSize(attempt.recordCount());
+      sizeBytes += attempt.rollbackCount() == 0 ? 0 : 1 + getVarLongSize(attempt.rollbackCount());
     }
     return sizeBytes;
   }

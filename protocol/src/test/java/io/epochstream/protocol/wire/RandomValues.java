@@ -6,6 +6,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import java.lang.reflect.ParameterizedType;
@@ -55,6 +56,9 @@ final class RandomValues {
           Stream.generate(() -> createValue(String.class))
               .limit(random.nextInt(4))
               .toArray(String[]::new));
+    } else if (type == SequenceRanges.class) {
+      return SequenceRanges.of(0, random.nextLong(1, 500))
+          .computeUnion(SequenceRanges.of(random.nextLong(1_000), Epoch.MAX_COMPONENT));
     } else if (type == RoutingTable.class) {
       long splitHash = random.nextLong(1, StreamHash.END);
       return new RoutingTable(

@@ -3,11 +3,12 @@ package io.epochstream.shard.store;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.SequenceRanges;
 import io.netty.buffer.ByteBuf;
 
 /**
- * Maps the offsets from {@code offset} on to all the records of one attempt. {@link CommitInfo}
- * describes the other components.
+ * Maps the offsets from {@code offset} on to the stored records of one attempt that are not {@code
+ * withdrawn}. {@link CommitInfo} describes the other components.
  */
 public record CommitRow(
     long offset,
@@ -16,7 +17,11 @@ public record CommitRow(
     String producer,
     Epoch epoch,
     long committedAtMs,
-    long conversationOffset) {
+    long conversationOffset,
+    SequenceRanges withdrawn) {
+  /** Precedes the withdrawn sequences, if there are any. No stored commit has this record count. */
+  private static final int ROLLBACKS_MARKER = 0;
+
   public static CommitRow of(CommitInfo commit, long attemptNumber) {
     return new CommitRow(
         commit.offset(),
@@ -25,11 +30,17 @@ public record CommitRow(
         commit.producer(),
         commit.epoch(),
         commit.committedAtMs(),
-        commit.conversationOffset());
+        commit.conversationOffset(),
+        SequenceRanges.EMPTY);
   }
 
   public long getEndOffset() {
     return offset + recordCount;
+  }
+
+  /** Returns the number of stored records, including the withdrawn ones. */
+  long getEndSequence() {
+    return recordCount + withdrawn.getSequenceCount();
   }
 
   CommitInfo toInfo() {
@@ -38,6 +49,9 @@ public record CommitRow(
 
   void writeTo(ByteBuf output) {
     Fields.writeVarLong(output, offset);
+    if (!withdrawn.isEmpty()) {
+      withdrawn.writeTo(output.writeByte(ROLLBACKS_MARKER));
+    }
     Fields.writeVarLong(output, recordCount);
     Fields.writeVarLong(output, attemptNumber);
     Fields.writeString(output, producer);
@@ -49,13 +63,21 @@ public record CommitRow(
   /** {@code version} is that of the row. Version 2 ends a commit with its epoch. */
   static CommitRow readFrom(ByteBuf input, int version) {
     boolean hasTime = version >= ValueFormat.COMMIT_ROW_VERSION;
+    long offset = Fields.readVarLong(input);
+    long recordCount = Fields.readVarLong(input);
+    SequenceRanges withdrawn = SequenceRanges.EMPTY;
+    if (recordCount == ROLLBACKS_MARKER) {
+      withdrawn = SequenceRanges.readFrom(input);
+      recordCount = Fields.readVarLong(input);
+    }
     return new CommitRow(
-        Fields.readVarLong(input),
-        Fields.readVarLong(input),
+        offset,
+        recordCount,
         Fields.readVarLong(input),
         Fields.readString(input),
         Fields.readEpoch(input),
         hasTime ? Fields.readVarLong(input) : 0,
-        (hasTime ? Fields.readVarLong(input) : 0) + CommitInfo.NO_OFFSET);
+        (hasTime ? Fields.readVarLong(input) : 0) + CommitInfo.NO_OFFSET,
+        withdrawn);
   }
 }

@@ -107,10 +107,11 @@ public final class ReclaimPass {
       }
       while (input.isReadable()) {
         CommitRow commit = CommitRow.readFrom(input, version);
-        boolean hasChunks = RecordRows.readRecords(input).recordCount() < commit.recordCount();
+        boolean hasChunks = RecordRows.readRecords(input).recordCount() < commit.getEndSequence();
         offset = commit.getEndOffset();
         if (commit.offset() < toOffset && hasChunks) {
-          deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toOffset - commit.offset()));
+          long toSequence = commit.withdrawn().findRemainingSequence(toOffset - commit.offset());
+          deleteRange(stream.getChunkRange(commit.attemptNumber(), 0, toSequence));
         }
       }
       if (offset <= toOffset) {

@@ -3,6 +3,7 @@ package io.epochstream.shard.store;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.storage.KeyValueReader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -119,7 +120,7 @@ public final class RecordReader {
       CommitRow commit = CommitRow.readFrom(input, version);
       RecordRun records = RecordRows.readRecords(input);
       if (commit.getEndOffset() > nextOffset
-          && !(addCommit(commit, earlier.appendRecords(records, commit.recordCount()))
+          && !(addCommit(commit, earlier.appendRecords(records, commit.getEndSequence()))
               && nextOffset < endOffset)) {
         return false;
       }
@@ -140,17 +141,46 @@ public final class RecordReader {
     }
     RecordBatch records =
         readAttempt(
-            commit.attemptNumber(), nextOffset - commit.offset(), commit.recordCount(), buffered);
+            commit.attemptNumber(),
+            nextOffset - commit.offset(),
+            commit.recordCount(),
+            commit.withdrawn(),
+            buffered);
     if (records.getRecordCount() > 0) {
-      ranges.add(new CommittedRecords(nextOffset, commit.producer(), commit.epoch(), records));
+      ranges.add(
+          new CommittedRecords(
+              nextOffset,
+              commit.producer(),
+              commit.epoch(),
+              records,
+              !commit.withdrawn().isEmpty()));
       nextOffset += records.getRecordCount();
       remainingBytes -= RANGE_OVERHEAD_BYTES + commit.producer().length();
     }
     return nextOffset == commit.getEndOffset() && remainingBytes > 0;
   }
 
-  /** Reads one attempt's records in {@code [fromSequence, toSequence)}. */
+  /**
+   * Reads {@code [fromIndex, toIndex)} of those records of one attempt that are not {@code
+   * withdrawn}. Withdrawn records within that range count toward the size of the read.
+   */
   public RecordBatch readAttempt(
+      long attemptNumber,
+      long fromIndex,
+      long toIndex,
+      SequenceRanges withdrawn,
+      BufferedRecords buffered) {
+    if (withdrawn.isEmpty() || fromIndex >= toIndex) {
+      return readSequences(attemptNumber, fromIndex, toIndex, buffered);
+    }
+    long fromSequence = withdrawn.findRemainingSequence(fromIndex);
+    long toSequence = withdrawn.findRemainingSequence(toIndex - 1) + 1;
+    return new RollbackFilter(withdrawn)
+        .filterRecords(
+            fromSequence, readSequences(attemptNumber, fromSequence, toSequence, buffered));
+  }
+
+  private RecordBatch readSequences(
       long attemptNumber, long fromSequence, long toSequence, BufferedRecords buffered) {
     attemptParts.clear();
     nextSequence = fromSequence;

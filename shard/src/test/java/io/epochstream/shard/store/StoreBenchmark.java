@@ -9,6 +9,7 @@ import io.epochstream.core.ShardState;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.FileDisk;
@@ -141,7 +142,8 @@ public final class StoreBenchmark {
               "",
               new Epoch(1, number, 1),
               0,
-              CommitInfo.NO_OFFSET);
+              CommitInfo.NO_OFFSET,
+              SequenceRanges.EMPTY);
       RecordBatch inline = RecordRun.gatherRuns(records.runs());
       ByteBuf row = Unpooled.buffer(inline.getSizeBytes() + 64);
       RecordRows.writeCommitHeader(commit, inline.getRecordCount(), inline.getSizeBytes(), row);

@@ -33,6 +33,7 @@ public final class Simulation {
   private static final int MAX_AGENT_COUNT = 4;
 
   private static final int SEEDS_PER_REBUILD = 4;
+  private static final int SEEDS_PER_SAVEPOINT_RUN = 5;
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
@@ -58,7 +59,42 @@ public final class Simulation {
     if (result.failure() == null && seed % SEEDS_PER_RESTORE == 0) {
       result = result.combineWith(runRestoreSeed(seed, traceOutput));
     }
+    if (result.failure() == null && seed % SEEDS_PER_SAVEPOINT_RUN == 2) {
+      result = result.combineWith(runSavepointSeed(seed, traceOutput));
+    }
     return result;
+  }
+
+  /** Runs only the {@link SavepointWorkload} of a seed, which has a cluster of its own. */
+  static SimulationResult runSavepointSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runCluster(seed, traceOutput, Simulation::runSavepoints);
+  }
+
+  private static void runSavepoints(SimulatedCluster cluster) {
+    SimulatedClient machine = cluster.addClient("workers");
+    List<SavepointWorkload> workloads =
+        Stream.of("savepoints/a", "savepoints/b")
+            .map(stream -> new SavepointWorkload(cluster, machine, stream))
+            .toList();
+    ExpiryWorkload expiry = new ExpiryWorkload(cluster);
+    runFaultPhase(cluster, expiry);
+    expiry.requestStop();
+    workloads.forEach(SavepointWorkload::requestStop);
+    cluster.awaitCondition(
+        "the writers and the readers of savepoints",
+        () -> expiry.isStopped() && workloads.stream().allMatch(SavepointWorkload::isStopped));
+  }
+
+  private static void runFaultPhase(SimulatedCluster cluster, ExpiryWorkload expiry) {
+    FaultScheduler injector = new FaultScheduler(cluster, expiry);
+    injector.scheduleFaults();
+    TopologyChanger topology = new TopologyChanger(cluster);
+    if (cluster.settings.changesPlacement()) {
+      topology.startChanges();
+    }
+    cluster.runFor(FAULT_PHASE);
+    topology.stopChanges();
+    injector.healCluster();
   }
 
   /** Runs only the {@link RebuildSimulation} of a seed, which has a cluster of its own. */
@@ -141,15 +177,7 @@ public final class Simulation {
         seed % 4 == 3 ? new PipelinedAttemptWorkload(cluster, writer) : null;
     ExpiryWorkload expiry = new ExpiryWorkload(cluster);
     ReaderExpiryWorkload expiryReaders = new ReaderExpiryWorkload(cluster);
-    FaultScheduler injector = new FaultScheduler(cluster, expiry);
-    injector.scheduleFaults();
-    TopologyChanger topology = new TopologyChanger(cluster);
-    if (cluster.settings.changesPlacement()) {
-      topology.startChanges();
-    }
-    cluster.runFor(FAULT_PHASE);
-    topology.stopChanges();
-    injector.healCluster();
+    runFaultPhase(cluster, expiry);
 
     plainStreams.requestStop();
     generations.requestStop();

@@ -129,6 +129,21 @@ record PlantedBug(
             Advice.to(RunCallbackAtOnce.class)));
   }
 
+  /** Returns the bugs that {@link SavepointWorkload} must expose. */
+  static List<PlantedBug> listSavepointBugs() {
+    return List.of(
+        new PlantedBug(
+            "a cursor continues across a rollback",
+            "client.tail.DeliveredState",
+            "isContinuedBy",
+            Advice.to(ReturnTrue.class)),
+        new PlantedBug(
+            "a resumed reader commits its provisional copy",
+            "client.tail.StreamFeed",
+            "createPage",
+            removeCalls("hasRollbacks")));
+  }
+
   static MethodVisitorWrapper removeCalls(String calledMethodName) {
     return MemberSubstitution.strict().method(named(calledMethodName)).stub();
   }

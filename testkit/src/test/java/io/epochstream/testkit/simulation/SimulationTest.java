@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -47,6 +48,8 @@ class SimulationTest {
             "restore: a prepared attempt was kept",
             "restore: a token got 410",
             "restore: a write got SUPERSEDED",
+            "savepoints: a rollback",
+            "savepoints: a zombie",
             "ZOMBIES_REFUSED",
             "OUTCOMES_LOST");
   }
@@ -61,6 +64,20 @@ class SimulationTest {
         .extracting(SimulationResult::traceHash)
         .hasSize(10)
         .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @MethodSource("io.epochstream.testkit.simulation.PlantedBug#listSavepointBugs")
+  void someSavepointSeedReportsAViolationForAPlantedBug(PlantedBug bug) throws Exception {
+    bug.runPlanted(
+        () -> {
+          boolean isReported =
+              LongStream.rangeClosed(1, SEED_COUNT)
+                  .mapToObj(
+                      seed -> String.valueOf(Simulation.runSavepointSeed(seed, null).failure()))
+                  .anyMatch(failure -> failure.contains("violation: "));
+          assertThat(isReported).isTrue();
+        });
   }
 
   /** A crash or a timeout does not count: a check must report a wrong or late answer. */
