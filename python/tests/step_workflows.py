@@ -1,6 +1,7 @@
 """Workflows and activities in one module, which the sandbox imports again with `write`."""
 
 import asyncio
+import contextlib
 import threading
 import time
 from datetime import timedelta
@@ -8,7 +9,7 @@ from datetime import timedelta
 from temporalio import activity, workflow
 from temporalio.common import RetryPolicy
 
-from epochstream.temporal import get_writer, write
+from epochstream.temporal import get_writer, restore_checkpoint, save_checkpoint, savepoint, write
 
 TIMEOUT = timedelta(seconds=30)
 
@@ -81,7 +82,21 @@ def write_threaded_until_canceled(_argument: None) -> None:
         time.sleep(0.001)
 
 
+@activity.defn
+async def resume_from_checkpoint(row_count: int) -> None:
+    for index in range(restore_checkpoint() or 0, row_count):
+        with contextlib.suppress(ConnectionError):
+            async with savepoint():
+                await write("rolled back")
+                raise ConnectionError
+        await write([index, activity.info().attempt])
+        if index == 2 and activity.info().attempt == 1:
+            raise RuntimeError("injected failure")
+        save_checkpoint(index + 1)
+
+
 ACTIVITIES = [
+    resume_from_checkpoint,
     write_threaded_until_canceled,
     write_async,
     write_threaded,

@@ -83,6 +83,11 @@ async def test_commits_only_completed_attempts_in_order(system):
     assert await system.read_output(handle.id) == (expected_records, "completed")
 
 
+async def test_retry_continues_from_checkpoint_without_rolled_back_records(system):
+    handle = await system.start_steps(["resume_from_checkpoint", 4])
+    assert await system.read_output(handle) == ([[0, 1], [1, 1], [2, 2], [3, 2]], "completed")
+
+
 async def test_thread_writes_while_event_loop_is_blocked(system):
     handle = await system.start_steps(["write_while_blocking_loop", 1000])
     assert await system.read_output(handle) == (list(range(1000)), "completed")

@@ -1,9 +1,10 @@
 import { type AppendBatcher, MAX_BATCH_BYTES } from "./append-batcher.js";
 import { EpochStreamError, hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
-import { getUtf8Length, stringifyJson } from "./json.js";
+import { getUtf8Length, serializeRecord } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
 import { waitForResolver } from "./resolver-wait.js";
+import { Savepoint, type SequenceBounds } from "./savepoint.js";
 import {
   DEFAULT_PRODUCER,
   describeAttempt,
@@ -63,6 +64,7 @@ export class AttemptWriter<T = unknown> {
   /** Settles when all batches are acknowledged or one has failed. */
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedBytes = 0;
+  /** The next sequence. A rollback counts as a record. */
   #recordCount = 0;
   /** The time that the current `prepare` has waited for slow `getOutcome` calls that decided nothing. */
   #outcomeWaitMs = 0;
@@ -139,6 +141,29 @@ export class AttemptWriter<T = unknown> {
     }
   }
 
+  /** Returns a savepoint, whose records can be withdrawn until `prepare`. */
+  createSavepoint(): Savepoint<T> {
+    return new Savepoint(this);
+  }
+
+  /** @internal */
+  get nextSequence(): number {
+    return this.#recordCount;
+  }
+
+  /** @internal */
+  async rollBackSequences(sequences: SequenceBounds): Promise<void> {
+    if (this.#state === "failed") {
+      return this.flush();
+    }
+    if (this.#state === "sealed") {
+      throw new Error(`rollback in ${this.id.stream} after prepare or abort`);
+    }
+    const sequence = this.#recordCount++;
+    this.#openBatch = undefined;
+    this.#queueRequest(() => this.#sendOperation("rollback", { sequence, sequences }));
+  }
+
   /** Resolves once the cluster has acknowledged all appended records. */
   flush(): Promise<void> {
     return this.#lastRequest;
@@ -193,15 +218,19 @@ export class AttemptWriter<T = unknown> {
   #scheduleBatch() {
     const batch = { records: [] as string[], sizeBytes: 0 };
     const sequence = this.#recordCount;
-    this.#lastRequest = this.#lastRequest.then(async () => {
+    this.#queueRequest(async () => {
       if (this.#openBatch === batch) {
         this.#openBatch = undefined;
       }
       await this.#sendRecords(sequence, batch.records);
       this.#unacknowledgedBytes -= batch.sizeBytes;
     });
-    this.#lastRequest.catch(() => (this.#state = "failed"));
     return batch;
+  }
+
+  #queueRequest(sendRequest: () => Promise<void>): void {
+    this.#lastRequest = this.#lastRequest.then(sendRequest);
+    this.#lastRequest.catch(() => (this.#state = "failed"));
   }
 
   /** Splits a request that exceeds the limit of a node or a proxy. */
@@ -286,17 +315,4 @@ export class AttemptWriter<T = unknown> {
       ambiguousCodes,
     );
   }
-}
-
-export function serializeRecord(record: unknown): string {
-  const json = stringifyJson(record);
-  if (json === undefined) {
-    throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
-  }
-  // `JSON.stringify` replaces NaN with null, and a Promise, Map, Set or Error with an empty object.
-  const tag = Object.prototype.toString.call(record);
-  if ((json === "null" && typeof record === "number") || (json === "{}" && tag !== "[object Object]")) {
-    throw new TypeError(`record must be a JSON value, but is ${typeof record === "number" ? record : tag}`);
-  }
-  return json;
 }

@@ -26,8 +26,9 @@ interface Records<T> {
  */
 export type StreamEvent<T = unknown> = { stream: string; id: string } & (
   | ({ type: "records"; offset: number; generation?: string } & Records<T> & AttemptId)
-  | ({ type: "provisional"; sequence: number } & Records<T> & AttemptId)
+  | ({ type: "provisional"; sequence: number; rollbackCount?: number } & Records<T> & AttemptId)
   | ({ type: "commit"; offset: number; recordCount: number } & AttemptId)
+  // After a rollback, the attempt's remaining records follow from sequence 0.
   | ({ type: "withdraw" } & AttemptId)
   | { type: "reset" }
   // In a read of several streams: this one was deleted, or trimmed past the reader. The others continue.

@@ -6,6 +6,7 @@ export type { ClientOptions } from "./node-pool.js";
 export type { ReadOptions } from "./reader.js";
 export type { PageOptions, RecordPage } from "./record-page.js";
 export type { OutcomeSource, ResolverOptions } from "./resolver.js";
+export type { Savepoint } from "./savepoint.js";
 export type {
   AttemptDescription,
   ListingOptions,

@@ -54,3 +54,16 @@ export function stringifyJson(value: unknown): string | undefined {
 export function getUtf8Length(text: string): number {
   return /[^ -~]/.test(text) ? new TextEncoder().encode(text).length : text.length;
 }
+
+export function serializeRecord(record: unknown): string {
+  const json = stringifyJson(record);
+  if (json === undefined) {
+    throw new TypeError(`record must be a JSON value, but has type ${typeof record}`);
+  }
+  // `JSON.stringify` replaces NaN with null, and a Promise, Map, Set or Error with an empty object.
+  const tag = Object.prototype.toString.call(record);
+  if ((json === "null" && typeof record === "number") || (json === "{}" && tag !== "[object Object]")) {
+    throw new TypeError(`record must be a JSON value, but is ${typeof record === "number" ? record : tag}`);
+  }
+  return json;
+}

@@ -1,6 +1,6 @@
 import { type AttemptId, getAttemptKey, type StreamEvent } from "./events.js";
 
-type HeldAttempt = AttemptId & { recordCount: number };
+type HeldAttempt = AttemptId & { recordCount: number; rollbackCount?: number };
 
 /** How many provisional records of each attempt a read has yielded, so that a resume sends none of them again. */
 export class ProvisionalPosition {
@@ -21,6 +21,7 @@ export class ProvisionalPosition {
           producer,
           epoch,
           recordCount: event.sequence + event.records.length,
+          rollbackCount: event.rollbackCount,
         });
         this.#attemptsByStream.set(stream, attempts);
         break;

@@ -4,7 +4,7 @@ import { ExternalStorage } from "@temporalio/common";
 import { NativeConnection } from "@temporalio/worker";
 import { test } from "vitest";
 import { startCompletionProxy } from "../../conformance/adapters/completion-proxy.js";
-import { getWriter, write } from "../dist/temporal/index.js";
+import { getWriter, restoreCheckpoint, saveCheckpoint, savepoint, write } from "../dist/temporal/index.js";
 import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
 import { bundleWorkflows, WORKFLOWS_PATH } from "./support/temporal-server.js";
 
@@ -32,6 +32,22 @@ test.concurrent.for([
   expect(
     reader.log.filter((entry) => !["generation", "commit", "before"].includes(entry)).slice(0, 3),
   ).toEqual(["attempt 1", "withdraw", retryRecords[0] ?? "after"]);
+});
+
+test.concurrent("a retry continues from a checkpoint, without rolled-back records", async (context) => {
+  const { scripts, startWorkflow } = await createFixture(context);
+  scripts.model = async (attempt) => {
+    for (let index = restoreCheckpoint() ?? 0; index < 4; index++) {
+      await savepoint(() => write("rolled back").then(() => Promise.reject(new Error()))).catch(() => {});
+      await write(`${index} in ${attempt}`);
+      if (index === 2 && attempt === 1) {
+        throw new Error("injected failure");
+      }
+      saveCheckpoint(index + 1);
+    }
+  };
+  const { reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript("0 in 1", "1 in 1", "2 in 2", "3 in 2", "end:completed");
 });
 
 test.concurrent("writes that are not awaited keep their order and their values", async (context) => {

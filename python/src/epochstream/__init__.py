@@ -5,7 +5,7 @@ from ._client import Client
 from ._errors import EpochStreamError
 from ._node_pool import ClientOptions
 from ._stream_state import StreamState
-from ._sync import SyncAttemptWriter, SyncClient
+from ._sync import SyncAttemptWriter, SyncClient, SyncSavepoint
 from ._token import Grant, create_token
 from ._types import (
     AttemptDescription,
@@ -16,7 +16,7 @@ from ._types import (
     StreamDescription,
     WriterId,
 )
-from ._writer import AttemptWriter
+from ._writer import AttemptWriter, Savepoint
 
 __all__ = [
     "AttemptDescription",
@@ -28,11 +28,13 @@ __all__ = [
     "EpochStreamError",
     "Grant",
     "RecordPage",
+    "Savepoint",
     "SeedPolicy",
     "StreamDescription",
     "StreamState",
     "SyncAttemptWriter",
     "SyncClient",
+    "SyncSavepoint",
     "WriterId",
     "create_token",
     "events",

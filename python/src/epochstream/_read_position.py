@@ -24,7 +24,7 @@ class ReadPosition:
         self._requested_stream = stream
         self._superseded_event_id: str | None = None
         # None while the caller may hold provisional records from an earlier read.
-        self._record_counts: dict[tuple[str, Epoch], int] | None = {}
+        self._record_counts: dict[tuple[str, Epoch], dict[str, int]] | None = {}
         if last_event_id:
             self._parse_id(last_event_id)
             self._record_counts = None
@@ -54,7 +54,11 @@ class ReadPosition:
         elif self._record_counts is not None and isinstance(event, events.AttemptEvent):
             key = (event.producer, event.epoch)
             if isinstance(event, events.Provisional):
-                self._record_counts[key] = event.sequence + len(event.records)
+                counts = self._record_counts[key] = {
+                    "recordCount": event.sequence + len(event.records)
+                }
+                if event.rollback_count:
+                    counts["rollbackCount"] = event.rollback_count
             else:
                 self._record_counts.pop(key, None)
 
@@ -64,8 +68,8 @@ class ReadPosition:
         stream = self.current_stream
         text = encode_json(
             [
-                {"stream": stream, "producer": producer, "epoch": epoch, "recordCount": count}
-                for (producer, epoch), count in self._record_counts.items()
+                {"stream": stream, "producer": producer, "epoch": epoch, **counts}
+                for (producer, epoch), counts in self._record_counts.items()
             ]
         ).decode()
         return text if len(quote(text, safe="")) <= _MAX_PROVISIONAL_PARAMETER_LENGTH else None

@@ -12,7 +12,7 @@ from typing_extensions import Self, Unpack
 from ._client import Client
 from ._node_pool import ClientOptions
 from ._types import WriterId
-from ._writer import AttemptWriter
+from ._writer import AttemptWriter, Savepoint
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -101,6 +101,16 @@ def _wrap_generator(
     return iterate_items
 
 
+class SyncSavepoint(_Wrapper[Savepoint]):
+    """The blocking form of `Savepoint`."""
+
+    def create_savepoint(self) -> "SyncSavepoint":
+        return SyncSavepoint(self._delegate.create_savepoint(), self._loop_thread)
+
+    append = _wrap_method(Savepoint.append)
+    roll_back = _wrap_method(Savepoint.roll_back)
+
+
 class SyncAttemptWriter(_Wrapper[AttemptWriter]):
     """The blocking form of `AttemptWriter`. Records are sent in the background."""
 
@@ -108,8 +118,12 @@ class SyncAttemptWriter(_Wrapper[AttemptWriter]):
     def id(self) -> WriterId:
         return self._delegate.id
 
+    def create_savepoint(self) -> SyncSavepoint:
+        return SyncSavepoint(self._delegate.create_savepoint(), self._loop_thread)
+
     append = _wrap_method(AttemptWriter.append)
     append_encoded = _wrap_method(AttemptWriter.append_encoded)
+    roll_back_ranges = _wrap_method(AttemptWriter.roll_back_ranges)
     flush = _wrap_method(AttemptWriter.flush)
     prepare = _wrap_method(AttemptWriter.prepare)
     commit = _wrap_method(AttemptWriter.commit)

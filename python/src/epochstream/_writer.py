@@ -3,7 +3,7 @@ import dataclasses
 import enum
 import secrets
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from ._append_batcher import MAX_BATCH_BYTES, AppendBatcher
@@ -16,6 +16,7 @@ from ._encoding import (
 )
 from ._errors import EpochStreamError
 from ._node_pool import NodePool
+from ._savepoint_tree import SavepointNode, encode_ranges
 from ._types import CommitResult, Epoch, WriterId
 
 # Ends a cycle of streams that name each other as `next`.
@@ -55,7 +56,9 @@ class AttemptWriter:
         self._open_fields = open_fields
         self._record_type = get_record_type(open_fields["contentType"])
         self._state = _State.OPEN
-        self._unsent_records: deque[bytes] = deque()
+        # Each element is a record, or the sequences of a rollback.
+        self._unsent_records: deque[bytes | list[int]] = deque()
+        self._next_sequence = 0
         self._unacknowledged_bytes = 0
         self._acknowledged_count = 0
         self._sender: asyncio.Task[None] | None = None
@@ -67,16 +70,31 @@ class AttemptWriter:
 
     async def append_encoded(self, encoded_record: bytes) -> None:
         """Like `append`, for a record that is already JSON text in UTF-8."""
+        self._queue_write("append to", encoded_record)
+        self._unacknowledged_bytes += len(encoded_record)
+        if self._unacknowledged_bytes > 2 * MAX_BATCH_BYTES:
+            await self.flush()
+
+    def create_savepoint(self) -> "Savepoint":
+        """Returns a savepoint, whose records can be withdrawn until `prepare`."""
+        return Savepoint(self, SavepointNode())
+
+    async def roll_back_ranges(self, ranges: Iterable[range]) -> None:
+        """Queues a rollback of ascending sequences. It takes the next sequence itself."""
+        self._queue_write("rollback in", encode_ranges(ranges))
+
+    def _check_writable(self, operation: str) -> None:
         if self._error is not None:
             raise self._error
         if self._state is not _State.OPEN:
-            raise RuntimeError(f"append to {self.id.stream!r} after prepare or abort")
-        self._unsent_records.append(encoded_record)
-        self._unacknowledged_bytes += len(encoded_record)
+            raise RuntimeError(f"{operation} {self.id.stream!r} after prepare or abort")
+
+    def _queue_write(self, operation: str, write: bytes | list[int]) -> None:
+        self._check_writable(operation)
+        self._unsent_records.append(write)
+        self._next_sequence += 1
         if self._sender is None:
             self._sender = asyncio.create_task(self._send_queue())
-        if self._unacknowledged_bytes > 2 * MAX_BATCH_BYTES:
-            await self.flush()
 
     async def flush(self) -> None:
         """Waits until the cluster has acknowledged all appended records."""
@@ -121,22 +139,32 @@ class AttemptWriter:
     async def _send_queue(self) -> None:
         try:
             while self._unsent_records:
-                await self._send_records(self._take_records())
+                write = self._unsent_records.popleft()
+                if isinstance(write, bytes):
+                    await self._send_records(self._take_records(write))
+                else:
+                    await self._send_rollback(write)
         except Exception as error:  # noqa: BLE001 - The next call raises it.
             self._error = error
             self._unsent_records.clear()
         finally:
             self._sender = None
 
-    def _take_records(self) -> list[bytes]:
-        records = [self._unsent_records.popleft()]
-        size_bytes = len(records[0])
-        while self._unsent_records:
-            size_bytes += len(self._unsent_records[0]) + len(b",")
+    def _take_records(self, first_record: bytes) -> list[bytes]:
+        records = [first_record]
+        size_bytes = len(first_record)
+        while self._unsent_records and isinstance(record := self._unsent_records[0], bytes):
+            size_bytes += len(record) + len(b",")
             if size_bytes > MAX_BATCH_BYTES:
                 break
-            records.append(self._unsent_records.popleft())
+            records.append(record)
+            self._unsent_records.popleft()
         return records
+
+    async def _send_rollback(self, sequences: list[int]) -> None:
+        fields = create_fields(sequence=self._acknowledged_count, sequences=sequences)
+        await self._pool.post_json("/v1/attempts/rollback", encode_writer_id(self.id) | fields)
+        self._acknowledged_count += 1
 
     async def _send_records(self, records: list[bytes]) -> None:
         """Splits a request that exceeds the limit of a node or a proxy."""
@@ -153,6 +181,36 @@ class AttemptWriter:
         else:
             self._acknowledged_count += len(records)
             self._unacknowledged_bytes -= sum(map(len, records))
+
+
+class Savepoint:
+    """A part of an attempt's records that can be withdrawn by itself.
+
+    The records of several savepoints may interleave. One that is kept needs no cleanup.
+    """
+
+    def __init__(self, writer: AttemptWriter, node: SavepointNode) -> None:
+        self._writer = writer
+        self._node = node
+
+    async def append(self, record: object) -> None:
+        """Like `AttemptWriter.append`. After a rollback it raises an error."""
+        writer = self._writer
+        encoded_record = encode_record(record, writer._record_type)
+        writer._check_writable("append to")
+        self._node.check_writable()
+        self._node.add_sequence(writer._next_sequence)
+        await writer.append_encoded(encoded_record)
+
+    def create_savepoint(self) -> "Savepoint":
+        """Returns a nested savepoint, whose records a rollback of this one also withdraws."""
+        return Savepoint(self._writer, SavepointNode(self._node))
+
+    async def roll_back(self) -> None:
+        """Withdraws the records. It is queued like an append, and a repeated call does nothing."""
+        if ranges := self._node.list_ranges():
+            await self._writer.roll_back_ranges(ranges)
+        self._node.mark_rolled_back()
 
 
 async def open_attempt(

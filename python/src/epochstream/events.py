@@ -36,6 +36,7 @@ class Provisional(AttemptEvent):
 
     sequence: int
     records: list[Any]
+    rollback_count: int = 0
 
 
 @dataclass(frozen=True)
@@ -48,7 +49,7 @@ class Commit(AttemptEvent):
 
 @dataclass(frozen=True)
 class Withdraw(AttemptEvent):
-    """The attempt's provisional records are void."""
+    """The attempt's provisional records are void. After a rollback, the remaining ones follow."""
 
 
 @dataclass(frozen=True)

@@ -1,21 +1,24 @@
 // The functions that activities call, and the rules that hold for every destination of their records.
+import { AsyncLocalStorage } from "node:async_hooks";
 import { asyncLocalStorage, CompleteAsyncError, type Context } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityExecuteInput, ActivityInterceptorsFactory } from "@temporalio/worker";
-import { serializeRecord } from "../attempt-writer.js";
+import { serializeRecord } from "../json.js";
+import { iterateSequences, Savepoint, type SavepointTarget, type SequenceBounds } from "../savepoint.js";
 
 /** The destination of one activity attempt's records. */
 export interface Attempt {
   appendJson(json: string): Promise<void>;
+  /** Each record and each rollback takes the next sequence, from 0. */
+  rollBackSequences(sequences: SequenceBounds): Promise<void>;
   /** Called when the activity has returned `result`. Its own result replaces the activity's. */
   completeAttempt(result: unknown): Promise<unknown>;
   /** Called when the activity has thrown `error`. Returns the error for Temporal. */
   failAttempt(error: unknown): Promise<unknown>;
 }
 
-type Writer = (record: unknown) => Promise<void>;
-
-const writers = new WeakMap<Context, Writer>();
+const outputs = new WeakMap<Context, ActivityOutput>();
+const blockStorage = new AsyncLocalStorage<{ output: ActivityOutput; savepoint: Savepoint }>();
 
 /**
  * Writes a copy of `record`, as one JSON value, from an activity. It is committed if and only if Temporal
@@ -23,56 +26,145 @@ const writers = new WeakMap<Context, Writer>();
  * order without that, and a refused write fails the attempt even if its rejection is ignored.
  */
 export function write(record: unknown): Promise<void> {
-  return getWriter()(record);
+  const output = getOutput("write");
+  return output.writeRecord(record, output.findSavepoint());
 }
 
-/** Returns `write` bound to the calling activity, for callbacks that run outside its asynchronous context. */
-export function getWriter(): Writer {
+/** Returns `write` bound to the calling activity and savepoint, for callbacks that run outside their asynchronous context. */
+export function getWriter(): (record: unknown) => Promise<void> {
+  const output = getOutput("write");
+  const boundSavepoint = output.findSavepoint();
+  return (record) => {
+    const inner = output.findSavepoint();
+    return output.writeRecord(record, inner?.isWithin(boundSavepoint) ? inner : boundSavepoint);
+  };
+}
+
+/**
+ * Runs `block`, and withdraws only its records if it throws. Those include the records of nested savepoints,
+ * but not of code that runs beside it. A block that is still running when the activity returns is rolled back.
+ */
+export async function savepoint<Result>(block: () => Result | PromiseLike<Result>): Promise<Result> {
+  if (typeof block !== "function") {
+    throw new TypeError(`block must be a function, but has type ${typeof block}`);
+  }
+  const output = getOutput("savepoint");
+  const savepoint = output.openSavepoint(output.findSavepoint());
+  let hasFailed = true;
+  try {
+    const result = await blockStorage.run({ output, savepoint }, block);
+    hasFailed = false;
+    return result;
+  } finally {
+    output.closeSavepoint(savepoint, hasFailed);
+  }
+}
+
+export function getOutput(functionName: string): ActivityOutput {
   const context = asyncLocalStorage.getStore();
-  const writer = context && writers.get(context);
-  if (writer === undefined) {
+  const output = context && outputs.get(context);
+  if (output === undefined) {
     throw new Error(
-      "write must be called in an activity of a worker that has EpochStreamPlugin in its plugins; in a test, use the interceptor of an InMemoryOutput",
+      `${functionName} must be called in an activity of a worker that has EpochStreamPlugin in its plugins; in a test, use the interceptor of an InMemoryOutput`,
     );
   }
-  return writer;
+  return output;
 }
 
-/** `startAttempt` is called at an attempt's first write, so an activity without output does not depend on it. */
+/** The writes of one activity attempt. The first starts it, so an activity without output needs no cluster. */
+export class ActivityOutput implements SavepointTarget {
+  nextSequence = 0;
+  hasCheckpoints = false;
+  /** By sequence, the records that are not rolled back. Undefined until something needs them. */
+  retainedRecords: Map<number, string> | undefined;
+  readonly openSavepoints = new Set<Savepoint>();
+  readonly #context: Context;
+  readonly #startAttempt: () => Attempt;
+  #attempt: Attempt | undefined;
+  #hasReturned = false;
+
+  constructor(context: Context, startAttempt: () => Attempt) {
+    this.#context = context;
+    this.#startAttempt = startAttempt;
+  }
+
+  /** Returns the innermost savepoint of the caller. */
+  findSavepoint(): Savepoint | undefined {
+    const block = blockStorage.getStore();
+    return block?.output === this ? block.savepoint : undefined;
+  }
+
+  openSavepoint(parent: Savepoint | undefined): Savepoint {
+    const savepoint = parent?.createSavepoint() ?? new Savepoint(this);
+    this.openSavepoints.add(savepoint);
+    return savepoint;
+  }
+
+  closeSavepoint(savepoint: Savepoint, rollsBack: boolean): void {
+    if (this.openSavepoints.delete(savepoint) && rollsBack && !this.#hasReturned) {
+      // A refused rollback fails the attempt.
+      savepoint.rollBack().catch(() => {});
+    }
+  }
+
+  writeRecord(record: unknown, savepoint: Savepoint | undefined): Promise<void> {
+    checkActivityCanWrite(this.#context);
+    // The caller may change the record while the attempt opens.
+    const written = (savepoint ?? this).appendJson(serializeRecord(record));
+    // A callback may ignore the result, and an unhandled rejection would end the worker's process.
+    written.catch(() => {});
+    return written;
+  }
+
+  appendJson(json: string): Promise<void> {
+    if (this.#hasReturned) {
+      return Promise.reject(
+        new Error(`write after the activity ${this.#context.info.activityType} returned`),
+      );
+    }
+    this.retainedRecords?.set(this.nextSequence, json);
+    this.nextSequence++;
+    return (this.#attempt ??= this.#startAttempt()).appendJson(json);
+  }
+
+  rollBackSequences(sequences: SequenceBounds): Promise<void> {
+    for (const sequence of this.retainedRecords ? iterateSequences(sequences) : []) {
+      this.retainedRecords?.delete(sequence);
+    }
+    this.nextSequence++;
+    return this.#attempt!.rollBackSequences(sequences);
+  }
+
+  async runActivity(execute: () => Promise<unknown>): Promise<unknown> {
+    let result: unknown;
+    try {
+      result = await execute();
+    } catch (error) {
+      this.#hasReturned = true;
+      throw this.#attempt === undefined
+        ? error
+        : await this.#attempt.failAttempt(
+            error instanceof CompleteAsyncError
+              ? createUsageFailure("an activity that writes to a stream cannot complete asynchronously")
+              : error,
+          );
+    }
+    // The loser of a race may leave its block only after the prepare.
+    this.openSavepoints.forEach((savepoint) => this.closeSavepoint(savepoint, true));
+    this.#hasReturned = true;
+    return this.#attempt === undefined ? result : this.#attempt.completeAttempt(result);
+  }
+}
+
 export function createOutputInterceptor(
   startAttempt: (context: Context, headers: ActivityExecuteInput["headers"]) => Attempt,
 ): ActivityInterceptorsFactory {
   return (context) => ({
     inbound: {
-      async execute(input, next) {
-        let attempt: Attempt | undefined;
-        let hasReturned = false;
-        writers.set(context, (record) => {
-          checkActivityCanWrite(context);
-          // The caller may change the record while the attempt opens.
-          const json = serializeRecord(record);
-          const written = hasReturned
-            ? Promise.reject(new Error(`write after the activity ${context.info.activityType} returned`))
-            : (attempt ??= startAttempt(context, input.headers)).appendJson(json);
-          // A callback may ignore the result, and an unhandled rejection would end the worker's process.
-          written.catch(() => {});
-          return written;
-        });
-        let result: unknown;
-        try {
-          result = await next(input);
-        } catch (error) {
-          hasReturned = true;
-          throw attempt === undefined
-            ? error
-            : await attempt.failAttempt(
-                error instanceof CompleteAsyncError
-                  ? createUsageFailure("an activity that writes to a stream cannot complete asynchronously")
-                  : error,
-              );
-        }
-        hasReturned = true;
-        return attempt === undefined ? result : attempt.completeAttempt(result);
+      execute(input, next) {
+        const output = new ActivityOutput(context, () => startAttempt(context, input.headers));
+        outputs.set(context, output);
+        return output.runActivity(() => next(input));
       },
     },
   });

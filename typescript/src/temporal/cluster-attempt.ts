@@ -2,6 +2,7 @@ import { CompleteAsyncError, type Info } from "@temporalio/activity";
 import { ApplicationFailure, type Headers } from "@temporalio/common";
 import type { AttemptOptions, AttemptWriter } from "../attempt-writer.js";
 import { hasCode } from "../error.js";
+import type { SequenceBounds } from "../savepoint.js";
 import { MAX_TIMER_DELAY_MS } from "../timeout.js";
 import type { Attempt } from "./activity-output.js";
 import { decodePosition, POSITION_HEADER, TASKS_PER_ACTIVITY } from "./position.js";
@@ -46,6 +47,10 @@ export class ClusterAttempt implements Attempt {
     } catch (error) {
       throw (this.#refusal = error);
     }
+  }
+
+  async rollBackSequences(sequences: SequenceBounds): Promise<void> {
+    await (await this.#writer).rollBackSequences(sequences);
   }
 
   async completeAttempt(result: unknown): Promise<never> {

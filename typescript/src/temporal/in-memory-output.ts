@@ -1,26 +1,35 @@
 import type { ActivityInterceptorsFactory } from "@temporalio/worker";
 import { parseJson } from "../json.js";
+import { iterateSequences } from "../savepoint.js";
 import { createOutputInterceptor } from "./activity-output.js";
 
 /** Collects what activities write, for tests without a cluster. It refuses the same uses as the plugin. */
 export class InMemoryOutput<T = unknown> {
-  readonly #runningAttempts = new Set<T[]>();
+  readonly #runningAttempts = new Set<Map<number, T>>();
   readonly #completedAttempts: T[][] = [];
-  readonly #failedAttempts: T[][] = [];
+  readonly #withdrawnRecords: T[][] = [];
 
   /** Pass it in the `interceptors` of a `MockActivityEnvironment`, or in a worker's `interceptors.activity`. */
   readonly interceptor: ActivityInterceptorsFactory = createOutputInterceptor(() => {
-    const records: T[] = [];
+    const records = new Map<number, T>();
+    let nextSequence = 0;
     this.#runningAttempts.add(records);
     const endAttempt = (destination: T[][], value: unknown) => {
       this.#runningAttempts.delete(records);
-      destination.push(records);
+      destination.push([...records.values()]);
       return Promise.resolve(value);
     };
     return {
-      appendJson: (json) => Promise.resolve(void records.push(parseJson(json) as T)),
+      appendJson: (json) => Promise.resolve(void records.set(nextSequence++, parseJson(json) as T)),
+      rollBackSequences: (bounds) => {
+        const sequences = [...iterateSequences(bounds)];
+        this.#withdrawnRecords.push(sequences.map((sequence) => records.get(sequence)!));
+        sequences.forEach((sequence) => records.delete(sequence));
+        nextSequence++;
+        return Promise.resolve();
+      },
       completeAttempt: (result) => endAttempt(this.#completedAttempts, result),
-      failAttempt: (error) => endAttempt(this.#failedAttempts, error),
+      failAttempt: (error) => endAttempt(this.#withdrawnRecords, error),
     };
   });
 
@@ -29,13 +38,13 @@ export class InMemoryOutput<T = unknown> {
     return this.#completedAttempts.flat();
   }
 
-  /** Returns the records of the attempts that threw. */
+  /** Returns the records of the savepoints and the attempts that threw. */
   getWithdrawnRecords(): T[] {
-    return this.#failedAttempts.flat();
+    return this.#withdrawnRecords.flat();
   }
 
   /** Returns the records of the attempts that are still running. */
   getProvisionalRecords(): T[] {
-    return [...this.#runningAttempts].flat();
+    return [...this.#runningAttempts].flatMap((records) => [...records.values()]);
   }
 }

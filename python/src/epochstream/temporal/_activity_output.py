@@ -1,6 +1,7 @@
 """The functions that activities call, and the rules for every destination of their records."""
 
 import asyncio
+import itertools
 import threading
 from collections.abc import Awaitable, Callable, Generator, Mapping
 from concurrent.futures import Future
@@ -14,6 +15,7 @@ from temporalio.exceptions import ApplicationError
 from temporalio.worker import ActivityInboundInterceptor, ExecuteActivityInput, Interceptor
 
 from .._encoding import encode_record
+from .._savepoint_tree import SavepointNode
 
 
 class Attempt(Protocol):
@@ -21,6 +23,9 @@ class Attempt(Protocol):
 
     def append_record(self, encoded_record: bytes) -> "Future[None] | None":
         """Any thread may call it. If the queue is full, the future completes once it is not."""
+
+    def roll_back(self, ranges: list[range]) -> None:
+        """Withdraws these sequences. Each record and each rollback takes the next one, from 0."""
 
     async def complete(self, result: object) -> object:
         """Called when the activity has returned. Its own outcome replaces the activity's."""
@@ -32,6 +37,9 @@ class Attempt(Protocol):
 AttemptType = TypeVar("AttemptType", bound=Attempt)
 
 _current_output: ContextVar["ActivityOutput[Any]"] = ContextVar("epochstream_output")
+current_savepoint: ContextVar[SavepointNode | None] = ContextVar(
+    "epochstream_savepoint", default=None
+)
 
 
 def write(record: object) -> Awaitable[None]:
@@ -41,21 +49,34 @@ def write(record: object) -> Awaitable[None]:
     In an async activity, await the result for backpressure. In a threaded one, ignore it: the
     call itself blocks while the queue is full.
     """
-    return get_writer()(record)
+    output = get_output("write")
+    return output.write_record(record, output.find_savepoint())
 
 
 def get_writer() -> Callable[[object], Awaitable[None]]:
-    """Returns `write` bound to the calling activity, for threads that lack its context."""
+    """Returns `write` bound to the calling activity and savepoint, for threads that lack them."""
+    output = get_output("write")
+    bound_savepoint = output.find_savepoint()
+
+    def write_record(record: object) -> Awaitable[None]:
+        inner = output.find_savepoint() if _current_output.get(None) is output else None
+        is_nested = inner is not None and inner.is_within(bound_savepoint)
+        return output.write_record(record, inner if is_nested else bound_savepoint)
+
+    return write_record
+
+
+def get_output(function_name: str) -> "ActivityOutput[Any]":
     output = _current_output.get(None)
     if output is not None:
-        return output.write_record
+        return output
     if activity.in_activity():
         raise RuntimeError(
-            "write needs an async or threaded activity of a worker with EpochStreamPlugin; "
+            f"{function_name} needs an async or threaded activity of a worker with EpochStreamPlugin; "
             "in a test, run InMemoryOutput().wrap_activity(function)"
         )
     raise RuntimeError(
-        "write was called outside an activity; workflow code cannot write, "
+        f"{function_name} was called outside an activity; workflow code cannot write, "
         "and a thread that an activity starts needs the result of get_writer()"
     )
 
@@ -84,18 +105,74 @@ class ActivityOutput(Generic[AttemptType]):
         self.attempt: AttemptType | None = None
         self._start_attempt = start_attempt
         self._info = activity.info()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._has_returned = False
+        self._open_savepoints: dict[SavepointNode, None] = {}
+        # By sequence, and only once something needs them.
+        self._retained_records: dict[int, bytes] | None = None
+        self.next_sequence = 0
+        self.has_checkpoints = False
 
     def __enter__(self) -> None:
         self._context_token = _current_output.set(self)
 
-    def __exit__(self, *exception_info: object) -> None:
+    def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
         _current_output.reset(self._context_token)
         with self._lock:
+            # A canceled task may leave its block only after the prepare.
+            for node in list(self._open_savepoints):
+                self.close_savepoint(node, roll_back=error_type is None)
             self._has_returned = True
 
-    def write_record(self, record: object) -> Awaitable[None]:
+    def find_savepoint(self) -> SavepointNode | None:
+        """Returns the innermost savepoint of the calling task or thread."""
+        return current_savepoint.get()
+
+    def open_savepoint(self, parent: SavepointNode | None) -> SavepointNode:
+        with _defer_thread_cancellation(), self._lock:
+            node = SavepointNode(parent)
+            self._open_savepoints[node] = None
+            return node
+
+    def close_savepoint(self, node: SavepointNode, *, roll_back: bool) -> None:
+        with _defer_thread_cancellation(), self._lock:
+            self._open_savepoints.pop(node, None)
+            if not roll_back or self._has_returned:
+                return
+            if self.attempt is not None and (ranges := node.list_ranges()):
+                self.attempt.roll_back(ranges)
+                self.next_sequence += 1
+                if self._retained_records:
+                    for sequence in itertools.chain(*ranges):
+                        self._retained_records.pop(sequence, None)
+            node.mark_rolled_back()
+
+    def is_in_open_savepoint(self, node: SavepointNode | None) -> bool:
+        with self._lock:
+            return node is not None and any(map(node.is_within, self._open_savepoints))
+
+    def retain_records(self) -> None:
+        """Keeps the later records in memory, until they are rolled back."""
+        with self._lock:
+            self._retained_records = self._retained_records or {}
+
+    def list_settled_records(self) -> list[bytes]:
+        """Returns the retained records that are in no open savepoint."""
+        with self._lock:
+            ranges = [item for node in self._open_savepoints for item in node.list_ranges()]
+            unsettled = set(itertools.chain(*ranges))
+            records = self._retained_records or {}
+            return [record for sequence, record in records.items() if sequence not in unsettled]
+
+    def write_record(self, record: object, savepoint: SavepointNode | None) -> Awaitable[None]:
+        capacity = self.append_record(encode_record(record), savepoint)
+        if capacity is not None and not _is_in_event_loop():
+            capacity.result()
+        return _WriteResult(capacity)
+
+    def append_record(
+        self, encoded_record: bytes, savepoint: SavepointNode | None
+    ) -> "Future[None] | None":
         name = self._info.activity_type
         if self._info.is_local:
             raise _create_usage_error(
@@ -105,16 +182,20 @@ class ActivityOutput(Generic[AttemptType]):
             raise _create_usage_error(
                 f"the standalone activity {name} has no stream; call it from a workflow"
             )
-        encoded_record = encode_record(record)
         with _defer_thread_cancellation(), self._lock:
             if self._has_returned:
                 raise RuntimeError(f"write after the activity {name} returned")
+            if savepoint is not None:
+                savepoint.check_writable()
             if self.attempt is None:
                 self.attempt = self._start_attempt(self._info)
             capacity = self.attempt.append_record(encoded_record)
-        if capacity is not None and not _is_in_event_loop():
-            capacity.result()
-        return _WriteResult(capacity)
+            if savepoint is not None:
+                savepoint.add_sequence(self.next_sequence)
+            if self._retained_records is not None:
+                self._retained_records[self.next_sequence] = encoded_record
+            self.next_sequence += 1
+            return capacity
 
     async def run_activity(self, execute_activity: Callable[[], Awaitable[object]]) -> object:
         try:

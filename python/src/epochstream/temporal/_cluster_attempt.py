@@ -53,6 +53,10 @@ class ClusterAttempt:
             raise self._refusal
         return self._queue.add_record(encoded_record)
 
+    def roll_back(self, ranges: list[range]) -> None:
+        # After a refusal the queue ignores it, and the attempt cannot complete.
+        self._queue.add_record(ranges)
+
     async def complete(self, result: object) -> NoReturn:
         # Like the SDK, it reports a returned result despite a cancellation of the activity.
         task = asyncio.create_task(self._report_result(result))
@@ -76,7 +80,10 @@ class ClusterAttempt:
             self._start_timeout_timer(writer)
             while records := await self._queue.take_records():
                 for record in records:
-                    await writer.append_encoded(record)
+                    if isinstance(record, bytes):
+                        await writer.append_encoded(record)
+                    else:
+                        await writer.roll_back_ranges(record)
         except Exception as error:  # noqa: BLE001 - The next write or the completion raises it.
             self._refusal = error
         finally:

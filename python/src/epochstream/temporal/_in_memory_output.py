@@ -1,6 +1,7 @@
 import enum
 import functools
 import inspect
+import itertools
 import json
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
@@ -21,13 +22,19 @@ class _Outcome(enum.Enum):
 
 class _InMemoryAttempt:
     def __init__(self, attempts: list["_InMemoryAttempt"]) -> None:
-        self.encoded_records: list[bytes] = []
+        self.records_by_sequence: dict[int, bytes] = {}
+        self.rolled_back_records: list[bytes] = []
+        self._sequences = itertools.count()
         self.outcome = _Outcome.RUNNING
         self._attempts = attempts
         attempts.append(self)
 
     def append_record(self, encoded_record: bytes) -> None:
-        self.encoded_records.append(encoded_record)
+        self.records_by_sequence[next(self._sequences)] = encoded_record
+
+    def roll_back(self, ranges: list[range]) -> None:
+        next(self._sequences)
+        self.rolled_back_records += map(self.records_by_sequence.pop, itertools.chain(*ranges))
 
     async def complete(self, result: object) -> object:
         self.set_outcome(_Outcome.COMPLETED)
@@ -92,8 +99,9 @@ class InMemoryOutput(SimplePlugin):
         return self._decode_records(_Outcome.COMPLETED)
 
     def get_withdrawn_records(self) -> list[Any]:
-        """Returns the records of the attempts that raised."""
-        return self._decode_records(_Outcome.FAILED)
+        """Returns the records of savepoints that were rolled back, then of attempts that raised."""
+        records = [record for attempt in self._attempts for record in attempt.rolled_back_records]
+        return list(map(json.loads, records)) + self._decode_records(_Outcome.FAILED)
 
     def get_provisional_records(self) -> list[Any]:
         """Returns the records of the attempts that are still running."""
@@ -101,4 +109,8 @@ class InMemoryOutput(SimplePlugin):
 
     def _decode_records(self, outcome: _Outcome) -> list[Any]:
         attempts = [attempt for attempt in self._attempts if attempt.outcome is outcome]
-        return [json.loads(record) for attempt in attempts for record in attempt.encoded_records]
+        return [
+            json.loads(record)
+            for attempt in attempts
+            for record in attempt.records_by_sequence.values()
+        ]

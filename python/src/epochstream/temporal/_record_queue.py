@@ -4,6 +4,9 @@ from concurrent.futures import Future
 
 _MAX_QUEUED_BYTES = 1 << 20
 
+# A record, or the sequences of a rollback.
+Write = bytes | list[range]
+
 
 class RecordQueue:
     """Passes records from any thread to one task, without waiting for that task's event loop."""
@@ -12,12 +15,12 @@ class RecordQueue:
         self._loop = loop
         self._lock = threading.Lock()
         self._has_changed = asyncio.Event()
-        self._records: list[bytes] = []
+        self._records: list[Write] = []
         self._size_bytes = 0
         self._capacity: Future[None] | None = None
         self._is_closed = False
 
-    def add_record(self, record: bytes) -> "Future[None] | None":
+    def add_record(self, record: Write) -> "Future[None] | None":
         """If the queue is full, returns a future that completes once it is not."""
         with self._lock:
             if self._is_closed:
@@ -30,7 +33,7 @@ class RecordQueue:
                 self._capacity = Future()
             return self._capacity
 
-    async def take_records(self) -> list[bytes]:
+    async def take_records(self) -> list[Write]:
         """Returns no records once the queue is closed and empty."""
         while not (records := self._remove_records()) and not self._is_closed:
             await self._has_changed.wait()
@@ -45,7 +48,7 @@ class RecordQueue:
             self._remove_records()
         self._has_changed.set()
 
-    def _remove_records(self) -> list[bytes]:
+    def _remove_records(self) -> list[Write]:
         with self._lock:
             records, capacity = self._records, self._capacity
             self._records, self._capacity, self._size_bytes = [], None, 0

@@ -1,0 +1,52 @@
+from collections.abc import Iterable
+
+
+class SavepointNode:
+    """Knows which sequences a savepoint and those in it have written. Not thread-safe."""
+
+    def __init__(self, parent: "SavepointNode | None" = None) -> None:
+        self.parent = parent
+        self.is_rolled_back = False
+        self._ranges: list[range] = []
+        self._children: list[SavepointNode] = []
+        if parent is not None:
+            parent.check_writable()
+            parent._children.append(self)
+
+    def check_writable(self) -> None:
+        if self.is_rolled_back:
+            raise RuntimeError("cannot write to a savepoint after its rollback")
+
+    def add_sequence(self, sequence: int) -> None:
+        is_adjacent = self._ranges and self._ranges[-1].stop == sequence
+        start = self._ranges.pop().start if is_adjacent else sequence
+        self._ranges.append(range(start, sequence + 1))
+
+    def is_within(self, ancestor: "SavepointNode | None") -> bool:
+        """Every savepoint is within itself and within None."""
+        node: SavepointNode | None = self
+        while node is not ancestor and node is not None:
+            node = node.parent
+        return node is ancestor
+
+    def list_ranges(self) -> list[range]:
+        """Returns the ascending sequences that a rollback would withdraw."""
+        ranges = self._ranges + [item for child in self._children for item in child.list_ranges()]
+        return sorted(ranges, key=lambda item: item.start)
+
+    def mark_rolled_back(self) -> None:
+        self.is_rolled_back = True
+        for child in self._children:
+            child.mark_rolled_back()
+        self._ranges, self._children = [], []
+
+
+def encode_ranges(ranges: Iterable[range]) -> list[int]:
+    """Returns the field `sequences` of a rollback, in which adjacent ranges are joined."""
+    bounds: list[int] = []
+    for item in ranges:
+        if bounds and bounds[-1] == item.start:
+            bounds[-1] = item.stop
+        else:
+            bounds += (item.start, item.stop)
+    return bounds

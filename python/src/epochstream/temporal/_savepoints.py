@@ -1,0 +1,102 @@
+"""Retries and resumes within an activity."""
+
+import base64
+import json
+from typing import Any
+
+from temporalio import activity
+from typing_extensions import Self
+
+from .._encoding import encode_record
+from .._savepoint_tree import SavepointNode
+from ._activity_output import current_savepoint, get_output
+
+_VERSION_FIELD = "epochstreamCheckpoint"
+# In base64, this stays below Temporal's default payload limit of 2 MiB.
+_MAX_CHECKPOINT_BYTES = 1 << 20
+
+
+class SavepointBlock:
+    """The result of `savepoint()`."""
+
+    def __init__(self) -> None:
+        self._output = get_output("savepoint")
+        self._node: SavepointNode | None = None
+
+    def __enter__(self) -> Self:
+        if self._node is not None:
+            raise RuntimeError("a savepoint can be entered only once; call savepoint() again")
+        self._previous = current_savepoint.get()
+        self._node = self._output.open_savepoint(self._output.find_savepoint())
+        current_savepoint.set(self._node)
+        return self
+
+    def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
+        assert self._node is not None
+        current_savepoint.set(self._previous)
+        self._output.close_savepoint(self._node, roll_back=error_type is not None)
+
+    async def __aenter__(self) -> Self:
+        return self.__enter__()
+
+    async def __aexit__(
+        self, error_type: type[BaseException] | None, *exception_info: object
+    ) -> None:
+        self.__exit__(error_type)
+
+
+def savepoint() -> SavepointBlock:
+    """Returns a context manager for `with` or `async with`, whose exception withdraws its records.
+
+    Those include the records of nested savepoints, and of the tasks that the block starts. Records
+    that other tasks write meanwhile stay. A block that is still running when the activity returns
+    is rolled back.
+    """
+    return SavepointBlock()
+
+
+def restore_checkpoint() -> Any:
+    """Writes the records of an earlier attempt's last checkpoint again, and returns its progress.
+
+    It returns None if there is no checkpoint. Call it before the first write.
+    """
+    output = get_output("restore_checkpoint")
+    if output.has_checkpoints or output.next_sequence > 0 or output.find_savepoint() is not None:
+        raise RuntimeError(
+            "restore_checkpoint must be called once, before any write and outside any savepoint"
+        )
+    output.has_checkpoints = True
+    output.retain_records()
+    details = next(iter(activity.info().heartbeat_details), None)
+    if not isinstance(details, dict) or details.get(_VERSION_FIELD) != 1:
+        return None
+    for record in base64.b64decode(details["records"]).splitlines():
+        output.append_record(record, None)
+    return details["progress"]
+
+
+def save_checkpoint(progress: object) -> None:
+    """Sends a heartbeat with `progress`, which is a JSON value, and the attempt's records so far.
+
+    It omits the records of savepoints that are still running in other tasks.
+    """
+    output = get_output("save_checkpoint")
+    if not output.has_checkpoints:
+        raise RuntimeError(
+            "save_checkpoint needs an earlier restore_checkpoint, or a retry would lose the records"
+        )
+    if output.is_in_open_savepoint(output.find_savepoint()):
+        raise RuntimeError(
+            "save_checkpoint cannot run in a savepoint, which may yet be rolled back"
+        )
+    # The SDK encodes the details later, when the caller may have changed `progress`.
+    progress = json.loads(encode_record(progress))
+    lines = b"\n".join(output.list_settled_records())
+    if len(lines) > _MAX_CHECKPOINT_BYTES:
+        raise ValueError(
+            f"the attempt's records have {len(lines)} bytes, but a checkpoint holds at most "
+            f"{_MAX_CHECKPOINT_BYTES}; split the work into several activities"
+        )
+    activity.heartbeat(
+        {_VERSION_FIELD: 1, "progress": progress, "records": base64.b64encode(lines).decode()}
+    )
