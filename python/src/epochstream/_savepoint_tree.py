@@ -4,17 +4,19 @@ from collections.abc import Iterable
 class SavepointNode:
     """Knows which sequences a savepoint and those in it have written. Not thread-safe."""
 
-    def __init__(self, parent: "SavepointNode | None" = None) -> None:
+    def __init__(self, parent: "SavepointNode | None" = None, *, is_lenient: bool = False) -> None:
         self.parent = parent
-        self.is_rolled_back = False
+        self.is_rolled_back: bool = parent is not None and parent.is_rolled_back
+        self.is_lenient: bool = is_lenient or (parent is not None and parent.is_lenient)
+        """Whether a write after the rollback is discarded, instead of being an error."""
         self._ranges: list[range] = []
         self._children: list[SavepointNode] = []
         if parent is not None:
-            parent.check_writable()
+            self.check_writable()
             parent._children.append(self)
 
     def check_writable(self) -> None:
-        if self.is_rolled_back:
+        if self.is_rolled_back and not self.is_lenient:
             raise RuntimeError("cannot write to a savepoint after its rollback")
 
     def add_sequence(self, sequence: int) -> None:

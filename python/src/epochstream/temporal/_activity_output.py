@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import threading
-from collections.abc import Awaitable, Callable, Generator, Mapping
+from collections.abc import Awaitable, Callable, Generator, Iterable, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, nullcontext
 from contextvars import ContextVar
@@ -66,9 +66,12 @@ def get_writer() -> Callable[[object], Awaitable[None]]:
     return write_record
 
 
+def find_output() -> "ActivityOutput[Any] | None":
+    return _current_output.get(None)
+
+
 def get_output(function_name: str) -> "ActivityOutput[Any]":
-    output = _current_output.get(None)
-    if output is not None:
+    if (output := find_output()) is not None:
         return output
     if activity.in_activity():
         raise RuntimeError(
@@ -134,6 +137,11 @@ class ActivityOutput(Generic[AttemptType]):
             self._open_savepoints[node] = None
             return node
 
+    def create_lenient_savepoint(self, parent: SavepointNode | None) -> SavepointNode:
+        """For a framework, whose callers cannot know when it rolls back. It needs no closing."""
+        with _defer_thread_cancellation(), self._lock:
+            return SavepointNode(parent, is_lenient=True)
+
     def close_savepoint(self, node: SavepointNode, *, roll_back: bool) -> None:
         with _defer_thread_cancellation(), self._lock:
             self._open_savepoints.pop(node, None)
@@ -158,11 +166,17 @@ class ActivityOutput(Generic[AttemptType]):
 
     def list_settled_records(self) -> list[bytes]:
         """Returns the retained records that are in no open savepoint."""
+        return self.list_records(None, self._open_savepoints)
+
+    def list_records(
+        self, savepoint: SavepointNode | None, excluded: Iterable[SavepointNode]
+    ) -> list[bytes]:
+        """Returns the retained records of `savepoint`, or for None of the whole attempt."""
         with self._lock:
-            ranges = [item for node in self._open_savepoints for item in node.list_ranges()]
-            unsettled = set(itertools.chain(*ranges))
             records = self._retained_records or {}
-            return [record for sequence, record in records.items() if sequence not in unsettled]
+            sequences = records if savepoint is None else itertools.chain(*savepoint.list_ranges())
+            omitted = {index for node in excluded for item in node.list_ranges() for index in item}
+            return [records[sequence] for sequence in sequences if sequence not in omitted]
 
     def write_record(self, record: object, savepoint: SavepointNode | None) -> Awaitable[None]:
         capacity = self.append_record(encode_record(record), savepoint)
@@ -185,8 +199,9 @@ class ActivityOutput(Generic[AttemptType]):
         with _defer_thread_cancellation(), self._lock:
             if self._has_returned:
                 raise RuntimeError(f"write after the activity {name} returned")
-            if savepoint is not None:
+            if savepoint is not None and savepoint.is_rolled_back:
                 savepoint.check_writable()
+                return None
             if self.attempt is None:
                 self.attempt = self._start_attempt(self._info)
             capacity = self.attempt.append_record(encoded_record)

@@ -9,6 +9,7 @@ from typing import Any, TypeVar, cast
 from temporalio.plugin import SimplePlugin
 
 from ._activity_output import ActivityOutput, OutputInterceptor, convert_activity_error
+from ._langgraph import install_langgraph_hooks
 from ._sandbox import add_passthrough_module
 
 Activity = TypeVar("Activity", bound=Callable[..., Any])
@@ -58,6 +59,7 @@ class InMemoryOutput(SimplePlugin):
     """
 
     def __init__(self) -> None:
+        install_langgraph_hooks()
         self._attempts: list[_InMemoryAttempt] = []
         interceptor = OutputInterceptor(lambda _info, _headers: _InMemoryAttempt(self._attempts))
         super().__init__(

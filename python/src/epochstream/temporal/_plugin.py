@@ -14,6 +14,7 @@ from .._node_pool import ClientOptions
 from ._activity_output import OutputInterceptor
 from ._cluster_attempt import ClusterAttempt
 from ._headers import SCOPE_HEADER
+from ._langgraph import install_langgraph_hooks
 from ._sandbox import add_passthrough_module
 from ._scope import Run, RunStart, compute_run_scope
 from ._stream_address import NamingOptions, compute_address
@@ -47,6 +48,7 @@ class EpochStreamPlugin(SimplePlugin):
         **options: Unpack[ClientOptions],
     ) -> None:
         super().__init__("io.epochstream", workflow_runner=add_passthrough_module)
+        install_langgraph_hooks()
         self._create_client = functools.partial(Client, urls, **options)
         # Checks the options. A client holds no resource before its first request.
         self._create_client()

@@ -16,7 +16,7 @@ class SequenceRangesTest {
     Random random = new Random(1);
     for (int round = 0; round < 500; round++) {
       BitSet left = BitSet.valueOf(new long[] {random.nextLong(), random.nextInt(4)});
-      BitSet right = BitSet.valueOf(new long[] {random.nextLong() & random.nextLong()});
+      BitSet right = BitSet.valueOf(new long[] {random.nextLong() & 0xF0F0F0F0F0F0L});
       SequenceRanges union = toRanges(left).computeUnion(toRanges(right));
       left.or(right);
       ByteBuf buffer = Unpooled.buffer();

@@ -1,0 +1,23 @@
+"""Keeps the output of a LangGraph graph in an activity equal to the work that the graph keeps."""
+
+import functools
+import importlib.metadata
+
+_MIN_VERSION = (1, 2)
+
+
+@functools.cache
+def install_langgraph_hooks() -> None:
+    """Does nothing without LangGraph. The hooks affect only graphs that run in an activity."""
+    try:
+        version = importlib.metadata.version("langgraph")
+    except importlib.metadata.PackageNotFoundError:
+        return
+    if tuple(map(int, version.split(".")[:2])) < _MIN_VERSION:
+        raise RuntimeError(
+            f"langgraph {version} is installed, but epochstream needs "
+            f"{'.'.join(map(str, _MIN_VERSION))} or later to withdraw the output of retried nodes"
+        )
+    from ._hooks import install_hooks
+
+    install_hooks()

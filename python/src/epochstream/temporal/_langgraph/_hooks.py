@@ -1,0 +1,302 @@
+"""Connects LangGraph to `GraphRun`. See journal/langgraph.md for why it wraps LangGraph's names."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import AsyncGenerator, Callable, Generator, Iterator
+from contextvars import ContextVar
+from typing import Any
+from uuid import UUID
+
+from langgraph._internal._queue import AsyncQueue, SyncQueue  # type: ignore[attr-defined]
+from langgraph.callbacks import GraphCallbackHandler, GraphResumeEvent
+from langgraph.pregel import Pregel, main
+
+from .._activity_output import current_savepoint, find_output
+from ._graph_run import GraphRun, current_event_queue, current_graph, is_functional_task
+from ._task_log import Change
+from ._tasks import ItemQueue, Task, current_task, get_graphs
+
+# A running task emits the items of these stream modes. The graph emits the others between tasks.
+_TASK_STREAM_MODES = ("custom", "messages", "tools")
+# An item needs one iteration of the event loop to reach its queue, and an event needs two.
+_DELIVERY_ITERATION_COUNT = 3
+_END = object()
+
+
+def install_hooks() -> None:
+    """`invoke` and `ainvoke` call `stream` and `astream`."""
+    for owner, name, replacement in [
+        (Pregel, "stream", _wrap_method(Pregel.stream, _stream_graph)),
+        (Pregel, "astream", _wrap_method(Pregel.astream, _astream_graph)),
+        (Pregel, "astream_events", _wrap_method(Pregel.astream_events, _astream_events)),
+        (main, "SyncQueue", _TrackedSyncQueue),
+        (main, "AsyncQueue", _TrackedAsyncQueue),
+    ]:
+        setattr(owner, name, replacement)
+
+
+def _wrap_method(method: Callable[..., Any], wrapper: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call_method(self: Any, input: Any, config: Any = None, **options: Any) -> Any:
+        if (output := find_output()) is None:
+            return method(self, input, config, **options)
+        return wrapper(functools.partial(method, **options), output, self, input, config)
+
+    return call_method
+
+
+@contextlib.contextmanager
+def _restore_context() -> Iterator[None]:
+    """A generator runs in its caller's context, and so does a step with a single task."""
+    variables: list[ContextVar[Any]] = [current_graph, current_task, current_savepoint]
+    values = [variable.get() for variable in variables]
+    try:
+        yield
+    finally:
+        for variable, value in zip(variables, values, strict=True):
+            variable.set(value)
+
+
+def _stream_graph(
+    stream: Callable[..., Any], output: Any, graph: Any, graph_input: Any, config: Any
+) -> Generator[Any, None, None]:
+    run = GraphRun(output, graph, graph_input, config)
+    run.log.load()
+    items = stream(graph.with_config(callbacks=[_SyncHandler(run)]), graph_input, config)
+    error: BaseException | None = None
+    try:
+        while True:
+            with _restore_context():
+                run.enter_context()
+                item = next(items, _END)
+            if item is _END:
+                return
+            with _restore_context():
+                run.queue.start_item()
+                yield item
+            for log, changes in run.end_item():
+                log.save(changes)
+    except BaseException as caught:
+        error = caught
+        raise
+    finally:
+        # Running threads cannot be canceled, and LangGraph saves their results.
+        items.close()
+        run.log.save(run.end_graph(error))
+
+
+async def _astream_graph(
+    astream: Callable[..., Any], output: Any, graph: Any, graph_input: Any, config: Any
+) -> AsyncGenerator[Any, None]:
+    run = GraphRun(output, graph, graph_input, config)
+    await run.log.aload()
+    handler = _AsyncHandler(run)
+    items = astream(graph.with_config(callbacks=[handler]), graph_input, config)
+    error: BaseException | None = None
+    try:
+        while True:
+            with _restore_context():
+                run.enter_context()
+                item = await anext(items, _END)
+            if item is _END:
+                return
+            with _restore_context():
+                run.queue.start_item()
+                yield item
+            for log, changes in run.end_item():
+                await log.asave(changes)
+    except BaseException as caught:
+        error = caught
+        raise
+    finally:
+        try:
+            await items.aclose()
+        finally:
+            await handler.finish_saves(run.end_graph(error))
+
+
+def _astream_events(astream_events: Callable[..., Any], output: Any, *arguments: Any) -> Any:
+    events = astream_events(*arguments)
+    # The deprecated version 3 returns an awaitable.
+    return _attribute_events(events, output) if isinstance(events, AsyncGenerator) else events
+
+
+async def _attribute_events(events: Any, output: Any) -> AsyncGenerator[Any, None]:
+    """Takes the events as they occur, so that a finished task knows which ones are unread."""
+    queue = ItemQueue(output)
+    has_changed = asyncio.Event()
+    tasks, own_task = get_graphs(output).tasks_by_run_id, current_task.get()
+
+    def add_event(event: Any, task: Task | None) -> None:
+        queue.add_item(event, None if task is own_task else task)
+        has_changed.set()
+
+    async def collect_events() -> None:
+        current_event_queue.set(queue)
+        async with contextlib.aclosing(events):
+            async for event in events:
+                run_ids = [event["run_id"], *reversed(event["parent_ids"])]
+                add_event(event, next((tasks[id] for id in run_ids if id in tasks), None))
+
+    loop = asyncio.get_running_loop()
+    queue.put_item = lambda event, task: loop.call_soon_threadsafe(add_event, event, task)
+    collector = asyncio.create_task(collect_events())
+    collector.add_done_callback(lambda _task: has_changed.set())
+    try:
+        while queue.items or not collector.done():
+            if not queue.items:
+                await has_changed.wait()
+                has_changed.clear()
+                continue
+            with _restore_context():
+                yield queue.start_item()
+            for log, changes in queue.end_item()[1]:
+                await log.asave(changes)
+        await collector
+    finally:
+        collector.cancel()
+        await asyncio.gather(collector, return_exceptions=True)
+
+
+class _QueueTracker:
+    """Mirrors LangGraph's queue, whose items do not say which try of which task emitted them."""
+
+    def __init__(self, run: GraphRun, put: Callable[[Any], object]) -> None:
+        self.queue = run.queue
+        self.queue.put_item = self._put_restored_item
+        self._put = put
+
+    def add_item(self, item: Any) -> None:
+        """Runs in the context that emitted `item`."""
+        self.queue.add_item(item, current_task.get() if item[1] in _TASK_STREAM_MODES else None)
+
+    def _put_restored_item(self, item: Any, task: Task) -> None:
+        # The checkpointer returns lists for tuples.
+        namespace, mode, payload = item
+        with _restore_context():
+            current_task.set(task)
+            self._put((tuple(namespace), mode, tuple(payload) if mode == "messages" else payload))
+
+
+class _TrackedSyncQueue(SyncQueue):  # type: ignore[misc]
+    def __init__(self) -> None:
+        super().__init__()
+        run = current_graph.get()
+        self._tracker = run and _QueueTracker(run, self.put)
+
+    def put(self, item: Any, *args: Any, **kwargs: Any) -> None:
+        with self._tracker.queue.lock if self._tracker else contextlib.nullcontext():
+            if self._tracker:
+                self._tracker.add_item(item)
+            super().put(item, *args, **kwargs)
+
+    def get(self, *args: Any, **kwargs: Any) -> Any:
+        item = super().get(*args, **kwargs)
+        if self._tracker:
+            self._tracker.queue.skip_to_item(item)
+        return item
+
+
+class _TrackedAsyncQueue(AsyncQueue):  # type: ignore[misc]
+    def __init__(self) -> None:
+        super().__init__()
+        run, loop = current_graph.get(), asyncio.get_running_loop()
+        self._tracker = run and _QueueTracker(
+            run, lambda item: loop.call_soon_threadsafe(self.put_nowait, item)
+        )
+
+    def put_nowait(self, item: Any) -> None:
+        if self._tracker:
+            self._tracker.add_item(item)
+        super().put_nowait(item)
+
+    def get_nowait(self) -> Any:
+        item = super().get_nowait()
+        if self._tracker:
+            self._tracker.queue.skip_to_item(item)
+        return item
+
+
+class _Handler(GraphCallbackHandler):
+    """Sees the runs of one graph, and also those of the graphs that it calls."""
+
+    # Inline, so that a task inherits the context variables that its start sets.
+    run_inline = True
+    raise_error = True
+    ignore_llm = ignore_chat_model = ignore_agent = ignore_retriever = True
+    ignore_retry = ignore_custom_event = True
+
+    def __init__(self, run: GraphRun) -> None:
+        self._run = run
+
+    def _is_task(self, fields: dict[str, Any]) -> bool:
+        metadata = fields.get("metadata") or {}
+        is_node = any(tag.startswith("graph:step:") for tag in fields.get("tags") or ())
+        is_call = is_functional_task(metadata) and fields.get("name") == metadata["langgraph_node"]
+        return (is_node or is_call) and current_graph.get() is self._run
+
+
+class _SyncHandler(_Handler):
+    def on_resume(self, event: GraphResumeEvent) -> None:
+        run = self._run
+        if current_graph.get() is run and run.log.saver is not None:
+            checkpoint = run.log.saver.get_tuple(run.create_resume_config(event.checkpoint_ns))
+            run.log.save(run.restore_tasks(checkpoint))
+
+    def on_chain_start(self, *_args: Any, run_id: UUID, **fields: Any) -> None:
+        if self._is_task(fields):
+            self._run.log.save(self._run.start_task(run_id, fields["metadata"]))
+
+    def on_chain_end(self, *_args: Any, run_id: UUID, **_fields: Any) -> None:
+        self.on_chain_error(None, run_id=run_id)
+
+    def on_chain_error(self, error: BaseException | None, *, run_id: UUID, **_fields: Any) -> None:
+        if self._run.has_task(run_id):
+            self._run.log.save(self._run.end_task(run_id, error))
+
+
+class _AsyncHandler(_Handler):
+    def __init__(self, run: GraphRun) -> None:
+        super().__init__(run)
+        self._saves: set[asyncio.Task[None]] = set()
+
+    async def on_resume(self, event: GraphResumeEvent) -> None:
+        run = self._run
+        if current_graph.get() is run and run.log.saver is not None:
+            config = run.create_resume_config(event.checkpoint_ns)
+            await run.log.asave(run.restore_tasks(await run.log.saver.aget_tuple(config)))
+            await _wait_for_delivery()
+
+    async def on_chain_start(self, *_args: Any, run_id: UUID, **fields: Any) -> None:
+        if self._is_task(fields):
+            await self._run.log.asave(self._run.start_task(run_id, fields["metadata"]))
+
+    async def on_chain_end(self, *_args: Any, run_id: UUID, **_fields: Any) -> None:
+        await self.on_chain_error(None, run_id=run_id)
+
+    async def on_chain_error(
+        self, error: BaseException | None, *, run_id: UUID, **_fields: Any
+    ) -> None:
+        if self._run.has_task(run_id):
+            if self._run.log.saver is not None:
+                await _wait_for_delivery()
+            if changes := self._run.end_task(run_id, error):
+                await self._start_save(changes)
+
+    async def finish_saves(self, changes: list[Change]) -> None:
+        """LangGraph does not wait for the callbacks of a task that it cancels."""
+        if changes:
+            self._start_save(changes)
+        await asyncio.shield(asyncio.gather(*self._saves))
+
+    def _start_save(self, changes: list[Change]) -> asyncio.Task[None]:
+        task = asyncio.create_task(self._run.log.asave(changes))
+        self._saves.add(task)
+        task.add_done_callback(self._saves.discard)
+        return task
+
+
+async def _wait_for_delivery() -> None:
+    for _ in range(_DELIVERY_ITERATION_COUNT):
+        await asyncio.sleep(0)
