@@ -3,7 +3,6 @@ package io.epochstream.testkit.simulation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
@@ -42,7 +41,8 @@ final class SavepointChecker {
   }
 
   private List<String> getRemainingRecords(Epoch epoch) {
-    return Iterables.getLast(getVersions(epoch));
+    List<List<String>> versions = getVersions(epoch);
+    return versions.get(versions.size() - 1);
   }
 
   private List<List<String>> getVersions(Epoch epoch) {

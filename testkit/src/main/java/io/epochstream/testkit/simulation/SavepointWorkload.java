@@ -229,7 +229,7 @@ final class SavepointWorkload {
       checkState(
           isRetried
               || failure.getCode().isRetryable()
-              || failure.getMessage().contains("startedAtMs"),
+              || failure.getRefusal().detail().contains("startedAtMs"),
           "violation: the only writer of %s got %s",
           epoch,
           failure.getRefusal());
