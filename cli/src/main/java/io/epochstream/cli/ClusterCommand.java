@@ -1,5 +1,7 @@
 package io.epochstream.cli;
 
+import java.util.Objects;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import io.epochstream.controller.ClusterHealth.NodeHealth;
@@ -26,12 +28,13 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       ClusterInitCommand.class,
       ClusterRestoreCommand.class,
-      ClusterRebuildCommand.class
+      ClusterRebuildCommand.class,
+      ClusterUpgradeCommand.class
     })
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 500;
   private static final int MAX_CHANGE_SEND_COUNT = 10;
-  private static final Duration CHANGE_RESEND_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration CHANGE_RESEND_TIMEOUT = Duration.ofSeconds(10);
 
   record Progress(List<Integer> nodeIds, int remainingReplicaCount, boolean complete) {}
 
@@ -69,6 +72,7 @@ final class ClusterCommand {
                 status.unavailableShardCount(),
                 status.storageFullShardCount(),
                 status.unknownShardCount()));
+    lines.add(describeFeatureLevel(status));
     lines.add(
         formatRow(
             "NODE",
@@ -79,7 +83,8 @@ final class ClusterCommand {
             "HEALTH",
             "REPLICAS",
             "PLANNED",
-            "LEADERS"));
+            "LEADERS",
+ "LEVELS"));
     for (NodeStatus node : status.nodes()) {
       lines.add(
           formatRow(
@@ -91,9 +96,24 @@ final class ClusterCommand {
               describeHealth(node),
               node.replicaCount(),
               node.plannedReplicaCount(),
-              node.leaderCount()));
+              node.leaderCount(),
+ Objects.toString(node.featureLevels(), "?")));
     }
     lines.forEach(line -> options.printResult(line, line));
+  }
+
+  private static String describeFeatureLevel(ClusterStatus status) {
+    String text = "Feature level: " + status.featureLevel();
+    if (status.targetFeatureLevel() > status.featureLevel()) {
+      return text + "; the finalization of level %d is incomplete, so repeat 'epochstream cluster upgrade finalize'".formatted(status.targetFeatureLevel());
+    }
+    boolean isUpgrading =
+        status.nodes().stream()
+            .map(NodeStatus::featureLevels)
+            .anyMatch(levels -> levels != null && levels.highest() > status.featureLevel());
+    return isUpgrading
+        ? text + "; once all nodes are upgraded, run 'epochstream cluster upgrade finalize'"
+        : text;
   }
 
   private static String describeHealth(NodeStatus node) {
@@ -106,7 +126,7 @@ final class ClusterCommand {
   }
 
   private static String formatRow(Object... cells) {
-    return "%-5s %-22s %-16s %-10s %-9s %-10s %8s %7s %7s".formatted(cells);
+    return "%-5s %-22s %-16s %-10s %-9s %-10s %8s %7s %7s %6s".formatted(cells);
   }
 
   @Command(name = "drain", description = "Move all replicas off nodes, which remain members.")

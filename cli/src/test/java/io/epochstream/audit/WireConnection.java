@@ -26,7 +26,7 @@ final class WireConnection implements AutoCloseable {
     socket.setSoTimeout((int) timeout.toMillis());
     input = new DataInputStream(socket.getInputStream());
     socket.getOutputStream().write(new byte[] {(byte) 0xE5, 0x53, 1, 1});
-    sendFrame(List.of(HELLO, VERSION, token, MAX_DELAY_MS));
+    sendFrame(List.of(HELLO, VERSION, VERSION, token, MAX_DELAY_MS));
   }
 
   /** Each of {@code fields} is a byte, a varint, a string, or a list of such fields. */

@@ -1,5 +1,7 @@
 package io.epochstream.controller;
 
+import io.epochstream.protocol.VersionRange;
+
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
@@ -74,6 +76,10 @@ public record ClusterHealth(
   private boolean isSuspended(int nodeId) {
     return replies.values().stream()
         .anyMatch(reply -> reply instanceof Pong pong && pong.suspendedNodeIds().contains(nodeId));
+  }
+
+  @Nullable VersionRange findFeatureLevels(int nodeId) {
+    return replies.get(nodeId) instanceof Pong pong ? pong.featureLevels() : null;
   }
 
   DiskState getDiskState(int nodeId) {

@@ -1,5 +1,7 @@
 package io.epochstream.controller;
 
+import io.epochstream.protocol.VersionRange;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's view of the cluster, for operators.
  *
+ * @param targetFeatureLevel above {@code featureLevel} during a finalization
  * @param controller null if the controller has no reachable leader
  * @param settled whether the controller has planned for every change of the nodes, every plan is
  *     fulfilled, and every group is available and fully replicated. A balancing split may still
@@ -35,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterStatus(
     String clusterId,
+    int featureLevel,
+    int targetFeatureLevel,
     @Nullable ControllerStatistics controller,
     List<Integer> controllerNodeIds,
     boolean settled,
@@ -50,7 +55,7 @@ public record ClusterStatus(
   /**
    * A member. The replica counts include the controller's group, and {@code leaderCount} counts
    * preferred leaders of shards. {@code down} and {@code recovering} are the controller's last
-   * record.
+   * record. {@code featureLevels} is null unless the node has answered a ping.
    */
   public record NodeStatus(
       int id,
@@ -64,7 +69,8 @@ public record ClusterStatus(
       boolean recovering,
       int replicaCount,
       int plannedReplicaCount,
-      int leaderCount) {}
+      int leaderCount,
+ @Nullable VersionRange featureLevels) {}
 
   /** A shard's committed range and members, and the voters that it is moving to. */
   public record ShardStatus(
@@ -75,24 +81,6 @@ public record ClusterStatus(
       List<Integer> voters,
       List<Integer> learners,
       List<Integer> plannedVoters) {}
-
-  /** Returns a copy whose JSON lacks {@code mapStale}, for parsers that reject unknown fields. */
-  public ClusterStatus withoutMapStale() {
-    return new ClusterStatus(
-        clusterId,
-        controller,
-        controllerNodeIds,
-        settled,
-        /* mapStale= */ false,
-        repairSuspended,
-        pendingShardCount,
-        underReplicatedShardCount,
-        unavailableShardCount,
-        storageFullShardCount,
-        unknownShardCount,
-        nodes,
-        shards);
-  }
 
   public static ClusterStatus fromHealth(
       String clusterId, ClusterHealth health, int shardsPerNode) {
@@ -125,6 +113,8 @@ public record ClusterStatus(
                                 && node.replicaCount() == 0));
     return new ClusterStatus(
         clusterId,
+        map.getFeatureLevel().level(),
+        map.getFeatureLevel().targetLevel(),
         health.controller() == null ? null : health.controller().counters(),
         requireNonNull(map.findShard(map.getControllerId())).membership().voters(),
         settled,
@@ -166,7 +156,8 @@ public record ClusterStatus(
                     node.recovering(),
                     replicas.count(node.id()),
                     plannedReplicas.count(node.id()),
-                    leaders.count(node.id())))
+                    leaders.count(node.id()),
+ health.findFeatureLevels(node.id())))
         .toList();
   }
 

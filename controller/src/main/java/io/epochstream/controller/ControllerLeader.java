@@ -1,5 +1,7 @@
 package io.epochstream.controller;
 
+import io.epochstream.controller.metadata.FeatureLevelRecord;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
@@ -95,6 +97,9 @@ final class ControllerLeader {
   /** The rebuild that the next entry commits, before its ids are assigned. */
   private @Nullable Rebuild pendingRebuild;
 
+  /** The feature levels that the next entry commits. */
+  private final List<FeatureLevelRecord> pendingFeatureLevels = new ArrayList<>();
+
   /** The records of the entry in flight. */
   private Set<MetadataRecord> proposedRecords = Set.of();
 
@@ -173,6 +178,10 @@ final class ControllerLeader {
       return;
     }
     requestCount++;
+    if (request instanceof ControlMessage.CommitFeatureLevel commit) {
+      commitFeatureLevel(commit, callback);
+      return;
+    }
     String refusal = null;
     if (request instanceof AddNode addition) {
       refusal = planner.addNode(addition.node());
@@ -200,6 +209,16 @@ final class ControllerLeader {
       unproposedReplies.add(() -> callback.accept(new Accepted()));
     } else {
       callback.accept(refusal == null ? new Accepted() : new Refused(refusal));
+    }
+  }
+
+  private void commitFeatureLevel(
+      ControlMessage.CommitFeatureLevel request, Consumer<ControlMessage> callback) {
+    if (context.map().streamMembers().map(NodeRecord::id).allMatch(Set.copyOf(request.nodeIds())::contains)) {
+      pendingFeatureLevels.add(request.level());
+      unproposedReplies.add(() -> callback.accept(new Accepted()));
+    } else {
+      callback.accept(new ControlMessage.Unavailable("a node has joined meanwhile"));
     }
   }
 
@@ -307,6 +326,8 @@ final class ControllerLeader {
       records.add(pendingRebuild.withFirstId(highestId + 1));
       pendingRebuild = null;
     }
+    records.addAll(pendingFeatureLevels);
+    pendingFeatureLevels.clear();
     return records;
   }
 
@@ -322,6 +343,8 @@ final class ControllerLeader {
             node.down() ? "down" : "up");
       } else if (record instanceof Rebuild rebuild) {
         LOG.warn("Replacing shards {} with {}", rebuild.replacedIds(), rebuild.groups());
+      } else if (record instanceof FeatureLevelRecord level) {
+        LOG.info("Feature level {}, with the target {}", level.level(), level.targetLevel());
       } else {
         planCount++;
       }

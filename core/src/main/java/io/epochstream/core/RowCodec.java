@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import io.epochstream.protocol.Feature;
+
 import static io.epochstream.protocol.Fields.readFormatVersion;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
@@ -44,6 +46,9 @@ public final class RowCodec {
   /** The first version in which a stream row ends with its generation fields. */
   static final int GENERATIONS_VERSION = 7;
 
+  /** The version of a shard row with {@link Feature#STORED_LEVEL}. */
+  private static final int FEATURE_LEVEL_VERSION = 8;
+
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 7;
   private static final int LOWEST_OFFSET_VERSION = 5;
@@ -60,7 +65,7 @@ public final class RowCodec {
         && !stream.header.startThreshold.isSet()) {
       return null;
     }
-    return encodeRow(stream, StreamRowFormat::writeStream);
+    return encodeRow(ROW_VERSION, stream, StreamRowFormat::writeStream);
   }
 
   /**
@@ -71,19 +76,28 @@ public final class RowCodec {
     return row == null
         ? new StreamState(name)
         : decodeRow(
-            "stream", row, (input, version) -> StreamRowFormat.readStream(input, version, name));
+            "stream", ROW_VERSION, row, (input, version) -> StreamRowFormat.readStream(input, version, name));
   }
 
   public static byte[] encodeProducer(ProducerState producer) {
-    return encodeRow(producer, ProducerRowFormat::writeProducer);
+    return encodeRow(ROW_VERSION, producer, ProducerRowFormat::writeProducer);
   }
 
   public static ProducerState decodeProducer(byte[] row) {
-    return decodeRow("producer", row, ProducerRowFormat::readProducer);
+    return decodeRow("producer", ROW_VERSION, row, ProducerRowFormat::readProducer);
   }
 
   public static byte[] encodeShard(ShardState shard) {
-    return encodeRow(shard, RowCodec::writeShard);
+    if (!Feature.STORED_LEVEL.isEnabledAt(shard.getFeatureLevel())) {
+      return encodeRow(ROW_VERSION, shard, RowCodec::writeShard);
+    }
+    return encodeRow(
+        FEATURE_LEVEL_VERSION,
+        shard,
+        (output, value) -> {
+          writeShard(output, value);
+          writeVarLong(output, value.getFeatureLevel());
+        });
   }
 
   private static void writeShard(ByteBuf output, ShardState shard) {
@@ -104,7 +118,7 @@ public final class RowCodec {
   }
 
   public static ShardState decodeShard(byte[] row) {
-    return decodeRow("shard", row, RowCodec::readShard);
+    return decodeRow("shard", FEATURE_LEVEL_VERSION, row, RowCodec::readShard);
   }
 
   private static ShardState readShard(ByteBuf input, int version) {
@@ -119,6 +133,9 @@ public final class RowCodec {
             version < WALL_CLOCK_VERSION ? WallClockEstimate.NONE : readWallClock(input, version));
     if (version >= DATA_LOSS_VERSION) {
       shard.setDataLoss(DataLoss.readFrom(input));
+    }
+    if (version >= FEATURE_LEVEL_VERSION) {
+      shard.raiseFeatureLevel(readVarInt(input));
     }
     return shard;
   }
@@ -177,15 +194,15 @@ public final class RowCodec {
         version == OLDEST_SETTINGS_VERSION ? Expiry.UNSET : readVarLong(input));
   }
 
-  private static <T> byte[] encodeRow(T value, BiConsumer<ByteBuf, T> writer) {
-    ByteBuf output = ScratchBuffer.acquire().writeByte(ROW_VERSION);
+  private static <T> byte[] encodeRow(int version, T value, BiConsumer<ByteBuf, T> writer) {
+    ByteBuf output = ScratchBuffer.acquire().writeByte(version);
     writer.accept(output, value);
     return ByteBufUtil.getBytes(output);
   }
 
-  private static <T> T decodeRow(String kind, byte[] row, BiFunction<ByteBuf, Integer, T> reader) {
+  private static <T> T decodeRow(String kind, int latestVersion, byte[] row, BiFunction<ByteBuf, Integer, T> reader) {
     ByteBuf input = Unpooled.wrappedBuffer(row);
-    int version = readFormatVersion(input, kind + " row", OLDEST_ROW_VERSION, ROW_VERSION);
+    int version = readFormatVersion(input, kind + " row", OLDEST_ROW_VERSION, latestVersion);
     T value;
     try {
       value = reader.apply(input, version);

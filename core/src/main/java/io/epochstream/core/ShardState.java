@@ -5,6 +5,9 @@ import java.util.random.RandomGenerator;
 
 /** The replicated state that the streams of one shard share. Owned by the shard loop. */
 public final class ShardState {
+  /** The level of a shard whose log has not raised it. */
+  static final int INITIAL_FEATURE_LEVEL = 1;
+
   // The skip is random, so that two restores of one backup issue different incarnations. An offset
   // token has room for 2^53, which is over 8,000 skips.
   private static final long MIN_SKIPPED_INCARNATIONS = 1L << 32;
@@ -18,6 +21,7 @@ public final class ShardState {
   private long purgedIncarnation;
   private WallClockEstimate wallClock;
   private DataLoss dataLoss = DataLoss.NONE;
+  private int featureLevel = INITIAL_FEATURE_LEVEL;
 
   /** Set by each log entry, so it is neither stored nor copied. */
   private boolean legacyEntry;
@@ -59,7 +63,20 @@ public final class ShardState {
             purgedIncarnation,
             wallClock);
     copy.dataLoss = dataLoss;
+    copy.featureLevel = featureLevel;
     return copy;
+  }
+
+  /**
+   * Returns the level that decides this shard's formats and rules. It follows the cluster's level
+   * through the log, so it changes at the same index on every replica.
+   */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  public void raiseFeatureLevel(int level) {
+    featureLevel = Math.max(featureLevel, level);
   }
 
   public DataLoss getDataLoss() {

@@ -1,5 +1,7 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.VersionRange;
+
 import io.epochstream.protocol.Fields;
 import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
@@ -13,6 +15,7 @@ import io.netty.buffer.ByteBuf;
  *
  * @param bootId random for each start of the sender, and after each rollback
  * @param sequence rises with each handshake that this boot sends, from 1
+ * @param featureLevels the levels at which the sender can run. Peers need one in common
  */
 record Handshake(
     int wireVersion,
@@ -21,10 +24,13 @@ record Handshake(
     int recipientId,
     long bootId,
     long sequence,
+    VersionRange featureLevels,
     FrameCounts frameCounts) {
   /** Marks a heartbeat of the {@link LoopWatchdog}, which starts no session. */
   static final long WATCHDOG_SEQUENCE = 0;
 
+  private static final VersionRange NO_LEVELS =
+ new VersionRange(VersionRange.NO_VERSION, VersionRange.NO_VERSION);
   private static final int FIRST_RELEASE_WIRE_VERSION = 8;
   private static final int SECOND_RELEASE_WIRE_VERSION = 11;
 
@@ -34,9 +40,10 @@ record Handshake(
       int recipientId,
       long bootId,
       long sequence,
+      VersionRange featureLevels,
       FrameCounts frameCounts) {
     this(
-        MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence, frameCounts);
+        MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence, featureLevels, frameCounts);
   }
 
   void send(Connection connection) {
@@ -46,6 +53,7 @@ record Handshake(
     for (long field : new long[] {senderId, recipientId, bootId, sequence}) {
       Fields.writeVarLong(frame, field);
     }
+    featureLevels.writeTo(frame);
     frameCounts.write(frame);
 
     connection.send(frame);
@@ -53,6 +61,7 @@ record Handshake(
 
   static Handshake read(ByteBuf frame) {
     int wireVersion = Fields.readVarInt(frame);
+    boolean isKnown = wireVersion == MessageCodec.WIRE_VERSION;
     return new Handshake(
         wireVersion,
         Fields.readString(frame),
@@ -60,7 +69,8 @@ record Handshake(
         Fields.readVarInt(frame),
         Fields.readVarLong(frame),
         Fields.readVarLong(frame),
-        wireVersion == MessageCodec.WIRE_VERSION ? FrameCounts.read(frame) : FrameCounts.ZERO);
+        isKnown ? VersionRange.readFrom(frame) : NO_LEVELS,
+ isKnown ? FrameCounts.read(frame) : FrameCounts.ZERO);
   }
 
   /** Names the release of a sender whose wire version differs from this node's. */

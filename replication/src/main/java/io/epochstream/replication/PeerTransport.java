@@ -1,5 +1,9 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.Feature;
+
+import io.epochstream.protocol.VersionRange;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.Fields;
@@ -69,6 +73,9 @@ final class PeerTransport {
   private final AddressVerifier addressVerifier =
       new AddressVerifier(() -> broadcast(new PeerMessage.DialBackRequest()));
 
+  /** Also read by the watchdog's loop. */
+  private volatile VersionRange featureLevels = Feature.SUPPORTED_LEVELS;
+
   private long bootId;
   private @Nullable LoopWatchdog watchdog;
   private long handshakeCount;
@@ -97,6 +104,10 @@ final class PeerTransport {
     lastTickNanos = loop.nanoTime();
   }
 
+  void setFeatureLevels(VersionRange levels) {
+    featureLevels = levels;
+  }
+
   void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork, Supplier<CpuTimes> cpuTimes) {
     watchdog = new LoopWatchdog(watchdogLoop, watchdogNetwork, cpuTimes, this::createHeartbeat);
     updateWatchdogPeers();
@@ -105,7 +116,7 @@ final class PeerTransport {
   /** Returns a handshake that starts no session. May be called on any thread. */
   private Handshake createHeartbeat(int peerId) {
     return new Handshake(
-        clusterId, localId, peerId, /* bootId= */ 0, Handshake.WATCHDOG_SEQUENCE, FrameCounts.ZERO);
+        clusterId, localId, peerId, /* bootId= */ 0, Handshake.WATCHDOG_SEQUENCE, featureLevels, FrameCounts.ZERO);
   }
 
   AddressVerifier getAddressVerifier() {
@@ -405,7 +416,7 @@ final class PeerTransport {
 
     void sendHandshake(Connection connection) {
       new Handshake(
-              clusterId, localId, id, bootId, ++handshakeCount, rollbackDetector.getLocalCounts())
+              clusterId, localId, id, bootId, ++handshakeCount, featureLevels, rollbackDetector.getLocalCounts())
           .send(connection);
     }
 
@@ -569,11 +580,16 @@ final class PeerTransport {
 
     private boolean isExpected(Handshake handshake) {
       return handshake.wireVersion() == MessageCodec.WIRE_VERSION
+          && hasCommonLevel(handshake)
           && handshake.clusterId().equals(clusterId)
           && handshake.recipientId() == localId
           && handshake.senderId() != localId
           && handshake.senderId() > 0
           && (peer == null || peer.id == handshake.senderId());
+    }
+
+    private boolean hasCommonLevel(Handshake handshake) {
+      return featureLevels.findHighestCommon(handshake.featureLevels()) != VersionRange.NO_VERSION;
     }
 
     private void logRefusal(Handshake handshake) {
@@ -589,6 +605,12 @@ final class PeerTransport {
             handshake.describeRelease(),
             MessageCodec.WIRE_VERSION,
             IncompatibleFrameException.REMEDY);
+      } else if (!hasCommonLevel(handshake)) {
+        LOG.warn(
+            "Refused a connection: node {} can run at feature level {}, but this node at {}. Upgrade the one with the lower level",
+            handshake.senderId(),
+            handshake.featureLevels(),
+            featureLevels);
       } else {
         LOG.warn(
             "Node {} of cluster {} refused a connection from node {} of cluster {} for node {}",

@@ -1,5 +1,7 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.VersionRange;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -143,6 +145,11 @@ public final class ReplicationService {
    */
   public void setHistoryWriter(Consumer<Mutation> writer) {
     historyWriter = writer;
+  }
+
+  /** Sets the feature levels at which this node can run. It refuses a peer that has none of them. */
+  public void setFeatureLevels(VersionRange levels) {
+    node.transport().setFeatureLevels(levels);
   }
 
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */

@@ -1,5 +1,7 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.Feature;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -51,6 +53,6 @@ class LoopWatchdogTest {
 
   private Handshake createHeartbeat(int peerId) {
     lastHeartbeatMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
-    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE, FrameCounts.ZERO);
+    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE, Feature.SUPPORTED_LEVELS, FrameCounts.ZERO);
   }
 }

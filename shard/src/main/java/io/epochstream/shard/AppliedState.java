@@ -27,6 +27,7 @@ final class AppliedState {
     this.context = context;
     route = row.route();
     shard = row.state();
+    context.checkFeatureLevel(shard);
     clock = new ShardClock(context.loop, shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
     cache = new StreamCache(context, readExecutor, loadListener);

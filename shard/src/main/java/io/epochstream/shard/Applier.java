@@ -156,6 +156,7 @@ final class Applier {
     if (operationIndex == 0) {
       writer.beginEntry();
       entry.applyHeader(shard);
+      context.checkFeatureLevel(shard);
       clock.followEntry(entry.timeMs());
     }
     for (; operationIndex < entry.operations().size(); operationIndex++) {

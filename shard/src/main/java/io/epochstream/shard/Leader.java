@@ -59,6 +59,7 @@ final class Leader {
   private @Nullable StreamStateMachine machine;
 
   private @Nullable WallClockRecorder wallClockRecorder;
+  private @Nullable FeatureGate featureGate;
   private @Nullable ResolverGate resolverGate;
   private @Nullable GenerationCoordinator coordinator;
   private @Nullable DataLossRecorder dataLossRecorder;
@@ -97,6 +98,8 @@ final class Leader {
       speculativeShard.setSettings(settings);
       proposer.changeSettings(settings);
     }
+    featureGate = new FeatureGate(context, proposer, speculativeShard);
+    featureGate.followClusterLevel();
     dataLossRecorder =
         new DataLossRecorder(
             state, proposer, speculativeShard, bulkReadExecutor, this::maintainStream);
@@ -126,6 +129,7 @@ final class Leader {
     resolverQueue.removeOldEntries();
     delayMonitor.runTick(context.loop.nanoTime(), /* serving= */ machine != null);
     if (machine != null) {
+      requireNonNull(featureGate).followClusterLevel();
       requireNonNull(wallClockRecorder).recordIfDue();
       requireNonNull(dataLossRecorder).runTick();
       expiryScheduler.runTick();

@@ -44,6 +44,7 @@ final class Proposer {
   private ByteBuf openBuffer = Unpooled.buffer();
   private @Nullable ShardEntry openEntry;
   private @Nullable ShardSettings unloggedSettings;
+  private int unloggedFeatureLevel = ShardEntry.UNCHANGED_LEVEL;
   private long timeMs;
 
   /** The latest shard time in {@link #openBuffer}. */
@@ -73,6 +74,12 @@ final class Proposer {
   void changeSettings(ShardSettings settings) {
     sealOpenEntry();
     unloggedSettings = settings;
+  }
+
+  /** Makes {@code level} take effect before the next operation. */
+  void raiseFeatureLevel(int level) {
+    sealOpenEntry();
+    unloggedFeatureLevel = level;
   }
 
   /** Sets {@link #getOperationTimeMs} to the current shard time, and returns it. */
@@ -119,7 +126,8 @@ final class Proposer {
   }
 
   private ShardEntry startEntry(long wallClockMs) {
-    ShardEntry entry = new ShardEntry(timeMs, wallClockMs, unloggedSettings, new ArrayList<>());
+    ShardEntry entry = new ShardEntry(timeMs, wallClockMs, unloggedFeatureLevel, unloggedSettings, new ArrayList<>());
+    unloggedFeatureLevel = ShardEntry.UNCHANGED_LEVEL;
     unloggedSettings = null;
     return startEntry(entry);
   }
@@ -136,7 +144,7 @@ final class Proposer {
   void addFinalEntry(byte[] encoded) {
     sealOpenEntry();
     sealedProposals.add(
-        new Proposal(new ShardEntry(timeMs, ShardEntry.NO_WALL_CLOCK, null, List.of()), encoded));
+        new Proposal(new ShardEntry(timeMs), encoded));
     openedCount++;
     queueFlush();
   }

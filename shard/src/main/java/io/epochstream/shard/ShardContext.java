@@ -1,5 +1,9 @@
 package io.epochstream.shard;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochstream.protocol.Feature;
+
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
 import io.epochstream.runtime.BlockingExecutor;
@@ -78,6 +82,8 @@ public final class ShardContext {
   private boolean pollingDisk;
   private long spareDiskBytes = Long.MAX_VALUE;
   private long restoreId;
+  private int clusterFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
+  private int maxFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
 
   /**
    * Creates the context, on any thread.
@@ -138,6 +144,25 @@ public final class ShardContext {
   /** Returns whether {@code shard} has yet to log the cluster's latest restore. */
   boolean precedesRestore(ShardState shard) {
     return restoreId != 0 && shard.getDataLoss().restoreId() != restoreId;
+  }
+
+  /** Sets the level to which this node raises the shards that it leads, and its own limit. */
+  public void setFeatureLevels(int clusterLevel, int maxLevel) {
+    clusterFeatureLevel = clusterLevel;
+    maxFeatureLevel = maxLevel;
+  }
+
+  int getClusterFeatureLevel() {
+    return clusterFeatureLevel;
+  }
+
+  /** Throws unless this node knows the formats and rules of {@code shard}. */
+  void checkFeatureLevel(ShardState shard) {
+    checkState(
+        shard.getFeatureLevel() <= maxFeatureLevel,
+        "a shard is at feature level %s, but this node supports at most %s",
+        shard.getFeatureLevel(),
+        maxFeatureLevel);
   }
 
   public ShardCounters getCounters() {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeMs the shard time of the operations before the first {@link Operation#newTimeMs}
  * @param wallClockMs the wall clock of a majority at {@code timeMs}, or {@link #NO_WALL_CLOCK}
+ * @param featureLevel the level that takes effect with this entry, or {@link #UNCHANGED_LEVEL}
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  * @param dataLoss the shard's new {@link DataLoss}, or null if it is unchanged
  */
@@ -26,10 +27,12 @@ record ShardEntry(
     int version,
     long timeMs,
     long wallClockMs,
+    int featureLevel,
     @Nullable ShardSettings settings,
     @Nullable DataLoss dataLoss,
     List<Operation> operations) {
   static final long NO_WALL_CLOCK = 0;
+  static final int UNCHANGED_LEVEL = 0;
 
   /** Version 5 differs from 6 only in that it never has a wall clock. */
   private static final int OLDEST_VERSION = 5;
@@ -39,6 +42,10 @@ record ShardEntry(
 
   private static final int GENERATIONS_VERSION = 8;
   private static final int VERSION = 8;
+
+  /** The version of an entry that raises the feature level, which follows the version. */
+  private static final int FEATURE_LEVEL_VERSION = 9;
+
   private static final int SETTINGS_FLAG = 1;
   private static final int WALL_CLOCK_FLAG = 2;
   private static final int DATA_LOSS_FLAG = 4;
@@ -53,17 +60,25 @@ record ShardEntry(
   private static final int USUAL_OPERATION_BYTES = 256;
   private static final int MAX_INITIAL_OPERATIONS = 512;
 
+  /** Creates an entry without operations that changes only the time. */
+  ShardEntry(long timeMs) {
+    this(timeMs, NO_WALL_CLOCK, UNCHANGED_LEVEL, null, List.of());
+  }
+
   ShardEntry(
-      long timeMs, long wallClockMs, @Nullable ShardSettings settings, List<Operation> operations) {
-    this(VERSION, timeMs, wallClockMs, settings, null, operations);
+      long timeMs, long wallClockMs, int featureLevel, @Nullable ShardSettings settings, List<Operation> operations) {
+    this(featureLevel == UNCHANGED_LEVEL ? VERSION : FEATURE_LEVEL_VERSION, timeMs, wallClockMs, featureLevel, settings, null, operations);
   }
 
   ShardEntry(long timeMs, DataLoss dataLoss) {
-    this(VERSION, timeMs, NO_WALL_CLOCK, null, dataLoss, List.of());
+    this(VERSION, timeMs, NO_WALL_CLOCK, UNCHANGED_LEVEL, null, dataLoss, List.of());
   }
 
   void writeHeader(ByteBuf output) {
     output.writeByte(version);
+    if (version == FEATURE_LEVEL_VERSION) {
+      Fields.writeVarLong(output, featureLevel);
+    }
     Fields.writeVarLong(output, timeMs);
     boolean hasWallClock = wallClockMs != NO_WALL_CLOCK;
     output.writeByte(
@@ -95,6 +110,7 @@ record ShardEntry(
   void applyHeader(ShardState shard) {
     shard.setLegacyEntry(version <= LAST_LEGACY_VERSION);
     shard.setPrecedesGenerations(version < GENERATIONS_VERSION);
+    shard.raiseFeatureLevel(featureLevel);
     shard.advanceTime(timeMs);
     if (wallClockMs != NO_WALL_CLOCK) {
       shard.recordWallClock(wallClockMs);
@@ -118,10 +134,11 @@ record ShardEntry(
 
   static ShardEntry decode(byte[] encoded, ObjectPool<AttemptOperation> pool) {
     if (encoded.length == 0) {
-      return new ShardEntry(0, NO_WALL_CLOCK, null, List.of());
+      return new ShardEntry(0);
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    int version = Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, VERSION);
+    int version = Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, FEATURE_LEVEL_VERSION);
+    int featureLevel = version == FEATURE_LEVEL_VERSION ? Fields.readVarInt(input) : UNCHANGED_LEVEL;
     long timeMs = Fields.readVarLong(input);
     int flags = input.readByte();
     long wallClockMs = (flags & WALL_CLOCK_FLAG) != 0 ? Fields.readVarLong(input) : NO_WALL_CLOCK;
@@ -154,6 +171,6 @@ record ShardEntry(
       operation.groupSize = groupSize;
       operations.add(operation);
     }
-    return new ShardEntry(version, timeMs, wallClockMs, settings, dataLoss, operations);
+    return new ShardEntry(version, timeMs, wallClockMs, featureLevel, settings, dataLoss, operations);
   }
 }

@@ -1,5 +1,7 @@
 package io.epochstream.client.cluster;
 
+import io.epochstream.protocol.VersionRange;
+
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Request;
@@ -94,8 +96,8 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   }
 
   @Override
-  public void onUnsupportedVersion(int version) {
-    throw new AssertionError("the client sent the unsupported version " + version);
+  public void onUnsupportedVersions(VersionRange offered) {
+    throw new AssertionError("the client sent the unsupported versions " + offered);
   }
 
   @Override

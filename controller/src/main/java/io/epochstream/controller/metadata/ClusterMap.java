@@ -40,11 +40,16 @@ public final class ClusterMap {
 
   public static final int DIGEST_BUCKET_COUNT = 1024;
 
+  /** The order is part of the digest. */
+  private static final List<Class<?>> DIGEST_TYPES =
+      List.of(NodeRecord.class, ShardPlan.class, ShardDescriptor.class, Rebuild.class, FeatureLevelRecord.class);
+
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
   private final RecordTable<ShardPlan> plans = new RecordTable<>();
 
   private final RecordTable<Rebuild> rebuilds = new RecordTable<>();
+  private final RecordTable<FeatureLevelRecord> featureLevels = new RecordTable<>();
   private final Map<Integer, Rebuild.Group> rebuiltGroups = new HashMap<>();
 
   /** The id of the latest rebuilt shard at each hash. */
@@ -77,6 +82,8 @@ public final class ClusterMap {
   private boolean storeRecord(MetadataRecord record) {
     if (record instanceof NodeRecord node) {
       return storeInto(nodes, node);
+    } else if (record instanceof FeatureLevelRecord level) {
+      return storeInto(featureLevels, level);
     } else if (isReplaced(record)) {
       return false;
     }
@@ -148,6 +155,10 @@ public final class ClusterMap {
         < (endHash == 0 ? controllerId : requireNonNullElse(rangeEpochs.get(startHash), 0));
   }
 
+  public FeatureLevelRecord getFeatureLevel() {
+    return requireNonNullElse(featureLevels.findRecord(0), FeatureLevelRecord.UNRECORDED);
+  }
+
   public int getControllerId() {
     return controllerId;
   }
@@ -175,10 +186,7 @@ public final class ClusterMap {
 
   private void addToDigest(MetadataRecord record, int sign) {
     long rank = record.version().toRank();
-    long type =
-        record instanceof NodeRecord
-            ? 1
-            : record instanceof ShardPlan ? 2 : record instanceof Rebuild ? 4 : 3;
+    long type = DIGEST_TYPES.indexOf(record.getClass()) + 1L;
     long hash =
         Hashing.murmur3_128()
             .newHasher()
@@ -289,6 +297,7 @@ public final class ClusterMap {
     records.addAll(rebuilds);
     records.addAll(shards);
     records.addAll(plans);
+    records.addAll(featureLevels);
     return records;
   }
 

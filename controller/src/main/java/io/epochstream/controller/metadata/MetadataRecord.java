@@ -9,9 +9,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = NodeRecord.class, name = "node"),
   @JsonSubTypes.Type(value = ShardPlan.class, name = "plan"),
   @JsonSubTypes.Type(value = ShardDescriptor.class, name = "shard"),
-  @JsonSubTypes.Type(value = Rebuild.class, name = "rebuild")
+  @JsonSubTypes.Type(value = Rebuild.class, name = "rebuild"),
+  @JsonSubTypes.Type(value = FeatureLevelRecord.class, name = "featureLevel")
 })
-public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild {
+public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild, FeatureLevelRecord {
   /** Returns the node id or the shard id. With the record's type, it forms the key. */
   int id();
 

@@ -1,5 +1,11 @@
 package io.epochstream.controller.network;
 
+import io.epochstream.protocol.VersionRange;
+
+import io.epochstream.controller.metadata.FeatureLevelRecord;
+
+import io.epochstream.protocol.Feature;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -50,6 +56,8 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.Surveyed.class),
   @JsonSubTypes.Type(ControlMessage.StoreRebuild.class),
   @JsonSubTypes.Type(ControlMessage.CommitRebuild.class),
+  @JsonSubTypes.Type(ControlMessage.StoreFeatureLevel.class),
+  @JsonSubTypes.Type(ControlMessage.CommitFeatureLevel.class),
   @JsonSubTypes.Type(ControlMessage.ListLogs.class),
   @JsonSubTypes.Type(ControlMessage.LogList.class),
   @JsonSubTypes.Type(ControlMessage.ReadLogFile.class),
@@ -96,10 +104,11 @@ public sealed interface ControlMessage {
    * or by {@link Enlisted} before the founding.
    *
    * @param enlistedClusterId the sender's {@link Enlistment#getClusterId}
+   * @param featureLevels the levels that the sender supports
    */
-  record Join(NodeInfo node, String enlistedClusterId) implements ControlMessage {
+  record Join(NodeInfo node, String enlistedClusterId, VersionRange featureLevels) implements ControlMessage {
     public Join(NodeInfo node) {
-      this(node, "");
+      this(node, "", Feature.SUPPORTED_LEVELS);
     }
   }
 
@@ -177,6 +186,9 @@ public sealed interface ControlMessage {
   /** Accepted once the node has stored the rebuild of the controller, which no log can commit. */
   record StoreRebuild(Rebuild rebuild) implements ControlMessage {}
 
+  /** Accepted once the node {@code nodeId} has {@code level} on its disk. */
+  record StoreFeatureLevel(int nodeId, FeatureLevelRecord level) implements ControlMessage {}
+
   /** Asks for a node's current and quarantined logs. Answered by {@link LogList}. */
   record ListLogs() implements ControlMessage {}
 
@@ -204,6 +216,10 @@ public sealed interface ControlMessage {
    */
   record CommitRebuild(Rebuild rebuild, int knownRebuildCount) implements ControllerRequest {}
 
+  /** Accepted once {@code level} has committed, and only if {@code nodeIds} has every member. */
+  record CommitFeatureLevel(FeatureLevelRecord level, List<Integer> nodeIds)
+      implements ControllerRequest {}
+
   /** Reports that a node's health seems to differ from its record. The controller then pings it. */
   record CheckNode(int nodeId) implements ControllerRequest {}
 
@@ -226,12 +242,14 @@ public sealed interface ControlMessage {
    * The answer to {@link Ping}, with {@code recovering} as in the node's record.
    *
    * @param suspendedNodeIds the nodes that some local replica knows to be suspended
+   * @param featureLevels the levels that the node supports
    */
   record Pong(
       boolean recovering,
       DiskState diskState,
       List<Integer> ledGroupIds,
-      List<Integer> suspendedNodeIds)
+      List<Integer> suspendedNodeIds,
+ VersionRange featureLevels)
       implements ControlMessage {}
 
   /** The request may succeed later or on another node. Also stands for a missing reply. */

@@ -1,5 +1,9 @@
 package io.epochstream.controller.network;
 
+import io.epochstream.protocol.VersionRange;
+
+import io.epochstream.protocol.Feature;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
@@ -39,6 +43,7 @@ public final class JoinClient {
   private final Consumer<ControlMessage> callback;
   private String clusterId;
   private String progress = "they have not answered yet";
+  private VersionRange featureLevels = Feature.SUPPORTED_LEVELS;
   private int attemptCount;
 
   /** The node that the founder named as the source of the first map, or null. */
@@ -66,6 +71,11 @@ public final class JoinClient {
     this.enlistment = enlistment;
     this.callback = callback;
     checkArgument(!this.seeds.isEmpty(), "--join must name a node other than %s", node.address());
+  }
+
+  /** Sets the levels that the node supports, before {@link #start}. */
+  public void setFeatureLevels(VersionRange levels) {
+    featureLevels = levels;
   }
 
   /** Starts the join. May be called on any thread. */
@@ -114,7 +124,7 @@ public final class JoinClient {
     new ControlClient(loop, network, clusterId)
         .sendRequest(
             addresses.get(index),
-            new ControlMessage.Join(node, enlistment.getClusterId()),
+            new ControlMessage.Join(node, enlistment.getClusterId(), featureLevels),
             reply -> {
               if (reply instanceof ControlMessage.Enlisted enlisted) {
                 source = enlisted.source();

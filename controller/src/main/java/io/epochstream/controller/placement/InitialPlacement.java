@@ -1,5 +1,9 @@
 package io.epochstream.controller.placement;
 
+import io.epochstream.controller.metadata.FeatureLevelRecord;
+
+import io.epochstream.protocol.Feature;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.controller.metadata.ClusterMap;
@@ -24,9 +28,15 @@ public final class InitialPlacement {
 
   private InitialPlacement() {}
 
-  /** Divides the hash space evenly, and places the shards and the controller. */
+  /** Returns a map at the highest feature level. */
   public static ClusterMap createClusterMap(
       List<NodeInfo> nodes, int replicationFactor, int shardCount) {
+    return createClusterMap(nodes, replicationFactor, shardCount, Feature.SUPPORTED_LEVELS.highest());
+  }
+
+  /** Divides the hash space evenly, and places the shards and the controller. */
+  public static ClusterMap createClusterMap(
+      List<NodeInfo> nodes, int replicationFactor, int shardCount, int featureLevel) {
     long machineCount = nodes.stream().map(NodeInfo::machine).distinct().count();
     checkArgument(
         replicationFactor >= 1 && replicationFactor <= machineCount,
@@ -64,6 +74,7 @@ public final class InitialPlacement {
     balanceLoad(placement);
 
     ClusterMap map = new ClusterMap();
+    map.mergeRecord(FeatureLevelRecord.of(featureLevel));
     placedNodes.forEach(node -> map.mergeRecord(node.toRecord()));
     for (PlacedShard shard : placement.shards.values()) {
       ShardPlan plan = shard.toPlan(Version.INITIAL);

@@ -1,5 +1,7 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.protocol.VersionRange;
+
 import io.epochstream.client.cluster.TailReader;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
@@ -196,12 +198,12 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   @Override
-  public void onUnsupportedVersion(int version) {
+  public void onUnsupportedVersions(VersionRange offered) {
     rejectConnection(
         "the client speaks protocol version "
-            + version
+            + offered
             + ", but the server supports only version "
-            + WireProtocol.VERSION);
+            + WireProtocol.VERSIONS);
   }
 
   private void rejectConnection(String detail) {
@@ -390,7 +392,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     if (!handshakeComplete) {
       handshakeComplete = true;
       output.getUrgentEncoder().writeMessageLimit(WireProtocol.getMaxMessageBytes(group.limits));
-      output.getUrgentEncoder().writeWelcome(table.clusterId());
+      output.getUrgentEncoder().writeWelcome(decoder.getVersion(), table.clusterId());
     }
     if (!table.equals(pushedTable)) {
       pushedTable = table;

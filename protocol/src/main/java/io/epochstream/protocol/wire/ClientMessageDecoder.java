@@ -1,5 +1,7 @@
 package io.epochstream.protocol.wire;
 
+import io.epochstream.protocol.VersionRange;
+
 import static io.epochstream.protocol.Fields.readBoolean;
 import static io.epochstream.protocol.Fields.readString;
 import static io.epochstream.protocol.Fields.readVarInt;
@@ -20,8 +22,8 @@ public final class ClientMessageDecoder {
   public interface Handler {
     void onHello(Hello hello);
 
-    /** The client speaks another version, so the rest of its frame was skipped. */
-    void onUnsupportedVersion(int version);
+    /** The client speaks only other versions, so the rest of its frame was skipped. */
+    void onUnsupportedVersions(VersionRange offered);
 
     /** Binds the next unused handle, or rebinds one. Later requests share {@code attempt}. */
     void onBind(int handle, AttemptId attempt);
@@ -68,7 +70,7 @@ public final class ClientMessageDecoder {
 
   private int boundCount;
   private int requestHandle;
-  private boolean helloReceived;
+  private int version = VersionRange.NO_VERSION;
   private long lastRequestId = -1;
 
   /**
@@ -81,6 +83,11 @@ public final class ClientMessageDecoder {
     this.maxTaskCount = limits.maxConcurrentTasks();
   }
 
+  /** Returns the highest version that both sides speak, once the HELLO has arrived. */
+  public int getVersion() {
+    return version;
+  }
+
   /**
    * Passes each message of {@code frame} to the handler.
    *
@@ -89,7 +96,7 @@ public final class ClientMessageDecoder {
   public void decodeFrame(ByteBuf frame) {
     while (frame.isReadable()) {
       int type = frame.readUnsignedByte();
-      if (helloReceived == (type == WireProtocol.HELLO)) {
+      if ((version != VersionRange.NO_VERSION) == (type == WireProtocol.HELLO)) {
         throw new MalformedDataException(
             "expected exactly one HELLO first, got message type " + type);
       }
@@ -114,14 +121,16 @@ public final class ClientMessageDecoder {
   }
 
   private void decodeHello(ByteBuf frame) {
-    int version = readVarInt(frame);
-    if (version == WireProtocol.VERSION) {
-      helloReceived = true;
-
+    int lowest = readVarInt(frame);
+    VersionRange offered =
+        new VersionRange(
+            lowest, lowest < WireProtocol.FIRST_RANGE_VERSION ? lowest : readVarInt(frame));
+    version = WireProtocol.VERSIONS.findHighestCommon(offered);
+    if (version != VersionRange.NO_VERSION) {
       handler.onHello(new Hello(readString(frame), readVarInt(frame)));
     } else {
       frame.skipBytes(frame.readableBytes());
-      handler.onUnsupportedVersion(version);
+      handler.onUnsupportedVersions(offered);
     }
   }
 

@@ -35,7 +35,7 @@ public final class ClientMessageEncoder {
 
   public void writeHello(Hello hello) {
     ByteBuf output = frames.startMessage(WireProtocol.HELLO);
-    writeVarLong(output, WireProtocol.VERSION);
+    WireProtocol.VERSIONS.writeTo(output);
     writeString(output, hello.credential());
     writeVarLong(output, hello.maxDelayMs());
   }

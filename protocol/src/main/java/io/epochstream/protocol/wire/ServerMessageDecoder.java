@@ -66,7 +66,14 @@ public final class ServerMessageDecoder {
             handler.onBatchingAdvice(
                 new BatchingAdvice(readVarInt(frame), readVarInt(frame), readVarInt(frame)));
         case WireProtocol.MESSAGE_LIMIT -> handler.onMessageLimit(readVarLong(frame));
-        case WireProtocol.WELCOME -> handler.onWelcome(readString(frame));
+        case WireProtocol.WELCOME -> {
+          int version = readVarInt(frame);
+          if (!WireProtocol.VERSIONS.contains(version)) {
+            throw new MalformedDataException(
+                "WELCOME has version " + version + ", expected " + WireProtocol.VERSIONS);
+          }
+          handler.onWelcome(readString(frame));
+        }
         case WireProtocol.REJECT -> {
           if (!(ResponseCodec.readResponse(frame) instanceof Response.Refused refusal)) {
             throw new MalformedDataException("REJECT carries no refusal");

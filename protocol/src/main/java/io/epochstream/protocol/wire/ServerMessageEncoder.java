@@ -23,8 +23,10 @@ public final class ServerMessageEncoder {
     writeVarLong(startMessage(WireProtocol.MESSAGE_LIMIT), maxMessageBytes);
   }
 
-  public void writeWelcome(String clusterId) {
-    writeString(startMessage(WireProtocol.WELCOME), clusterId);
+  public void writeWelcome(int version, String clusterId) {
+    ByteBuf output = startMessage(WireProtocol.WELCOME);
+    writeVarLong(output, version);
+    writeString(output, clusterId);
   }
 
   public void writeReject(Response.Refused refusal) {

@@ -1,5 +1,7 @@
 package io.epochstream.protocol.wire;
 
+import io.epochstream.protocol.VersionRange;
+
 import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -10,7 +12,10 @@ import io.epochstream.protocol.Response;
 
 /** The constants of the client protocol, which docs/wire-protocol.md specifies. */
 public final class WireProtocol {
-  public static final int VERSION = 3;
+  public static final VersionRange VERSIONS = new VersionRange(3, 3);
+
+  /** An earlier {@link #HELLO} has a single version. */
+  static final int FIRST_RANGE_VERSION = 3;
 
   /** Answers a command whose predecessor has not had its turn. It has no effect. */
   public static final Response.Refused PREDECESSOR_DEFERRED =

@@ -1,5 +1,7 @@
 package io.epochstream.protocol.wire;
 
+import io.epochstream.protocol.VersionRange;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -88,7 +90,7 @@ class WireFormatTest {
     assertThat(frames)
         .map(ByteBufUtil::hexDump)
         .containsExactly(
-            "0103017401" + "0300017301700102030177" + "80010000020131" + "8401010001020132",
+            "010303017401" + "0300017301700102030177" + "80010000020131" + "8401010001020132",
             "460064");
   }
 
@@ -133,9 +135,20 @@ class WireFormatTest {
 
   @Test
   void otherVersionIsReportedWithoutDecodingItsFields() {
-    frames.add(new byte[] {WireProtocol.HELLO, 9, -1, -1});
+    frames.add(new byte[] {WireProtocol.HELLO, 8, 9, -1, -1});
     decodeClientFrames();
-    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersion", 9));
+    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersions", new VersionRange(8, 9)));
+  }
+
+  @Test
+  void helloOfALaterReleaseSelectsTheHighestCommonVersion() {
+    ClientMessageDecoder decoder =
+        new ClientMessageDecoder(createRecorder(ClientMessageDecoder.Handler.class), Limits.DEFAULT);
+
+    decoder.decodeFrame(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump("010304017401")));
+
+    assertThat(decodedCalls).containsExactly(List.of("onHello", new Hello("t", 1)));
+    assertThat(decoder.getVersion()).isEqualTo(3);
   }
 
   @Test
@@ -144,7 +157,7 @@ class WireFormatTest {
 
     decodeClientFrames();
 
-    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersion", 2));
+    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersions", new VersionRange(2, 2)));
   }
 
   @Test
@@ -228,7 +241,7 @@ class WireFormatTest {
     clearState();
     server.writeMessageLimit(expectCall("onMessageLimit", 1L << 24));
     server.writeClock(expectCall("onClock", 1234L));
-    server.writeWelcome(expectCall("onWelcome", "cluster"));
+    server.writeWelcome(3, expectCall("onWelcome", "cluster"));
     server.writeBatchingAdvice(expectCall("onBatchingAdvice", new BatchingAdvice(25, 3, 200)));
     server.writeRoutingTable(expectCall("onRoutingTable", values.createValue(RoutingTable.class)));
     server.writeLeader(expectCall("onLeader", values.createValue(ShardLeader.class)));

@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import io.epochstream.controller.metadata.FeatureLevelRecord;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -200,6 +202,7 @@ final class ClusterDiscovery {
                 + " is waiting to join too; --join must name a member, or the node prepared with 'cluster init'");
     port.setProgress(client::describeProgress);
     serveControlRequests(clusterId, (request, callback) -> callback.accept(unavailable));
+    client.setFeatureLevels(options.getFeatureLevels());
     client.start();
     return NodeIdentity.storeJoinReply(disk, reply.join());
   }
@@ -222,7 +225,7 @@ final class ClusterDiscovery {
     }
     ClusterMap map =
         InitialPlacement.createClusterMap(
-            nodes, request.replicationFactor(), options.getInitialShardCount(nodes.size()));
+            nodes, request.replicationFactor(), options.getInitialShardCount(nodes.size()), options.maxFeatureLevel);
     return new NodeIdentity(clusterId, nodes.get(0), true).initializeDisk(disk, map.listRecords());
   }
 
@@ -235,7 +238,7 @@ final class ClusterDiscovery {
             request.nodeCount(),
             request.replicationFactor());
     port.setProgress(founder::describeProgress);
-    serveControlRequests("", founder);
+    serveControlRequests("", FeatureLevelGuard.guardJoins(() -> FeatureLevelRecord.of(options.maxFeatureLevel), founder));
     for (SeedQueryResult queryResult = queryNodes(listOtherSeeds());
         queryResult.addressesByClusterId().isEmpty();
         queryResult = queryNodes(listOtherSeeds())) {

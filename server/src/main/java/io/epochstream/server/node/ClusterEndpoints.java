@@ -34,6 +34,8 @@ final class ClusterEndpoints {
 
   record StateChange(int nodeId, NodeRecord.State state) {}
 
+  record Finalization(int featureLevel) {}
+
   void addRoutes(HttpGateway gateway) {
     gateway.addRoute(
         HttpMethod.GET,
@@ -60,6 +62,25 @@ final class ClusterEndpoints {
         exchange -> setNodeState(exchange, NodeRecord.State.REMOVING));
     gateway.addRoute(
         HttpMethod.POST, "/v1/cluster/rebuild", Access.Action.ADMIN, this::runRebuildRound);
+    gateway.addRoute(
+        HttpMethod.POST, "/v1/cluster/upgrade/finalize", Access.Action.ADMIN, this::finalizeUpgrade);
+  }
+
+  private void finalizeUpgrade(HttpExchange exchange) {
+    ControlPlane controlPlane = node.getControlPlane();
+    executeUnlessStale(
+        exchange,
+        () ->
+            controlPlane.finalizeUpgrade(
+                reply -> {
+                  if (reply instanceof ControlMessage.Refused refused) {
+                    sendRefusal(exchange, ErrorCode.INVALID_REQUEST, refused.reason());
+                  } else if (reply instanceof ControlMessage.Unavailable unavailable) {
+                    sendRefusal(exchange, ErrorCode.UNAVAILABLE, unavailable.reason());
+                  } else {
+                    sendResult(exchange, new Finalization(controlPlane.getMap().getFeatureLevel().level()));
+                  }
+                }));
   }
 
   private void setNodeState(HttpExchange exchange, NodeRecord.State state) {
@@ -172,10 +193,9 @@ final class ClusterEndpoints {
   }
 
   private static void sendStatus(HttpExchange exchange, Supplier<ClusterStatus> builder) {
-    boolean includesMapStale = "true".equals(exchange.getRequest().getParameter("includeMapStale"));
     CompletableFuture.supplyAsync(builder)
         .thenAccept(
-            status -> sendResult(exchange, includesMapStale ? status : status.withoutMapStale()));
+            status -> sendResult(exchange, status));
   }
 
   private static void sendResult(HttpExchange exchange, Object result) {

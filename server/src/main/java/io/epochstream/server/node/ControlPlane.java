@@ -1,5 +1,11 @@
 package io.epochstream.server.node;
 
+import io.epochstream.controller.UpgradeFinalizer;
+
+import io.epochstream.protocol.VersionRange;
+
+import io.epochstream.controller.metadata.FeatureLevelRecord;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -51,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlPlane {
   private final ControlContext context;
   private final String clusterId;
+  private final VersionRange featureLevels;
   private final LocalReplicas replicas;
   private final MetadataRelay relay;
 
@@ -78,11 +85,13 @@ public final class ControlPlane {
       ControlContext context,
       NodeEnvironment environment,
       NodeIdentity identity,
+      VersionRange featureLevels,
       LocalReplicas replicas,
       LostLogFile lostLog,
       ShardContext shardContext,
       SalvageEnvironment salvageEnvironment) {
     this.context = context;
+    this.featureLevels = featureLevels;
     this.replicas = replicas;
     this.lostLog = lostLog;
     clusterId = identity.clusterId();
@@ -149,7 +158,7 @@ public final class ControlPlane {
         context.loop(),
         connection,
         clusterId,
-        this::handleRequest,
+        FeatureLevelGuard.guardJoins(context.map()::getFeatureLevel, this::handleRequest),
         isHistoryStopped ? null : relay);
   }
 
@@ -251,6 +260,20 @@ public final class ControlPlane {
                             : new Refused("a later rebuild exists"))));
   }
 
+  /** Runs an {@link UpgradeFinalizer}, which passes its result to {@code callback}. */
+  public void finalizeUpgrade(Consumer<ControlMessage> callback) {
+    new UpgradeFinalizer(context, callback).start();
+  }
+
+  private void storeFeatureLevel(FeatureLevelRecord level, Consumer<ControlMessage> callback) {
+    if (level.admits(featureLevels)) {
+      context.map().mergeRecord(level);
+      mapFile.saveAll(() -> callback.accept(new Accepted()));
+    } else {
+      callback.accept(new Refused(level.describeRefusal(featureLevels)));
+    }
+  }
+
   boolean isReady() {
     return requireNonNull(context.map().findNode(context.nodeId())).state()
             != NodeRecord.State.REMOVED
@@ -288,7 +311,8 @@ public final class ControlPlane {
                         context.hasRecoveringVoter(),
                         getDiskState(),
                         listLedGroupIds(),
-                        context.listSuspendedNodeIds())));
+                        context.listSuspendedNodeIds(),
+ featureLevels)));
   }
 
   private List<Integer> listLedGroupIds() {
@@ -339,6 +363,9 @@ public final class ControlPlane {
       surveyor.handleSurvey(survey, callback);
     } else if (request instanceof ControlMessage.StoreRebuild store) {
       storeRebuild(store.rebuild(), callback);
+    } else if (request instanceof ControlMessage.StoreFeatureLevel store
+        && store.nodeId() == context.nodeId()) {
+      storeFeatureLevel(store.level(), callback);
     } else if (request instanceof ControlMessage.ListLogs) {
       logServer.listLogs(callback);
     } else if (request instanceof ControlMessage.ReadLogFile read) {

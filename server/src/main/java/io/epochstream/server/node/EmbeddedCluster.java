@@ -48,11 +48,12 @@ public final class EmbeddedCluster implements AutoCloseable {
       throws IOException {
     List<NodeInfo> nodes = LoopbackNodes.createNodes(nodeCount, nodeCount, 0);
     String clusterId = UUID.randomUUID().toString();
+    ServerOptions options = ServerOptions.parse(List.of(serverOptions));
     ClusterMap map =
         InitialPlacement.createClusterMap(
             nodes,
             nodeCount < 3 ? 1 : 3,
-            ServerOptions.parse(List.of(serverOptions)).getInitialShardCount(nodeCount));
+            options.getInitialShardCount(nodeCount), options.maxFeatureLevel);
     List<Path> nodeDirectories = new ArrayList<>();
     for (NodeInfo node : nodes) {
       Path nodeDirectory = dataDirectory.resolve("node-" + node.id());

@@ -47,6 +47,7 @@ public final class Node {
       NodeIdentity identity,
       SalvageFiles salvageFiles) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
+    FeatureLevelGuard.checkMap(map, settings.featureLevels());
     log = openLog(environment, settings, identity, map);
     LostLogFile lostLog = openLostLog(environment, identity, map, log, salvageFiles);
     directory = new LocalShardDirectory(identity, environment.loop(), map);
@@ -88,6 +89,7 @@ public final class Node {
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
     replication.setFreeSpaceSource(shardContext::isDiskFull, shardContext::measureFreeSpace);
+    FeatureLevelGuard.followLevel(environment.loop(), map, settings.featureLevels(), shardContext, replication);
     ControlContext context =
         new ControlContext(
             identity.nodeId(),
@@ -109,6 +111,7 @@ public final class Node {
             context,
             environment,
             identity,
+            settings.featureLevels(),
             replicas,
             lostLog,
             shardContext,

@@ -1,12 +1,29 @@
 package io.epochstream.server.node;
 
+import io.epochstream.protocol.VersionRange;
+
+import io.epochstream.protocol.Feature;
+
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ReplicaSettings;
 
-/** The settings of a {@link Node}. */
+/**
+ * The settings of a {@link Node}.
+ *
+ * @param featureLevels the levels at which the node may run
+ */
 public record NodeSettings(
     ReplicaSettings replica,
     ReplicationSettings replication,
     ControllerSettings controller,
-    long logSegmentBytes) {}
+    long logSegmentBytes,
+    VersionRange featureLevels) {
+  public NodeSettings(
+      ReplicaSettings replica,
+      ReplicationSettings replication,
+      ControllerSettings controller,
+      long logSegmentBytes) {
+    this(replica, replication, controller, logSegmentBytes, Feature.SUPPORTED_LEVELS);
+  }
+}

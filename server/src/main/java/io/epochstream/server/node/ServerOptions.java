@@ -1,5 +1,9 @@
 package io.epochstream.server.node;
 
+import io.epochstream.protocol.VersionRange;
+
+import io.epochstream.protocol.Feature;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
@@ -93,6 +97,12 @@ public final class ServerOptions {
       description = "Log retained for a peer that is down, so that it needs no snapshot.")
   long outageLogBytes = ReplicationSettings.DEFAULTS.outageLogBytes();
 
+  @Option(
+      names = "--max-feature-level",
+      description =
+          "Highest feature level that the node supports. A lower one prevents 'cluster upgrade finalize', and founds a cluster at that level.")
+  int maxFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
+
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   @Mixin SecurityOptions security = new SecurityOptions();
@@ -118,6 +128,7 @@ public final class ServerOptions {
         "--stream-memory-bytes", streamMemoryBytes, STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE);
     checkAtLeast("--store-memory-bytes", storeMemoryBytes, RocksDbStore.Settings.MIN_MEMORY_BYTES);
     checkAtLeast("--checkpoint-bytes", checkpointBytes, MIN_CHECKPOINT_BYTES);
+    checkBetween("--max-feature-level", maxFeatureLevel, Feature.SUPPORTED_LEVELS.lowest(), Feature.SUPPORTED_LEVELS.highest());
     cluster.checkValues();
     streams.checkValues();
   }
@@ -147,6 +158,10 @@ public final class ServerOptions {
         : HostAndPort.fromParts(host, port);
   }
 
+  public VersionRange getFeatureLevels() {
+    return new VersionRange(Feature.SUPPORTED_LEVELS.lowest(), maxFeatureLevel);
+  }
+
   int getSocketLoopCount() {
     return Math.max(1, ioThreadCount);
   }
@@ -172,6 +187,7 @@ public final class ServerOptions {
                 defaults.logCacheBytes(),
                 streamMemoryBytes / STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE)),
         cluster.createSettings(seeds),
-        Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES));
+        Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES),
+ getFeatureLevels());
   }
 }

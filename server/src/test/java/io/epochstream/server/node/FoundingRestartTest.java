@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import io.epochstream.protocol.Feature;
+
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -115,7 +117,7 @@ class FoundingRestartTest {
     loop.execute(
         () ->
             founder.handleRequest(
-                new ControlMessage.Join(nodes.get(1), enlistedId), reply::complete));
+                new ControlMessage.Join(nodes.get(1), enlistedId, Feature.SUPPORTED_LEVELS), reply::complete));
     return reply.get();
   }
 

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Feeds raw frames to a session, over an in-memory connection. */
 class SessionGuardTest implements Connection {
-  private static final String HELLO = "01030000";
+  private static final String HELLO = "0103030000";
   private static final String PING = "07";
   private static final String SUBSCRIBE = "05000173010000";
 

@@ -1,0 +1,28 @@
+package io.epochstream.protocol;
+
+/**
+ * A format, command or rule that a node of the previous feature level cannot handle. No node may
+ * use it before the cluster has reached its level. See CONTRIBUTING.md.
+ */
+@InternalApi
+public enum Feature {
+  /** The shard log entry that raises a shard's level, and the shard row that stores it. */
+  STORED_LEVEL(2);
+
+  /** The levels at which this release can run: its own, and the previous one. */
+  public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 2);
+
+  private final int level;
+
+  Feature(int level) {
+    this.level = level;
+  }
+
+  public int getLevel() {
+    return level;
+  }
+
+  public boolean isEnabledAt(int featureLevel) {
+    return featureLevel >= level;
+  }
+}
