@@ -26,4 +26,8 @@ public record NodeSettings(
       long logSegmentBytes) {
     this(replica, replication, controller, logSegmentBytes, Feature.SUPPORTED_LEVELS);
   }
+
+  public NodeSettings withFeatureLevels(VersionRange levels) {
+    return new NodeSettings(replica, replication, controller, logSegmentBytes, levels);
+  }
 }

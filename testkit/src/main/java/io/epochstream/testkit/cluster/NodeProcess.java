@@ -58,10 +58,15 @@ public final class NodeProcess {
   }
 
   /** Starts the process, without waiting until it serves. */
-  public synchronized void start() {
+  public void start() {
+    startWith(command);
+  }
+
+  /** Like {@link #start}, with {@code arguments} instead of {@link #getCommand}. */
+  public synchronized void startWith(List<String> arguments) {
     checkState(!isAlive(), "node %s is already running", info.id());
     try {
-      ProcessBuilder builder = new ProcessBuilder(command);
+      ProcessBuilder builder = new ProcessBuilder(arguments);
       builder.environment().put(ChildNode.PARENT_PIPE_VARIABLE, "true");
       process =
           builder

@@ -1,5 +1,9 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.server.node.NodeSettings;
+
+import io.epochstream.protocol.VersionRange;
+
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.RestoreFounder;
@@ -45,6 +49,7 @@ final class SimulatedNode {
   private final Scheduler scheduler;
   private final NodeInfo info;
   private NodeStorage storage = NodeStorage.createEmpty();
+  private NodeSettings settings;
   private SimulatedProcess process;
   private @Nullable EventLoop shardLoop;
   private @Nullable Node node;
@@ -59,6 +64,7 @@ final class SimulatedNode {
     this.cluster = cluster;
     this.scheduler = cluster.scheduler;
     this.info = info;
+    settings = cluster.settings.node();
     if (founding) {
       new NodeIdentity(SimulatedCluster.CLUSTER_ID, info, true)
           .initializeDisk(storage.disk(), cluster.foundingRecords);
@@ -179,6 +185,11 @@ final class SimulatedNode {
   void setClockOffsetMillis(long offsetMillis) {
     clockOffsetMillis = offsetMillis;
     process.setClockOffsetMillis(offsetMillis);
+  }
+
+  /** Takes effect at the next start, like an installation of another release. */
+  void setFeatureLevels(VersionRange levels) {
+    settings = settings.withFeatureLevels(levels);
   }
 
   /** While it is {@code disabled}, the end of a fault does not start the node. */
@@ -335,7 +346,7 @@ final class SimulatedNode {
     try {
       return new Node(
           environment,
-          cluster.settings.node(),
+          settings,
           identity,
           new SimulatedSalvageFiles(cluster, storage));
     } catch (CorruptStorageException e) {
@@ -345,7 +356,7 @@ final class SimulatedNode {
       storage = storage.copyWithoutReplicas();
       return new Node(
           createEnvironment(loop, network),
-          cluster.settings.node(),
+          settings,
           identity,
           new SimulatedSalvageFiles(cluster, storage));
     }

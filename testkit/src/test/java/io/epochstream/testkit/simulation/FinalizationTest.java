@@ -1,0 +1,159 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.VersionRange;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.store.ShardRow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Raises the feature level of a simulated cluster. */
+class FinalizationTest {
+  private static final int OLD_LEVEL = Feature.SUPPORTED_LEVELS.lowest();
+  private static final int NEW_LEVEL = Feature.SUPPORTED_LEVELS.highest();
+  private static final VersionRange OLD_RELEASE = new VersionRange(OLD_LEVEL, OLD_LEVEL);
+  private static final int NODE_COUNT = 5;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("finalization.seeds", 20));
+  }
+
+  @Test
+  void shardsChangeTheirFormatOnlyAfterTheFinalization() {
+    try (SimulatedCluster cluster = startUpgradedCluster(1)) {
+      assertThat(readShardLevels(cluster)).isNotEmpty().containsOnly(OLD_LEVEL);
+
+      assertThat(finalizeUpgrade(cluster)).isInstanceOf(ControlMessage.Accepted.class);
+
+      assertThat(readShardLevels(cluster)).isNotEmpty().containsOnly(NEW_LEVEL);
+    }
+  }
+
+  @Test
+  void refusalNamesTheDownOrOldMemberAndChangesNothing() {
+    try (SimulatedCluster cluster = startUpgradedCluster(1)) {
+      SimulatedNode node = cluster.getNode(4);
+      node.kill();
+      assertThat(finalizeUpgrade(cluster))
+          .isInstanceOf(ControlMessage.Refused.class)
+          .asString()
+          .contains("do not answer: node 4 at node4:4437.");
+
+      restartNodes(cluster, List.of(node), OLD_RELEASE);
+      assertThat(finalizeUpgrade(cluster))
+          .isInstanceOf(ControlMessage.Refused.class)
+          .asString()
+          .contains("do not support feature level " + NEW_LEVEL + ": node 4 at node4:4437.");
+
+      assertThat(cluster.placement.map.getFeatureLevel()).isEqualTo(FeatureLevelRecord.of(OLD_LEVEL));
+    }
+  }
+
+  @Test
+  void oldReleaseOnADiskFromBeforeTheFinalizationStops() {
+    try (SimulatedCluster cluster = startUpgradedCluster(1)) {
+      SimulatedNode node = cluster.getNode(4);
+      NodeStorage oldStorage = node.getStorage().copy();
+      assertThat(finalizeUpgrade(cluster)).isInstanceOf(ControlMessage.Accepted.class);
+
+      node.replaceStorage(oldStorage);
+      node.setFeatureLevels(OLD_RELEASE);
+      node.start();
+
+      assertThatThrownBy(() -> cluster.runFor(Duration.ofSeconds(5)))
+          .hasStackTraceContaining("the cluster requires feature level " + NEW_LEVEL);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void interruptedFinalizationIsSafeAndCanBeRepeated(long seed) {
+    try (SimulatedCluster cluster = startUpgradedCluster(seed)) {
+      RandomGenerator random = cluster.scheduler.getRandom();
+      for (int round = 0; round < 3; round++) {
+        cluster.nodes.get(random.nextInt(NODE_COUNT)).runOnControlPlane(control -> control.finalizeUpgrade(reply -> {}));
+        cluster.runFor(Duration.ofMillis(random.nextInt(250)));
+        cluster.nodes.stream().filter(node -> random.nextBoolean()).forEach(SimulatedNode::cutPower);
+        cluster.runFor(Duration.ofSeconds(1));
+
+        if (cluster.placement.map.getFeatureLevel().level() == NEW_LEVEL) {
+          assertThat(readStoredLevels(cluster)).noneMatch(level -> level.admits(OLD_RELEASE));
+        }
+        restartNodes(cluster, List.of(), Feature.SUPPORTED_LEVELS);
+      }
+
+      assertThat(finalizeUpgrade(cluster)).isInstanceOf(ControlMessage.Accepted.class);
+      cluster.nodes.forEach(SimulatedNode::cutPower);
+      assertThat(readStoredLevels(cluster)).containsOnly(FeatureLevelRecord.of(NEW_LEVEL));
+    }
+  }
+
+  /** Founds a cluster with the old release, and restarts its nodes with the new one. */
+  private static SimulatedCluster startUpgradedCluster(long seed) {
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT,
+            ReplicationSettings.DEFAULTS,
+            ControllerSettings.DEFAULTS,
+            64 << 10,
+            OLD_RELEASE);
+    SimulatedCluster cluster =
+        ClusterFixture.startCluster(
+            seed, new SimulationSettings(NODE_COUNT, 1, 3, 2 * NODE_COUNT, 250_000, 2_000_000, node));
+    restartNodes(cluster, List.of(), OLD_RELEASE);
+    restartNodes(cluster, cluster.nodes, Feature.SUPPORTED_LEVELS);
+    return cluster;
+  }
+
+  /** Also starts all dead nodes, and waits until the cluster is ready. */
+  private static void restartNodes(
+      SimulatedCluster cluster, List<SimulatedNode> nodes, VersionRange levels) {
+    for (SimulatedNode node : nodes) {
+      node.shutDown();
+      cluster.awaitCondition("the exit", () -> !node.getProcess().isAlive());
+      node.setFeatureLevels(levels);
+      node.start();
+      cluster.pollCondition("the restart", node::isReady);
+    }
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.pollCondition("all nodes", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private static ControlMessage finalizeUpgrade(SimulatedCluster cluster) {
+    List<ControlMessage> replies = new ArrayList<>();
+    cluster.getNode(1).runOnControlPlane(control -> control.finalizeUpgrade(replies::add));
+    cluster.awaitCondition("the finalization", () -> !replies.isEmpty());
+    return replies.get(0);
+  }
+
+  private static List<FeatureLevelRecord> readStoredLevels(SimulatedCluster cluster) {
+    return cluster.nodes.stream()
+        .map(node -> ClusterMapFile.readMap(node.getStorage().disk()).getFeatureLevel())
+        .toList();
+  }
+
+  /** Waits until each idle shard has logged and stored an entry, and reads all replicas' rows. */
+  private static List<Integer> readShardLevels(SimulatedCluster cluster) {
+    cluster.runFor(Duration.ofSeconds(70));
+    return cluster.nodes.stream()
+        .flatMap(node -> ShardRow.readAll(cluster.openStore(node.getStorage().copy())).stream())
+        .map(row -> row.state().getFeatureLevel())
+        .toList();
+  }
+}
