@@ -78,8 +78,7 @@ final class ClusterApi {
   }
 
   ClusterStatus fetchStatus() throws IOException, InterruptedException {
-    return OutputOptions.MAPPER.treeToValue(
-        sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
+    return OutputOptions.MAPPER.treeToValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
   }
 
   /** Sends a request without a body. Only a GET is resent after a transient failure. */

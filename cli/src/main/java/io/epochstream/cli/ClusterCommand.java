@@ -1,7 +1,5 @@
 package io.epochstream.cli;
 
-import java.util.Objects;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Stopwatch;
 import io.epochstream.controller.ClusterHealth.NodeHealth;
@@ -14,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -84,7 +83,7 @@ final class ClusterCommand {
             "REPLICAS",
             "PLANNED",
             "LEADERS",
- "LEVELS"));
+            "LEVELS"));
     for (NodeStatus node : status.nodes()) {
       lines.add(
           formatRow(
@@ -97,7 +96,7 @@ final class ClusterCommand {
               node.replicaCount(),
               node.plannedReplicaCount(),
               node.leaderCount(),
- Objects.toString(node.featureLevels(), "?")));
+              Objects.toString(node.featureLevels(), "?")));
     }
     lines.forEach(line -> options.printResult(line, line));
   }
@@ -105,7 +104,9 @@ final class ClusterCommand {
   private static String describeFeatureLevel(ClusterStatus status) {
     String text = "Feature level: " + status.featureLevel();
     if (status.targetFeatureLevel() > status.featureLevel()) {
-      return text + "; the finalization of level %d is incomplete, so repeat 'epochstream cluster upgrade finalize'".formatted(status.targetFeatureLevel());
+      return text
+          + "; the finalization of level %d is incomplete, so repeat 'epochstream cluster upgrade finalize'"
+              .formatted(status.targetFeatureLevel());
     }
     boolean isUpgrading =
         status.nodes().stream()

@@ -52,7 +52,8 @@ class RollingUpgradeTest {
 
       NodeProcess lastNode = nodes.get(2);
       lastNode.stop();
-      assertThat(runCommand(cluster, 1, "upgrade", "finalize")).contains("do not answer: node 3 at");
+      assertThat(runCommand(cluster, 1, "upgrade", "finalize"))
+          .contains("do not answer: node 3 at");
       upgradeNode(lastNode, load);
       for (int count = 0; count < 2; count++) {
         assertThat(runCommand(cluster, 0, "upgrade", "finalize")).contains("at feature level 2");
@@ -100,7 +101,8 @@ class RollingUpgradeTest {
   private static Map<Path, String> describeFiles(NodeProcess node) throws IOException {
     Map<Path, String> descriptions = new TreeMap<>();
     for (Path path : AuditCluster.listPaths(node.getDataDirectory())) {
-      Object hash = Files.isRegularFile(path) ? MoreFiles.asByteSource(path).hash(Hashing.crc32c()) : "";
+      Object hash =
+          Files.isRegularFile(path) ? MoreFiles.asByteSource(path).hash(Hashing.crc32c()) : "";
       descriptions.put(path, Files.getLastModifiedTime(path) + " " + hash);
     }
     return descriptions;

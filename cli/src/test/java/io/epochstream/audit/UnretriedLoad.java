@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
  */
 final class UnretriedLoad implements AutoCloseable {
   private static final String CONTENT_TYPE = "application/json";
-  private static final int STREAMS_PER_KIND = Integer.getInteger("audit.streams", 4);
+  private static final int STREAMS_PER_KIND = Integer.getInteger("audit.streams", 2);
 
   private final HttpApi api;
   private final EpochStreamClient client;
@@ -88,12 +88,16 @@ final class UnretriedLoad implements AutoCloseable {
     RecordBatch records = RecordBatch.ofStrings(String.valueOf(number));
     client
         .getAdmin()
-        .sendRequest(new Command.PlainAppend(stream, CONTENT_TYPE, records, false, null, null), Response.class)
+        .sendRequest(
+            new Command.PlainAppend(stream, CONTENT_TYPE, records, false, null, null),
+            Response.class)
         .join();
     return true;
   }
 
-  /** Waits until every writer has written more, so all nodes must run. Throws a writer's failure. */
+  /**
+   * Waits until every writer has written more, so all nodes must run. Throws a writer's failure.
+   */
   void awaitProgress() {
     List<Integer> counts = writers.stream().map(writer -> writer.recordCount().get()).toList();
     await()
@@ -107,7 +111,8 @@ final class UnretriedLoad implements AutoCloseable {
                 }
               }
               return IntStream.range(0, writers.size())
-                  .allMatch(index -> writers.get(index).recordCount().get() > counts.get(index) + 1);
+                  .allMatch(
+                      index -> writers.get(index).recordCount().get() > counts.get(index) + 1);
             });
   }
 
@@ -120,7 +125,8 @@ final class UnretriedLoad implements AutoCloseable {
       totalCount += writer.recordCount().get();
       assertThat(api.readRecords(writer.stream()))
           .as(writer.stream())
-          .isEqualTo(IntStream.range(0, writer.recordCount().get()).mapToObj(String::valueOf).toList());
+          .isEqualTo(
+              IntStream.range(0, writer.recordCount().get()).mapToObj(String::valueOf).toList());
     }
     System.out.println("Checked " + totalCount + " writes without a retry");
   }

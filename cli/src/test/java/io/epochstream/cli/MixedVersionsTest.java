@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.Service;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class MixedVersionsTest {
   private static final int CONNECTION_COUNT = 5;
   private static final int RELEASED_WIRE_VERSION = 8;
+  private static final int CURRENT_WIRE_VERSION = 13;
 
   @TempDir Path directory;
 
@@ -47,6 +49,26 @@ class MixedVersionsTest {
         .asString()
         .containsPattern("node 2 has peer protocol version 8 .* this node has version \\d+")
         .contains("release 0.1.0", "same release");
+  }
+
+  @Test
+  void logsOneLineForHandshakesWithoutACommonFeatureLevel() throws IOException {
+    List<String> warnings =
+        collectWarnings(
+            Service.PEER,
+            frame -> {
+              Fields.writeVarLong(frame, CURRENT_WIRE_VERSION);
+              Fields.writeString(frame, "cluster");
+              frame.writeBytes(new byte[] {2, 1, 1, 1});
+              new VersionRange(1, 1).writeTo(frame);
+              // The frame counts.
+              frame.writeZero(2);
+            });
+
+    assertThat(warnings)
+        .singleElement()
+        .asString()
+        .contains("node 2 can run at feature level 1, but this node at 2");
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.epochstream.controller;
 
-import io.epochstream.protocol.VersionRange;
-
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
@@ -9,6 +7,7 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.Pong;
 import io.epochstream.controller.network.ControlMessage.Statistics;
 import io.epochstream.controller.placement.DiskState;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.Membership;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

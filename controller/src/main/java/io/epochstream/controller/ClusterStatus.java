@@ -1,7 +1,5 @@
 package io.epochstream.controller;
 
-import io.epochstream.protocol.VersionRange;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -16,6 +14,7 @@ import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.MassOutage;
+import io.epochstream.protocol.VersionRange;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +69,7 @@ public record ClusterStatus(
       int replicaCount,
       int plannedReplicaCount,
       int leaderCount,
- @Nullable VersionRange featureLevels) {}
+      @Nullable VersionRange featureLevels) {}
 
   /** A shard's committed range and members, and the voters that it is moving to. */
   public record ShardStatus(
@@ -157,7 +156,7 @@ public record ClusterStatus(
                     replicas.count(node.id()),
                     plannedReplicas.count(node.id()),
                     leaders.count(node.id()),
- health.findFeatureLevels(node.id())))
+                    health.findFeatureLevels(node.id())))
         .toList();
   }
 

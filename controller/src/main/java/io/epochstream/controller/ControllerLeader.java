@@ -1,11 +1,10 @@
 package io.epochstream.controller;
 
-import io.epochstream.controller.metadata.FeatureLevelRecord;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
@@ -214,7 +213,11 @@ final class ControllerLeader {
 
   private void commitFeatureLevel(
       ControlMessage.CommitFeatureLevel request, Consumer<ControlMessage> callback) {
-    if (context.map().streamMembers().map(NodeRecord::id).allMatch(Set.copyOf(request.nodeIds())::contains)) {
+    if (context
+        .map()
+        .streamMembers()
+        .map(NodeRecord::id)
+        .allMatch(Set.copyOf(request.nodeIds())::contains)) {
       pendingFeatureLevels.add(request.level());
       unproposedReplies.add(() -> callback.accept(new Accepted()));
     } else {

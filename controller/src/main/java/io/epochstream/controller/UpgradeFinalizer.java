@@ -38,7 +38,9 @@ public final class UpgradeFinalizer {
   }
 
   public void start() {
-    context.client().sendToAll(members, node -> new ControlMessage.Ping(node.id()), this::selectLevel);
+    context
+        .client()
+        .sendToAll(members, node -> new ControlMessage.Ping(node.id()), this::selectLevel);
   }
 
   private void selectLevel(Map<Integer, ControlMessage> replies) {
@@ -80,7 +82,7 @@ public final class UpgradeFinalizer {
               if (reply instanceof Accepted) {
                 storeLevel(level, nextStep);
               } else {
-                reportInterruption("the controller is unavailable, or a node has joined");
+                reportInterruption("the controller has no leader, or a node has joined");
               }
             });
   }

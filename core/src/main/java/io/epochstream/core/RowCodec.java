@@ -1,13 +1,12 @@
 package io.epochstream.core;
 
-import io.epochstream.protocol.Feature;
-
 import static io.epochstream.protocol.Fields.readFormatVersion;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
@@ -76,7 +75,10 @@ public final class RowCodec {
     return row == null
         ? new StreamState(name)
         : decodeRow(
-            "stream", ROW_VERSION, row, (input, version) -> StreamRowFormat.readStream(input, version, name));
+            "stream",
+            ROW_VERSION,
+            row,
+            (input, version) -> StreamRowFormat.readStream(input, version, name));
   }
 
   public static byte[] encodeProducer(ProducerState producer) {
@@ -200,7 +202,8 @@ public final class RowCodec {
     return ByteBufUtil.getBytes(output);
   }
 
-  private static <T> T decodeRow(String kind, int latestVersion, byte[] row, BiFunction<ByteBuf, Integer, T> reader) {
+  private static <T> T decodeRow(
+      String kind, int latestVersion, byte[] row, BiFunction<ByteBuf, Integer, T> reader) {
     ByteBuf input = Unpooled.wrappedBuffer(row);
     int version = readFormatVersion(input, kind + " row", OLDEST_ROW_VERSION, latestVersion);
     T value;

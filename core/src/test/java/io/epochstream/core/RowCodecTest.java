@@ -14,6 +14,8 @@ import io.epochstream.protocol.Response;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RowCodecTest {
   @Test
@@ -27,14 +29,17 @@ class RowCodecTest {
         RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
     assertCorruptionRejected(
         replica.producerRows.get(AttemptId.DEFAULT_PRODUCER), RowCodec::decodeProducer);
-    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), RowCodec::decodeShard);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 8, RowCodec::decodeShard);
+    replica.shard.raiseFeatureLevel(2);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 8, RowCodec::decodeShard);
     replica.deleteStream();
     assertCorruptionRejected(
         RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
   }
 
-  @Test
-  void shardRowKeepsEveryField() {
+  @ParameterizedTest
+  @CsvSource({"1,7", "2,8"})
+  void shardRowKeepsEveryFieldInTheFormatOfItsLevel(int featureLevel, byte expectedVersion) {
     ShardState shard =
         new ShardState(
             new ShardSettings(new Limits(1, 2, 3, 4, 5, 6, 7, 8), 9, Expiry.UNSET, 11, 12, 13, 26),
@@ -44,7 +49,9 @@ class RowCodecTest {
             new StartThreshold(17, 18, 19),
             20,
             new WallClockEstimate(-21, 22, 23, 24, -25, -27));
+    shard.raiseFeatureLevel(featureLevel);
 
+    assertThat(RowCodec.encodeShard(shard)).startsWith(expectedVersion);
     assertThat(RowCodec.decodeShard(RowCodec.encodeShard(shard)))
         .usingRecursiveComparison()
         .isEqualTo(shard);
@@ -63,6 +70,11 @@ class RowCodecTest {
   }
 
   private static void assertCorruptionRejected(byte[] row, Consumer<byte[]> decoder) {
+    assertCorruptionRejected(row, 7, decoder);
+  }
+
+  private static void assertCorruptionRejected(
+      byte[] row, int latestVersion, Consumer<byte[]> decoder) {
     decoder.accept(row);
     for (int length = 0; length <= row.length + 1; length++) {
       byte[] resized = Arrays.copyOf(row, length);
@@ -72,8 +84,9 @@ class RowCodecTest {
       }
     }
     byte[] newerRow = row.clone();
-    newerRow[0] = 8;
+    newerRow[0] = (byte) (latestVersion + 1);
     assertThatThrownBy(() -> decoder.accept(newerRow))
-        .hasMessageEndingWith("format version is 8, expected 3 to 7");
+        .hasMessageEndingWith(
+            "format version is %s, expected 3 to %s", latestVersion + 1, latestVersion);
   }
 }

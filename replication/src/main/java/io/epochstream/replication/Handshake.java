@@ -1,8 +1,7 @@
 package io.epochstream.replication;
 
-import io.epochstream.protocol.VersionRange;
-
 import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.netty.buffer.ByteBuf;
@@ -30,7 +29,7 @@ record Handshake(
   static final long WATCHDOG_SEQUENCE = 0;
 
   private static final VersionRange NO_LEVELS =
- new VersionRange(VersionRange.NO_VERSION, VersionRange.NO_VERSION);
+      new VersionRange(VersionRange.NO_VERSION, VersionRange.NO_VERSION);
   private static final int FIRST_RELEASE_WIRE_VERSION = 8;
   private static final int SECOND_RELEASE_WIRE_VERSION = 11;
 
@@ -43,7 +42,14 @@ record Handshake(
       VersionRange featureLevels,
       FrameCounts frameCounts) {
     this(
-        MessageCodec.WIRE_VERSION, clusterId, senderId, recipientId, bootId, sequence, featureLevels, frameCounts);
+        MessageCodec.WIRE_VERSION,
+        clusterId,
+        senderId,
+        recipientId,
+        bootId,
+        sequence,
+        featureLevels,
+        frameCounts);
   }
 
   void send(Connection connection) {
@@ -70,7 +76,7 @@ record Handshake(
         Fields.readVarLong(frame),
         Fields.readVarLong(frame),
         isKnown ? VersionRange.readFrom(frame) : NO_LEVELS,
- isKnown ? FrameCounts.read(frame) : FrameCounts.ZERO);
+        isKnown ? FrameCounts.read(frame) : FrameCounts.ZERO);
   }
 
   /** Names the release of a sender whose wire version differs from this node's. */

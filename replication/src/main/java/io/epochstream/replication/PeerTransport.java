@@ -1,12 +1,10 @@
 package io.epochstream.replication;
 
-import io.epochstream.protocol.Feature;
-
-import io.epochstream.protocol.VersionRange;
-
 import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Fields;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -416,7 +414,13 @@ final class PeerTransport {
 
     void sendHandshake(Connection connection) {
       new Handshake(
-              clusterId, localId, id, bootId, ++handshakeCount, featureLevels, rollbackDetector.getLocalCounts())
+              clusterId,
+              localId,
+              id,
+              bootId,
+              ++handshakeCount,
+              featureLevels,
+              rollbackDetector.getLocalCounts())
           .send(connection);
     }
 

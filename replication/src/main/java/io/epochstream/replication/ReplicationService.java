@@ -1,13 +1,12 @@
 package io.epochstream.replication;
 
-import io.epochstream.protocol.VersionRange;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
@@ -147,7 +146,9 @@ public final class ReplicationService {
     historyWriter = writer;
   }
 
-  /** Sets the feature levels at which this node can run. It refuses a peer that has none of them. */
+  /**
+   * Sets the feature levels at which this node can run. It refuses a peer that has none of them.
+   */
   public void setFeatureLevels(VersionRange levels) {
     node.transport().setFeatureLevels(levels);
   }

@@ -1,11 +1,10 @@
 package io.epochstream.replication;
 
-import io.epochstream.protocol.Feature;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
+import io.epochstream.protocol.Feature;
 import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.testsupport.ManualLoop;
@@ -53,6 +52,13 @@ class LoopWatchdogTest {
 
   private Handshake createHeartbeat(int peerId) {
     lastHeartbeatMs = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
-    return new Handshake("cluster", 1, peerId, 1, Handshake.WATCHDOG_SEQUENCE, Feature.SUPPORTED_LEVELS, FrameCounts.ZERO);
+    return new Handshake(
+        "cluster",
+        1,
+        peerId,
+        1,
+        Handshake.WATCHDOG_SEQUENCE,
+        Feature.SUPPORTED_LEVELS,
+        FrameCounts.ZERO);
   }
 }

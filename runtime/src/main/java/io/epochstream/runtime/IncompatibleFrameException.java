@@ -6,7 +6,8 @@ package io.epochstream.runtime;
  */
 public final class IncompatibleFrameException extends RuntimeException {
   /** The end of every log line about nodes of different releases. */
-  public static final String REMEDY = "Stop all nodes, and start them with the same release";
+  public static final String REMEDY =
+      "Run the same release on all nodes, or two consecutive ones from 0.4.0 on";
 
   private static final long serialVersionUID = 1;
 

@@ -14,6 +14,12 @@ final class FeatureGate {
     this.speculativeShard = speculativeShard;
   }
 
+  /** Lets an idle shard reach the cluster's level too. */
+  void runTick() {
+    followClusterLevel();
+    proposer.logFeatureLevel();
+  }
+
   /** Must run between two commands. A node with a stale cluster map keeps the shard's level. */
   void followClusterLevel() {
     int level = context.getClusterFeatureLevel();

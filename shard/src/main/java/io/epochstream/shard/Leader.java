@@ -129,7 +129,7 @@ final class Leader {
     resolverQueue.removeOldEntries();
     delayMonitor.runTick(context.loop.nanoTime(), /* serving= */ machine != null);
     if (machine != null) {
-      requireNonNull(featureGate).followClusterLevel();
+      requireNonNull(featureGate).runTick();
       requireNonNull(wallClockRecorder).recordIfDue();
       requireNonNull(dataLossRecorder).runTick();
       expiryScheduler.runTick();

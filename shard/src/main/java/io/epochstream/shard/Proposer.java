@@ -12,7 +12,6 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +81,14 @@ final class Proposer {
     unloggedFeatureLevel = level;
   }
 
+  /** Adds an entry without operations, unless an entry has the latest feature level. */
+  void logFeatureLevel() {
+    if (unloggedFeatureLevel != ShardEntry.UNCHANGED_LEVEL) {
+      openEntry = startEntry(ShardEntry.NO_WALL_CLOCK);
+      sealOpenEntry();
+    }
+  }
+
   /** Sets {@link #getOperationTimeMs} to the current shard time, and returns it. */
   long refreshOperationTimeMs() {
     timeMs = state.clock.getTimeMs();
@@ -126,7 +133,9 @@ final class Proposer {
   }
 
   private ShardEntry startEntry(long wallClockMs) {
-    ShardEntry entry = new ShardEntry(timeMs, wallClockMs, unloggedFeatureLevel, unloggedSettings, new ArrayList<>());
+    ShardEntry entry =
+        new ShardEntry(
+            timeMs, wallClockMs, unloggedFeatureLevel, unloggedSettings, new ArrayList<>());
     unloggedFeatureLevel = ShardEntry.UNCHANGED_LEVEL;
     unloggedSettings = null;
     return startEntry(entry);
@@ -143,8 +152,7 @@ final class Proposer {
   /** Adds an entry that the replica handles itself. No operation may follow it. */
   void addFinalEntry(byte[] encoded) {
     sealOpenEntry();
-    sealedProposals.add(
-        new Proposal(new ShardEntry(timeMs), encoded));
+    sealedProposals.add(new Proposal(new ShardEntry(timeMs), encoded));
     openedCount++;
     queueFlush();
   }

@@ -2,10 +2,9 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.protocol.Feature;
-
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
+import io.epochstream.protocol.Feature;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;

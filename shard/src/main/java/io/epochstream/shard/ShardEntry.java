@@ -66,8 +66,19 @@ record ShardEntry(
   }
 
   ShardEntry(
-      long timeMs, long wallClockMs, int featureLevel, @Nullable ShardSettings settings, List<Operation> operations) {
-    this(featureLevel == UNCHANGED_LEVEL ? VERSION : FEATURE_LEVEL_VERSION, timeMs, wallClockMs, featureLevel, settings, null, operations);
+      long timeMs,
+      long wallClockMs,
+      int featureLevel,
+      @Nullable ShardSettings settings,
+      List<Operation> operations) {
+    this(
+        featureLevel == UNCHANGED_LEVEL ? VERSION : FEATURE_LEVEL_VERSION,
+        timeMs,
+        wallClockMs,
+        featureLevel,
+        settings,
+        null,
+        operations);
   }
 
   ShardEntry(long timeMs, DataLoss dataLoss) {
@@ -137,8 +148,10 @@ record ShardEntry(
       return new ShardEntry(0);
     }
     ByteBuf input = Unpooled.wrappedBuffer(encoded);
-    int version = Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, FEATURE_LEVEL_VERSION);
-    int featureLevel = version == FEATURE_LEVEL_VERSION ? Fields.readVarInt(input) : UNCHANGED_LEVEL;
+    int version =
+        Fields.readFormatVersion(input, "log entry", OLDEST_VERSION, FEATURE_LEVEL_VERSION);
+    int featureLevel =
+        version == FEATURE_LEVEL_VERSION ? Fields.readVarInt(input) : UNCHANGED_LEVEL;
     long timeMs = Fields.readVarLong(input);
     int flags = input.readByte();
     long wallClockMs = (flags & WALL_CLOCK_FLAG) != 0 ? Fields.readVarLong(input) : NO_WALL_CLOCK;
@@ -171,6 +184,7 @@ record ShardEntry(
       operation.groupSize = groupSize;
       operations.add(operation);
     }
-    return new ShardEntry(version, timeMs, wallClockMs, featureLevel, settings, dataLoss, operations);
+    return new ShardEntry(
+        version, timeMs, wallClockMs, featureLevel, settings, dataLoss, operations);
   }
 }

@@ -1,11 +1,10 @@
 package io.epochstream.client.cluster;
 
-import io.epochstream.protocol.VersionRange;
-
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.RequestOptions;

@@ -42,7 +42,12 @@ public final class ClusterMap {
 
   /** The order is part of the digest. */
   private static final List<Class<?>> DIGEST_TYPES =
-      List.of(NodeRecord.class, ShardPlan.class, ShardDescriptor.class, Rebuild.class, FeatureLevelRecord.class);
+      List.of(
+          NodeRecord.class,
+          ShardPlan.class,
+          ShardDescriptor.class,
+          Rebuild.class,
+          FeatureLevelRecord.class);
 
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();

@@ -12,7 +12,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Rebuild.class, name = "rebuild"),
   @JsonSubTypes.Type(value = FeatureLevelRecord.class, name = "featureLevel")
 })
-public sealed interface MetadataRecord permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild, FeatureLevelRecord {
+public sealed interface MetadataRecord
+    permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild, FeatureLevelRecord {
   /** Returns the node id or the shard id. With the record's type, it forms the key. */
   int id();
 

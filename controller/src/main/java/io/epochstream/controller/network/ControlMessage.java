@@ -1,17 +1,12 @@
 package io.epochstream.controller.network;
 
-import io.epochstream.protocol.VersionRange;
-
-import io.epochstream.controller.metadata.FeatureLevelRecord;
-
-import io.epochstream.protocol.Feature;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
@@ -20,8 +15,10 @@ import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.SplitCause;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.LogPosition;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.IncompatibleFrameException;
@@ -106,7 +103,8 @@ public sealed interface ControlMessage {
    * @param enlistedClusterId the sender's {@link Enlistment#getClusterId}
    * @param featureLevels the levels that the sender supports
    */
-  record Join(NodeInfo node, String enlistedClusterId, VersionRange featureLevels) implements ControlMessage {
+  record Join(NodeInfo node, String enlistedClusterId, VersionRange featureLevels)
+      implements ControlMessage {
     public Join(NodeInfo node) {
       this(node, "", Feature.SUPPORTED_LEVELS);
     }
@@ -249,7 +247,7 @@ public sealed interface ControlMessage {
       DiskState diskState,
       List<Integer> ledGroupIds,
       List<Integer> suspendedNodeIds,
- VersionRange featureLevels)
+      VersionRange featureLevels)
       implements ControlMessage {}
 
   /** The request may succeed later or on another node. Also stands for a missing reply. */

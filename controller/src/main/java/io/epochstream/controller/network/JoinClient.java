@@ -1,13 +1,11 @@
 package io.epochstream.controller.network;
 
-import io.epochstream.protocol.VersionRange;
-
-import io.epochstream.protocol.Feature;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import java.util.List;

@@ -1,15 +1,13 @@
 package io.epochstream.controller.placement;
 
-import io.epochstream.controller.metadata.FeatureLevelRecord;
-
-import io.epochstream.protocol.Feature;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.Membership;
@@ -31,7 +29,8 @@ public final class InitialPlacement {
   /** Returns a map at the highest feature level. */
   public static ClusterMap createClusterMap(
       List<NodeInfo> nodes, int replicationFactor, int shardCount) {
-    return createClusterMap(nodes, replicationFactor, shardCount, Feature.SUPPORTED_LEVELS.highest());
+    return createClusterMap(
+        nodes, replicationFactor, shardCount, Feature.SUPPORTED_LEVELS.highest());
   }
 
   /** Divides the hash space evenly, and places the shards and the controller. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ClusterHealth;
 import io.epochstream.controller.ClusterStatus;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.NodeRecord.State;
 import io.epochstream.controller.metadata.ShardDescriptor;
@@ -35,6 +36,7 @@ final class PlannerTest {
     cluster.runForSeconds(10);
     cluster.checkRules();
     assertThat(cluster.map.listRecords())
+        .filteredOn(record -> !(record instanceof FeatureLevelRecord))
         .allMatch(record -> record.version().equals(Version.INITIAL));
     assertThat(cluster.computeImbalance(3)).isEqualTo(1);
     assertThat(cluster.computeImbalance(1)).isEqualTo(1);

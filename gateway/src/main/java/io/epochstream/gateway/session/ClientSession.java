@@ -1,7 +1,5 @@
 package io.epochstream.gateway.session;
 
-import io.epochstream.protocol.VersionRange;
-
 import io.epochstream.client.cluster.TailReader;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
@@ -14,6 +12,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.protocol.wire.ClientMessageDecoder;
 import io.epochstream.protocol.wire.FrameWriter;
 import io.epochstream.protocol.wire.Hello;

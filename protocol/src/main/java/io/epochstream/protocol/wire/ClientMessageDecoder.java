@@ -1,7 +1,5 @@
 package io.epochstream.protocol.wire;
 
-import io.epochstream.protocol.VersionRange;
-
 import static io.epochstream.protocol.Fields.readBoolean;
 import static io.epochstream.protocol.Fields.readString;
 import static io.epochstream.protocol.Fields.readVarInt;
@@ -13,6 +11,7 @@ import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardTerm;
+import io.epochstream.protocol.VersionRange;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 

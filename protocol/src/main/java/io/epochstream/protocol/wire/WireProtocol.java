@@ -1,7 +1,5 @@
 package io.epochstream.protocol.wire;
 
-import io.epochstream.protocol.VersionRange;
-
 import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -9,6 +7,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.VersionRange;
 
 /** The constants of the client protocol, which docs/wire-protocol.md specifies. */
 public final class WireProtocol {

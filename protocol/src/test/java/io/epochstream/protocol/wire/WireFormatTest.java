@@ -1,7 +1,5 @@
 package io.epochstream.protocol.wire;
 
-import io.epochstream.protocol.VersionRange;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +17,7 @@ import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.VersionRange;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -137,13 +136,15 @@ class WireFormatTest {
   void otherVersionIsReportedWithoutDecodingItsFields() {
     frames.add(new byte[] {WireProtocol.HELLO, 8, 9, -1, -1});
     decodeClientFrames();
-    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersions", new VersionRange(8, 9)));
+    assertThat(decodedCalls)
+        .containsExactly(List.of("onUnsupportedVersions", new VersionRange(8, 9)));
   }
 
   @Test
   void helloOfALaterReleaseSelectsTheHighestCommonVersion() {
     ClientMessageDecoder decoder =
-        new ClientMessageDecoder(createRecorder(ClientMessageDecoder.Handler.class), Limits.DEFAULT);
+        new ClientMessageDecoder(
+            createRecorder(ClientMessageDecoder.Handler.class), Limits.DEFAULT);
 
     decoder.decodeFrame(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump("010304017401")));
 
@@ -157,7 +158,8 @@ class WireFormatTest {
 
     decodeClientFrames();
 
-    assertThat(decodedCalls).containsExactly(List.of("onUnsupportedVersions", new VersionRange(2, 2)));
+    assertThat(decodedCalls)
+        .containsExactly(List.of("onUnsupportedVersions", new VersionRange(2, 2)));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.controller.metadata.FeatureLevelRecord;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -12,6 +10,7 @@ import io.epochstream.controller.ClusterFounder;
 import io.epochstream.controller.RestoreFounder;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
@@ -225,7 +224,10 @@ final class ClusterDiscovery {
     }
     ClusterMap map =
         InitialPlacement.createClusterMap(
-            nodes, request.replicationFactor(), options.getInitialShardCount(nodes.size()), options.maxFeatureLevel);
+            nodes,
+            request.replicationFactor(),
+            options.getInitialShardCount(nodes.size()),
+            options.maxFeatureLevel);
     return new NodeIdentity(clusterId, nodes.get(0), true).initializeDisk(disk, map.listRecords());
   }
 
@@ -238,7 +240,10 @@ final class ClusterDiscovery {
             request.nodeCount(),
             request.replicationFactor());
     port.setProgress(founder::describeProgress);
-    serveControlRequests("", FeatureLevelGuard.guardJoins(() -> FeatureLevelRecord.of(options.maxFeatureLevel), founder));
+    serveControlRequests(
+        "",
+        FeatureLevelGuard.guardJoins(
+            () -> FeatureLevelRecord.of(options.maxFeatureLevel), founder));
     for (SeedQueryResult queryResult = queryNodes(listOtherSeeds());
         queryResult.addressesByClusterId().isEmpty();
         queryResult = queryNodes(listOtherSeeds())) {

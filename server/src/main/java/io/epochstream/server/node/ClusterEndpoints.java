@@ -63,7 +63,10 @@ final class ClusterEndpoints {
     gateway.addRoute(
         HttpMethod.POST, "/v1/cluster/rebuild", Access.Action.ADMIN, this::runRebuildRound);
     gateway.addRoute(
-        HttpMethod.POST, "/v1/cluster/upgrade/finalize", Access.Action.ADMIN, this::finalizeUpgrade);
+        HttpMethod.POST,
+        "/v1/cluster/upgrade/finalize",
+        Access.Action.ADMIN,
+        this::finalizeUpgrade);
   }
 
   private void finalizeUpgrade(HttpExchange exchange) {
@@ -78,7 +81,9 @@ final class ClusterEndpoints {
                   } else if (reply instanceof ControlMessage.Unavailable unavailable) {
                     sendRefusal(exchange, ErrorCode.UNAVAILABLE, unavailable.reason());
                   } else {
-                    sendResult(exchange, new Finalization(controlPlane.getMap().getFeatureLevel().level()));
+                    sendResult(
+                        exchange,
+                        new Finalization(controlPlane.getMap().getFeatureLevel().level()));
                   }
                 }));
   }
@@ -193,9 +198,7 @@ final class ClusterEndpoints {
   }
 
   private static void sendStatus(HttpExchange exchange, Supplier<ClusterStatus> builder) {
-    CompletableFuture.supplyAsync(builder)
-        .thenAccept(
-            status -> sendResult(exchange, status));
+    CompletableFuture.supplyAsync(builder).thenAccept(status -> sendResult(exchange, status));
   }
 
   private static void sendResult(HttpExchange exchange, Object result) {

@@ -1,11 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.controller.UpgradeFinalizer;
-
-import io.epochstream.protocol.VersionRange;
-
-import io.epochstream.controller.metadata.FeatureLevelRecord;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -17,9 +11,11 @@ import io.epochstream.controller.ControllerReplica;
 import io.epochstream.controller.FailureReporter;
 import io.epochstream.controller.HealthProbe;
 import io.epochstream.controller.RejoinRequester;
+import io.epochstream.controller.UpgradeFinalizer;
 import io.epochstream.controller.ZoneRequester;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.Rebuild;
@@ -34,6 +30,7 @@ import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.controller.rebuild.RebuildRound;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.Pressure;
 import io.epochstream.runtime.BlockingExecutor;
@@ -312,7 +309,7 @@ public final class ControlPlane {
                         getDiskState(),
                         listLedGroupIds(),
                         context.listSuspendedNodeIds(),
- featureLevels)));
+                        featureLevels)));
   }
 
   private List<Integer> listLedGroupIds() {

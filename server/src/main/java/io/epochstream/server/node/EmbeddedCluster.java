@@ -53,7 +53,8 @@ public final class EmbeddedCluster implements AutoCloseable {
         InitialPlacement.createClusterMap(
             nodes,
             nodeCount < 3 ? 1 : 3,
-            options.getInitialShardCount(nodeCount), options.maxFeatureLevel);
+            options.getInitialShardCount(nodeCount),
+            options.maxFeatureLevel);
     List<Path> nodeDirectories = new ArrayList<>();
     for (NodeInfo node : nodes) {
       Path nodeDirectory = dataDirectory.resolve("node-" + node.id());

@@ -50,7 +50,8 @@ final class FeatureLevelGuard {
           FeatureLevelRecord level = map.getFeatureLevel();
           if (level.admits(supportedLevels)) {
             shardContext.setFeatureLevels(level.level(), supportedLevels.highest());
-            replication.setFeatureLevels(new VersionRange(level.level(), supportedLevels.highest()));
+            replication.setFeatureLevels(
+                new VersionRange(level.level(), supportedLevels.highest()));
           } else {
             // An exception in a listener would only close the relay's connection.
             loop.execute(() -> checkMap(map, supportedLevels));
@@ -68,8 +69,10 @@ final class FeatureLevelGuard {
   /** Returns {@code handler}, except that it refuses a join that the cluster's level excludes. */
   static RequestHandler guardJoins(Supplier<FeatureLevelRecord> level, RequestHandler handler) {
     return (request, callback) -> {
-      if (request instanceof ControlMessage.Join join && !level.get().admits(join.featureLevels())) {
-        callback.accept(new ControlMessage.Refused(level.get().describeRefusal(join.featureLevels())));
+      if (request instanceof ControlMessage.Join join
+          && !level.get().admits(join.featureLevels())) {
+        callback.accept(
+            new ControlMessage.Refused(level.get().describeRefusal(join.featureLevels())));
       } else {
         handler.handleRequest(request, callback);
       }

@@ -89,7 +89,8 @@ public final class Node {
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
     replication.setFreeSpaceSource(shardContext::isDiskFull, shardContext::measureFreeSpace);
-    FeatureLevelGuard.followLevel(environment.loop(), map, settings.featureLevels(), shardContext, replication);
+    FeatureLevelGuard.followLevel(
+        environment.loop(), map, settings.featureLevels(), shardContext, replication);
     ControlContext context =
         new ControlContext(
             identity.nodeId(),

@@ -1,10 +1,8 @@
 package io.epochstream.server.node;
 
-import io.epochstream.protocol.VersionRange;
-
-import io.epochstream.protocol.Feature;
-
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ReplicaSettings;
 

@@ -1,9 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.protocol.VersionRange;
-
-import io.epochstream.protocol.Feature;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
@@ -12,6 +8,8 @@ import com.google.common.math.LongMath;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.NodeUrl;
+import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
 import io.epochstream.shard.ReplicaSettings;
@@ -128,7 +126,11 @@ public final class ServerOptions {
         "--stream-memory-bytes", streamMemoryBytes, STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE);
     checkAtLeast("--store-memory-bytes", storeMemoryBytes, RocksDbStore.Settings.MIN_MEMORY_BYTES);
     checkAtLeast("--checkpoint-bytes", checkpointBytes, MIN_CHECKPOINT_BYTES);
-    checkBetween("--max-feature-level", maxFeatureLevel, Feature.SUPPORTED_LEVELS.lowest(), Feature.SUPPORTED_LEVELS.highest());
+    checkBetween(
+        "--max-feature-level",
+        maxFeatureLevel,
+        Feature.SUPPORTED_LEVELS.lowest(),
+        Feature.SUPPORTED_LEVELS.highest());
     cluster.checkValues();
     streams.checkValues();
   }
@@ -188,6 +190,6 @@ public final class ServerOptions {
                 streamMemoryBytes / STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE)),
         cluster.createSettings(seeds),
         Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES),
- getFeatureLevels());
+        getFeatureLevels());
   }
 }

@@ -1,7 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.protocol.Feature;
-
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +12,7 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.Enlistment;
 import io.epochstream.controller.network.JoinClient;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
@@ -117,7 +116,8 @@ class FoundingRestartTest {
     loop.execute(
         () ->
             founder.handleRequest(
-                new ControlMessage.Join(nodes.get(1), enlistedId, Feature.SUPPORTED_LEVELS), reply::complete));
+                new ControlMessage.Join(nodes.get(1), enlistedId, Feature.SUPPORTED_LEVELS),
+                reply::complete));
     return reply.get();
   }
 

@@ -71,7 +71,10 @@ final class SimulatedCluster implements AutoCloseable {
             .toList();
     foundingRecords =
         InitialPlacement.createClusterMap(
-                members, settings.replicationFactor(), settings.shardCount(), settings.node().featureLevels().highest())
+                members,
+                settings.replicationFactor(),
+                settings.shardCount(),
+                settings.node().featureLevels().highest())
             .listRecords();
     seeds = members.stream().limit(MAX_SEED_COUNT).map(NodeInfo::address).toList();
     placement = new PlacementObserver(this, foundingRecords);

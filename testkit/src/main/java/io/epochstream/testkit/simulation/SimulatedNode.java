@@ -1,9 +1,5 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.server.node.NodeSettings;
-
-import io.epochstream.protocol.VersionRange;
-
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.RestoreFounder;
@@ -16,6 +12,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
@@ -26,6 +23,7 @@ import io.epochstream.server.node.EnlistmentFile;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
+import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.node.RestoreRequest;
 import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardReplica;
@@ -344,11 +342,7 @@ final class SimulatedNode {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
     try {
-      return new Node(
-          environment,
-          settings,
-          identity,
-          new SimulatedSalvageFiles(cluster, storage));
+      return new Node(environment, settings, identity, new SimulatedSalvageFiles(cluster, storage));
     } catch (CorruptStorageException e) {
 
       LoggerFactory.getLogger(SimulatedNode.class)

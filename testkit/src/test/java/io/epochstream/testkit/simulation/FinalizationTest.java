@@ -60,7 +60,8 @@ class FinalizationTest {
           .asString()
           .contains("do not support feature level " + NEW_LEVEL + ": node 4 at node4:4437.");
 
-      assertThat(cluster.placement.map.getFeatureLevel()).isEqualTo(FeatureLevelRecord.of(OLD_LEVEL));
+      assertThat(cluster.placement.map.getFeatureLevel())
+          .isEqualTo(FeatureLevelRecord.of(OLD_LEVEL));
     }
   }
 
@@ -86,9 +87,14 @@ class FinalizationTest {
     try (SimulatedCluster cluster = startUpgradedCluster(seed)) {
       RandomGenerator random = cluster.scheduler.getRandom();
       for (int round = 0; round < 3; round++) {
-        cluster.nodes.get(random.nextInt(NODE_COUNT)).runOnControlPlane(control -> control.finalizeUpgrade(reply -> {}));
+        cluster
+            .nodes
+            .get(random.nextInt(NODE_COUNT))
+            .runOnControlPlane(control -> control.finalizeUpgrade(reply -> {}));
         cluster.runFor(Duration.ofMillis(random.nextInt(250)));
-        cluster.nodes.stream().filter(node -> random.nextBoolean()).forEach(SimulatedNode::cutPower);
+        cluster.nodes.stream()
+            .filter(node -> random.nextBoolean())
+            .forEach(SimulatedNode::cutPower);
         cluster.runFor(Duration.ofSeconds(1));
 
         if (cluster.placement.map.getFeatureLevel().level() == NEW_LEVEL) {
@@ -114,7 +120,8 @@ class FinalizationTest {
             OLD_RELEASE);
     SimulatedCluster cluster =
         ClusterFixture.startCluster(
-            seed, new SimulationSettings(NODE_COUNT, 1, 3, 2 * NODE_COUNT, 250_000, 2_000_000, node));
+            seed,
+            new SimulationSettings(NODE_COUNT, 1, 3, 2 * NODE_COUNT, 250_000, 2_000_000, node));
     restartNodes(cluster, List.of(), OLD_RELEASE);
     restartNodes(cluster, cluster.nodes, Feature.SUPPORTED_LEVELS);
     return cluster;
@@ -131,15 +138,22 @@ class FinalizationTest {
       cluster.pollCondition("the restart", node::isReady);
     }
     cluster.nodes.forEach(SimulatedNode::start);
-    cluster.pollCondition("all nodes", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+    cluster.pollCondition(
+        "all nodes", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     cluster.runFor(Duration.ofSeconds(2));
   }
 
+  /** Like the command, repeats a request that a change of the controller's leader interrupts. */
   private static ControlMessage finalizeUpgrade(SimulatedCluster cluster) {
-    List<ControlMessage> replies = new ArrayList<>();
-    cluster.getNode(1).runOnControlPlane(control -> control.finalizeUpgrade(replies::add));
-    cluster.awaitCondition("the finalization", () -> !replies.isEmpty());
-    return replies.get(0);
+    for (int sendCount = 1; ; sendCount++) {
+      List<ControlMessage> replies = new ArrayList<>();
+      cluster.getNode(1).runOnControlPlane(control -> control.finalizeUpgrade(replies::add));
+      cluster.awaitCondition("the finalization", () -> !replies.isEmpty());
+      if (!(replies.get(0) instanceof ControlMessage.Unavailable) || sendCount == 3) {
+        return replies.get(0);
+      }
+      cluster.runFor(Duration.ofMillis(500));
+    }
   }
 
   private static List<FeatureLevelRecord> readStoredLevels(SimulatedCluster cluster) {
@@ -148,9 +162,10 @@ class FinalizationTest {
         .toList();
   }
 
-  /** Waits until each idle shard has logged and stored an entry, and reads all replicas' rows. */
+  /** Reads the rows of all replicas, which a restart makes durable. */
   private static List<Integer> readShardLevels(SimulatedCluster cluster) {
-    cluster.runFor(Duration.ofSeconds(70));
+    cluster.runFor(Duration.ofSeconds(1));
+    restartNodes(cluster, cluster.nodes, Feature.SUPPORTED_LEVELS);
     return cluster.nodes.stream()
         .flatMap(node -> ShardRow.readAll(cluster.openStore(node.getStorage().copy())).stream())
         .map(row -> row.state().getFeatureLevel())
