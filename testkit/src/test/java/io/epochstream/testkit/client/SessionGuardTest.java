@@ -62,7 +62,7 @@ class SessionGuardTest implements Connection {
   @ParameterizedTest
   @CsvSource({
     "0102, protocol version 2",
-    "0104, protocol version 4",
+    "010405, protocol version 4-5",
     PING + ", expected exactly one HELLO",
     HELLO + "3f, unknown client message type 63",
     HELLO + "088002, region 256 is not below 256",
