@@ -29,4 +29,7 @@ Saltgrove ran at scale 0.12 on three nodes with two CPUs each, on a shared host.
 - We first blamed the 12.7 s on the kept tails. The log showed that the leaderships had stayed. The probable cause is that a transfer needs
   replies within 250 ms, which a starved loop reads too late.
 
+The resignation first came at the next tick, and so failed the plain appends in flight. The rolling upgrade test met that in two of three runs on an
+oversubscribed host. The leader now stops appending, and resigns once its log has committed, or after 500 ms. The runs above were not repeated.
+
 **The readers miss the aim of 1 s.** The starved node itself has to end their 6,000 responses.

@@ -28,6 +28,8 @@ final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final long TRANSFER_TIMEOUT_NANOS = 250_000_000;
 
+  private static final long RESIGNATION_TIMEOUT_NANOS = 500_000_000;
+
   /** Limits the time for which failing transfers around a failed link hold proposals. */
   private static final long BYPASS_CAUGHT_UP_NANOS = 4 * TRANSFER_TIMEOUT_NANOS;
 
@@ -70,7 +72,7 @@ final class Leadership {
   private long transferDeadlineNanos;
   private boolean flushScheduled;
   private boolean confirmationScheduled;
-  private int urgentSuccessorId;
+  private boolean isTransferUrgent;
   private boolean ended;
 
   Leadership(NodeContext node, ReplicaLog log, LeaderLease predecessorLease, Listener listener) {
@@ -272,10 +274,12 @@ final class Leadership {
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
             : noQuorumNanos + FailureDetector.TICK_NANOS;
-    if (urgentSuccessorId != 0 || noQuorumNanos > node.settings().failureTimeout().toNanos()) {
-      listener.onResignation(urgentSuccessorId);
+    boolean isTransferOverdue = node.loop().nanoTime() - transferDeadlineNanos > 0;
+    if ((isTransferUrgent && isTransferOverdue)
+        || noQuorumNanos > node.settings().failureTimeout().toNanos()) {
+      listener.onResignation(isTransferUrgent ? transferTargetId : 0);
     } else if (transferTargetId != 0) {
-      if (node.loop().nanoTime() - transferDeadlineNanos > 0) {
+      if (isTransferOverdue) {
         abortTransfer();
       }
     } else if (!eligible) {
@@ -289,9 +293,18 @@ final class Leadership {
             follower.setOptional(node.pressure().isDiskFull(peerId) && hasQuorumWithSpace()));
   }
 
-  /** Resigns at the next tick, without the round trips and timeouts of {@link #transferTo}. */
+  /**
+   * Stops appending, and resigns once every appended entry is committed, so that its request has a
+   * result. Unlike {@link #transferTo}, it does not wait for the successor, and resigns at its
+   * timeout too.
+   */
   void scheduleResignation(int successorId) {
-    urgentSuccessorId = successorId;
+    if (!isTransferUrgent) {
+      isTransferUrgent = true;
+      transferTargetId = successorId;
+      transferDeadlineNanos = node.loop().nanoTime() + RESIGNATION_TIMEOUT_NANOS;
+      scheduleFlush();
+    }
   }
 
   /** Stops appending, and resigns once every appended entry is committed and on the target. */
@@ -506,7 +519,8 @@ final class Leadership {
     }
     if (!ended
         && transferTargetId != 0
-        && Math.min(log.getCommitIndex(), getMatchIndex(transferTargetId)) == log.getLastIndex()) {
+        && log.getCommitIndex() == log.getLastIndex()
+        && (isTransferUrgent || getMatchIndex(transferTargetId) == log.getLastIndex())) {
       listener.onResignation(transferTargetId);
     }
   }
