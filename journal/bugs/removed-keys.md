@@ -9,11 +9,11 @@ restart, so a leaked key kept working on them.
 removes it. Verifying every open connection's token again was rejected, because it retains the tokens and costs a signature check each.
 Each end of a connection between nodes checks every 2 s that the secret which the other proved is still current.
 
-**Cost.** A map entry per client connection. The last step of rotating a cluster secret reconnects the nodes once.
+**Cost.** A map entry per client connection.
 
-**Left open.** In an independent model-run test of the operator's tools, that reconnection gave 503 to 2 of 10,293 requests; 0.2.0 gave none.
-A connection proves one secret, at its start. Keeping it needs a second proof within the framed protocol, which has not been tried.
-`ClusterSecretRotationTest` is an expected failure.
+**Rotation.** At first a connection proved one secret, at its start, so the last step of a rotation reconnected all nodes. In an independent model-run test,
+that gave 503 to 2 of 10,293 requests. Each end now also proves every secret that it gains, in a frame of its own over the handshake's nonces.
+The receiver keeps the last 64 proofs, because it may not have that secret yet, and verifies them when the proved secret is removed.
 
 **Tests.** `ConnectionLifetimeTest.removingAKeyEndsOnlyTheConnectionsThatItAdmitted`,
-`NodeHandshakeTest.removingItsSecretAtEitherEndClosesAConnection`.
+`NodeHandshakeTest.removingItsSecretAtEitherEndClosesAConnection`, `ClusterSecretRotationTest`.

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * frame is incomplete, and keeps a large frame's buffer for the start of the next one.
  */
 final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectReadHandler.Reader {
+  /** In place of a length, announces a proof for the {@link SecretMonitor}. */
+  static final int PROOF_MARKER = -1;
+
   private final @Nullable ReceiveBudget budget;
   private final Consumer<ByteBuf> frameConsumer;
   private final Runnable progressListener;
@@ -28,6 +31,8 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
   private int frameBytes;
 
   private int lengthByteCount;
+  private boolean isProof;
+  private @Nullable SecretMonitor secretMonitor;
   private @Nullable ChannelHandlerContext handlerContext;
   private @Nullable ByteBuf partialFrame;
   private @Nullable ReceiveReservation reservation;
@@ -56,6 +61,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
   public void handlerAdded(ChannelHandlerContext context) {
     handlerContext = context;
     account = ConnectionBudget.getAccount(context.channel());
+    secretMonitor = context.channel().attr(SecretMonitor.KEY).get();
   }
 
   @Override
@@ -91,8 +97,17 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
     int frameEndIndex = input.readerIndex() + frameBytes;
     int inputEndIndex = input.writerIndex();
     lengthByteCount = 0;
-    frameConsumer.accept(input.writerIndex(frameEndIndex));
+    deliverFrame(input.writerIndex(frameEndIndex));
     input.setIndex(frameEndIndex, inputEndIndex);
+  }
+
+  private void deliverFrame(ByteBuf frame) {
+    if (isProof) {
+      isProof = false;
+      requireNonNull(secretMonitor).addRemoteProof(frame);
+    } else {
+      frameConsumer.accept(frame);
+    }
   }
 
   /** Returns whether the current frame's length is complete. */
@@ -103,7 +118,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
       }
       frameBytes = (frameBytes << Byte.SIZE) | input.readUnsignedByte();
     }
-    if (Integer.compareUnsigned(frameBytes, maxFrameBytes) > 0) {
+    if (frameBytes == PROOF_MARKER && secretMonitor != null) {
+      isProof = true;
+      frameBytes = NodeHandshake.FIELD_BYTES;
+    } else if (Integer.compareUnsigned(frameBytes, maxFrameBytes) > 0) {
       throw new TooLongFrameException(
           "the frame has %d bytes, the limit is %d"
               .formatted(Integer.toUnsignedLong(frameBytes), maxFrameBytes));
@@ -139,7 +157,7 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
       context.channel().config().setAutoRead(true);
       lengthByteCount = 0;
       try {
-        frameConsumer.accept(frame);
+        deliverFrame(frame);
       } finally {
         releaseFrame();
       }

@@ -90,6 +90,15 @@ public final class FramedConnection implements Connection {
       writeFrame(framesBeforeConnect.remove());
     }
     connectedChannel.flush();
+    SecretMonitor secretMonitor = connectedChannel.attr(SecretMonitor.KEY).get();
+    if (secretMonitor != null) {
+      secretMonitor.start(connectedChannel, this::sendProof);
+    }
+  }
+
+  private void sendProof(byte[] proof) {
+    pendingBytes.addAndGet(proof.length);
+    writeFrame(loop.allocateBuffer().writeInt(FrameDecoder.PROOF_MARKER).writeBytes(proof));
   }
 
   @Override

@@ -22,12 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After the preamble, the acceptor sends a nonce. The initiator answers with its own nonce and
  * an HMAC of its role and both nonces, under its first secret. The acceptor checks that against all
- * its secrets, and only then sends its own HMAC. The handler removes itself on success. The
- * connection is closed once the secret that the other end has proved is no longer a current one.
+ * its secrets, and only then sends its own HMAC. The handler removes itself on success, and
+ * leaves a {@link SecretMonitor}.
  */
 final class NodeHandshake extends ByteToMessageDecoder {
-  private static final int FIELD_BYTES = 32;
-  private static final long SECRET_CHECK_INTERVAL_SECONDS = 2;
+  static final int FIELD_BYTES = 32;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   enum Role {
@@ -78,7 +77,15 @@ final class NodeHandshake extends ByteToMessageDecoder {
         if (role == Role.ACCEPTOR) {
           context.writeAndFlush(Unpooled.wrappedBuffer(computeProof(secret, role)));
         }
-        closeOnRemoval(context.channel(), secret, currentSecrets);
+        context
+            .channel()
+            .attr(SecretMonitor.KEY)
+            .set(
+                new SecretMonitor(
+                    currentSecrets,
+                    secret,
+                    other -> computeProof(other, role),
+                    other -> computeProof(other, remoteRole)));
         onSuccess.run();
         context.pipeline().remove(this);
         return;
@@ -89,26 +96,6 @@ final class NodeHandshake extends ByteToMessageDecoder {
         context.channel().remoteAddress(),
         "its secret is not in this node's --cluster-secret-file");
     context.close();
-  }
-
-  private static void closeOnRemoval(
-      Channel channel, String secret, Supplier<List<String>> currentSecrets) {
-    Future<?> timer =
-        channel
-            .eventLoop()
-            .scheduleWithFixedDelay(
-                () -> {
-                  if (!currentSecrets.get().contains(secret)) {
-                    ConnectionLog.logFailure(
-                        channel.remoteAddress(),
-                        "its secret was removed from --cluster-secret-file");
-                    channel.close();
-                  }
-                },
-                SECRET_CHECK_INTERVAL_SECONDS,
-                SECRET_CHECK_INTERVAL_SECONDS,
-                TimeUnit.SECONDS);
-    channel.closeFuture().addListener(closed -> timer.cancel(false));
   }
 
   @Override

@@ -59,8 +59,8 @@ class NodeHandshakeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void removingItsSecretAtEitherEndClosesAConnection(boolean removedByAcceptor) throws Exception {
+  @CsvSource({"false,old", "true,old", "true,old other"})
+  void removingItsSecretAtEitherEndClosesAConnection(boolean removedByAcceptor, String remoteSecrets) throws Exception {
     AtomicReference<List<String>> secrets = new AtomicReference<>(List.of("old", "new"));
     TransportSecurity rotating = new TransportSecurity(null, null, secrets::get);
     CompletableFuture<Boolean> delivered = new CompletableFuture<>();
@@ -82,10 +82,10 @@ class NodeHandshakeTest {
             PortListener.bind(
                 loop,
                 HostAndPort.fromParts("127.0.0.1", 0),
-                removedByAcceptor ? rotating : createSecurity("old"),
+                removedByAcceptor ? rotating : createSecurity(remoteSecrets),
                 selected -> PortListener.Endpoint.ofFramed(loop, connection -> handler))) {
       Connection connection =
-          new NettyNetwork(loop, removedByAcceptor ? createSecurity("old") : rotating)
+          new NettyNetwork(loop, removedByAcceptor ? createSecurity(remoteSecrets) : rotating)
               .connect(
                   HostAndPort.fromParts("127.0.0.1", listener.getPort()), Service.PEER, handler);
       connection.send(connection.allocateFrame().writeInt(1));

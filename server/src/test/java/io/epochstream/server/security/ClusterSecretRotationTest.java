@@ -1,5 +1,9 @@
 package io.epochstream.server.security;
 
+import java.util.concurrent.LinkedBlockingQueue;
+
+import java.util.concurrent.BlockingQueue;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -24,13 +28,13 @@ class ClusterSecretRotationTest {
   void rotationAtBothEndsKeepsAConnection() throws Exception {
     AtomicReference<List<String>> secrets = new AtomicReference<>(List.of("old"));
     TransportSecurity rotating = new TransportSecurity(null, null, secrets::get);
-    CompletableFuture<Boolean> delivered = new CompletableFuture<>();
+    BlockingQueue<Integer> delivered = new LinkedBlockingQueue<>();
     CountDownLatch closed = new CountDownLatch(1);
     ConnectionHandler handler =
         new ConnectionHandler() {
           @Override
           public void onFrame(ByteBuf frame) {
-            delivered.complete(true);
+            delivered.add(frame.readInt());
           }
 
           @Override
@@ -50,17 +54,16 @@ class ClusterSecretRotationTest {
               .connect(
                   HostAndPort.fromParts("127.0.0.1", listener.getPort()), Service.CLIENT, handler);
       connection.send(connection.allocateFrame().writeInt(1));
-      assertThat(delivered).succeedsWithin(30, TimeUnit.SECONDS);
+      assertThat(delivered.poll(30, TimeUnit.SECONDS)).isEqualTo(1);
 
       // Each wait exceeds the 2 s between a connection's checks of the secrets.
       secrets.set(List.of("new", "old"));
       assertThat(closed.await(3, TimeUnit.SECONDS)).isFalse();
       secrets.set(List.of("new"));
-      boolean isClosed = closed.await(20, TimeUnit.SECONDS);
+      assertThat(closed.await(3, TimeUnit.SECONDS)).isFalse();
 
-      KnownIssues.expectFailure(
-          "Rotating the cluster secret fails requests in flight",
-          () -> assertThat(isClosed).isFalse());
+      connection.send(connection.allocateFrame().writeInt(2));
+      assertThat(delivered.poll(30, TimeUnit.SECONDS)).isEqualTo(2);
     }
   }
 }
