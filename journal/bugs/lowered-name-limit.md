@@ -1,6 +1,6 @@
-# A lowered name limit makes streams with longer names inaccessible
+# A lowered name limit made streams with longer names inaccessible
 
-Open: a fix was tried and undone. Found by an independent model-run test of the operator's tools, from reading the code.
+Found by an independent model-run test of the operator's tools, from reading the code.
 
 **Symptom.** After `--max-name-bytes` is lowered, a stream with a longer name cannot be read or deleted, and its prepared attempts cannot be decided.
 Nothing is lost: a restart with the earlier limit restores access.
@@ -18,8 +18,10 @@ for all requests, and applied the configured one to creates and opens. A second 
 the frame limit and the names that a connection retains. An abort can create a stream, so it would still be refused.
 A read of an overlong name would get `STREAM_NOT_FOUND` instead of the documented `LIMIT_EXCEEDED`.
 
-A complete fix needs the highest limit ever used in the cluster's metadata, connections that follow it at run time,
-and a check by the shard's leader, which knows whether the stream and the attempt exist.
+**Fix.** A node records its limit in the cluster map before it listens, and the highest value wins. So a crash keeps it, and a new node gets it with
+its join. Connections admit names up to that value. Only if the configured limit is lower, the leader checks what a command would add, because it knows whether
+the stream and the producer exist. Connections need not follow the value at run time: it rises only with a raised option, which every node gets by a restart.
 
-**Test.** `LoweredLimitTest.readsStreamAboveLoweredNameLimit` is expected to fail. It also checks that the lowered limit applies to an abort.
-The other test of that class lowers the limits on records, requests, staged bytes and producers, and passes.
+**Cost.** A mistakenly high value loosens the bounds on request lines and frames for good. After a lowering, a read of an absent name between the two limits gets `STREAM_NOT_FOUND`.
+
+**Test.** `LoweredLimitTest`.

@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import java.util.Set;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -35,6 +37,10 @@ public final class RequestValidator {
 
   /** Bounds the row of a generation, which keeps its seed's prefixes. */
   private static final int MAX_SEED_ELEMENTS = 65_536;
+
+  /** The commands that can store a name or a text. */
+  private static final Set<Class<?>> ADDING_COMMANDS =
+      Set.of(Command.Open.class, Command.Abort.class, Command.Create.class, Command.PlainAppend.class, Command.Close.class, Command.Supersede.class, Command.Seed.class, Command.Redirect.class);
 
   /** Carries the first violation out of the nested checks. It never leaves this class. */
   private static final class ViolationException extends Exception {
@@ -100,6 +106,26 @@ public final class RequestValidator {
   public @Nullable Refused validateWithoutAttemptId(Command.AttemptCommand command) {
     try {
       checkAttemptCommand(command);
+      return null;
+    } catch (ViolationException violation) {
+      return violation.toRefusal();
+    }
+  }
+
+  /**
+   * Checks only the names and texts that {@code command} can add to {@code stream}. So a stream or
+   * an attempt from before a lowered name limit can still be decided, closed and deleted.
+   */
+  public @Nullable Refused validateNewNames(Command command, StreamState stream) {
+    try {
+      if (command instanceof Command.Abort abort
+          && stream.hasProducer(abort.attempt().producer())) {
+        checkAttemptCommand(abort);
+      } else if (command instanceof Command.Close close && stream.exists()) {
+        checkText("reason", close.reason());
+      } else if (ADDING_COMMANDS.contains(command.getClass())) {
+        checkCommand(command);
+      }
       return null;
     } catch (ViolationException violation) {
       return violation.toRefusal();

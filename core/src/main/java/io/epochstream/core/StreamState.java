@@ -422,6 +422,15 @@ public final class StreamState {
     return attempt != null && attempt.getWriter().equals(id.writer()) ? attempt : null;
   }
 
+  /** Returns whether {@code producer}, which must be loaded, has any state. */
+  boolean hasProducer(String producer) {
+    if (producers.isMissing(producer)) {
+      return false;
+    }
+    ProducerState state = producers.get(producer);
+    return state.isActive() || state.hasRow();
+  }
+
   /** Returns an undecided attempt, or null. */
   public @Nullable Attempt findAttempt(String producer, Epoch epoch) {
     return producers.isMissing(producer) ? null : producers.get(producer).findAttempt(epoch);

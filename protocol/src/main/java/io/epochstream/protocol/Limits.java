@@ -15,6 +15,11 @@ public record Limits(
 
   private static final long MIN_REFERENCE_LIMIT_BYTES = 64 << 10;
 
+  @InternalApi
+  public Limits withMaxNameBytes(int byteCount) {
+    return new Limits(byteCount, maxRecordBytes, maxRequestBytes, maxStagedBytesPerAttempt, maxConcurrentTasks, maxPreparedAttemptsPerTask, maxActiveProducers, maxStreamsPerEventsConnection);
+  }
+
   /** A reference holds several of an engine's identifiers, which can be longer than a name. */
   public long getMaxReferenceBytes() {
     return Math.max(MIN_REFERENCE_LIMIT_BYTES, 4L * maxNameBytes);

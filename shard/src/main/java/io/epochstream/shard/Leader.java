@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import io.epochstream.core.RequestValidator;
+
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
@@ -569,6 +571,9 @@ final class Leader {
     ResolverGate gate = requireNonNull(resolverGate);
     long nowMs = proposer.getOperationTimeMs();
     Response refusal = RecordValidator.validate(command, speculative);
+    if (refusal == null && context.isNameLimitLowered()) {
+      refusal = new RequestValidator(context.settings.shardSettings().limits()).validateNewNames(command, speculative);
+    }
     if (refusal == null) {
       refusal = gate.checkOrder(command, speculative, nowMs);
     }

@@ -81,6 +81,7 @@ public final class ShardContext {
   private boolean pollingDisk;
   private long spareDiskBytes = Long.MAX_VALUE;
   private long restoreId;
+  private boolean nameLimitLowered;
   private int clusterFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
   private int maxFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
 
@@ -162,6 +163,15 @@ public final class ShardContext {
         "a shard is at feature level %s, but this node supports at most %s",
         shard.getFeatureLevel(),
         maxFeatureLevel);
+  }
+
+  /** Declares that connections admit longer names than the settings, so leaders must check them. */
+  public void setNameLimitLowered(boolean lowered) {
+    nameLimitLowered = lowered;
+  }
+
+  boolean isNameLimitLowered() {
+    return nameLimitLowered;
   }
 
   public ShardCounters getCounters() {

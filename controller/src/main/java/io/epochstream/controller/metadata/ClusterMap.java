@@ -47,7 +47,7 @@ public final class ClusterMap {
           ShardPlan.class,
           ShardDescriptor.class,
           Rebuild.class,
-          FeatureLevelRecord.class);
+          FeatureLevelRecord.class, NameLimitRecord.class);
 
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
@@ -55,6 +55,7 @@ public final class ClusterMap {
 
   private final RecordTable<Rebuild> rebuilds = new RecordTable<>();
   private final RecordTable<FeatureLevelRecord> featureLevels = new RecordTable<>();
+  private final RecordTable<NameLimitRecord> nameLimits = new RecordTable<>();
   private final Map<Integer, Rebuild.Group> rebuiltGroups = new HashMap<>();
 
   /** The id of the latest rebuilt shard at each hash. */
@@ -89,6 +90,8 @@ public final class ClusterMap {
       return storeInto(nodes, node);
     } else if (record instanceof FeatureLevelRecord level) {
       return storeInto(featureLevels, level);
+    } else if (record instanceof NameLimitRecord limit) {
+      return storeInto(nameLimits, limit);
     } else if (isReplaced(record)) {
       return false;
     }
@@ -162,6 +165,12 @@ public final class ClusterMap {
 
   public FeatureLevelRecord getFeatureLevel() {
     return requireNonNullElse(featureLevels.findRecord(0), FeatureLevelRecord.UNRECORDED);
+  }
+
+  /** Returns the value of the {@link NameLimitRecord}, or 0 if there is none. */
+  public int getHighestNameLimit() {
+    NameLimitRecord limit = nameLimits.findRecord(0);
+    return limit == null ? 0 : limit.maxNameBytes();
   }
 
   public int getControllerId() {
@@ -303,6 +312,7 @@ public final class ClusterMap {
     records.addAll(shards);
     records.addAll(plans);
     records.addAll(featureLevels);
+    records.addAll(nameLimits);
     return records;
   }
 

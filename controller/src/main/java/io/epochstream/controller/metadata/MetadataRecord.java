@@ -10,10 +10,11 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = ShardPlan.class, name = "plan"),
   @JsonSubTypes.Type(value = ShardDescriptor.class, name = "shard"),
   @JsonSubTypes.Type(value = Rebuild.class, name = "rebuild"),
-  @JsonSubTypes.Type(value = FeatureLevelRecord.class, name = "featureLevel")
+  @JsonSubTypes.Type(value = FeatureLevelRecord.class, name = "featureLevel"),
+  @JsonSubTypes.Type(value = NameLimitRecord.class, name = "nameLimit")
 })
 public sealed interface MetadataRecord
-    permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild, FeatureLevelRecord {
+    permits NodeRecord, ShardPlan, ShardDescriptor, Rebuild, FeatureLevelRecord, NameLimitRecord {
   /** Returns the node id or the shard id. With the record's type, it forms the key. */
   int id();
 

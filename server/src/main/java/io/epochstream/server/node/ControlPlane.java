@@ -1,5 +1,9 @@
 package io.epochstream.server.node;
 
+import java.util.function.IntConsumer;
+
+import io.epochstream.controller.metadata.NameLimitRecord;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -255,6 +259,16 @@ public final class ControlPlane {
                         context.map().getControllerId() == rebuild.id()
                             ? new Accepted()
                             : new Refused("a later rebuild exists"))));
+  }
+
+  /** Passes the cluster's highest name limit to {@code callback}, once it is on the disk. */
+  void recordNameLimit(int maxNameBytes, IntConsumer callback) {
+    ClusterMap map = context.map();
+    if (map.mergeRecord(new NameLimitRecord(maxNameBytes))) {
+      mapFile.saveAll(() -> callback.accept(map.getHighestNameLimit()));
+    } else {
+      callback.accept(map.getHighestNameLimit());
+    }
   }
 
   /** Runs an {@link UpgradeFinalizer}, which passes its result to {@code callback}. */

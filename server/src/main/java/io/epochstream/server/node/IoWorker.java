@@ -46,13 +46,13 @@ final class IoWorker implements AutoCloseable {
       Node node,
       EventLoop shardLoop,
       ServerOptions options,
+      Limits limits,
       NodeSecurity security,
       Semaphore payloadBudget,
       PauseDetector pauseDetector,
       RuntimeDecorator decorator) {
     this.loop = loop;
     this.security = security;
-    Limits limits = options.streams.createLimits();
     sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
     sessions.setDelayShareSource(node.getShardContext()::getDelayShare);
     sessions.setSharedPayloadBudget(payloadBudget);

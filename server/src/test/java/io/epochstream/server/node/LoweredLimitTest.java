@@ -1,5 +1,9 @@
 package io.epochstream.server.node;
 
+import io.epochstream.protocol.RecordBatch;
+
+import io.epochstream.protocol.Expiry;
+
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LoweredLimitTest {
   private static final String STREAM = "n".repeat(200);
   private static final String RECORD = '"' + "r".repeat(20_000) + '"';
+  private static final String[] LOWERED_NAME_LIMIT = {"--io-threads=1", "--max-name-bytes=64"};
   private static final String[] LOWERED_LIMITS = {
     "--io-threads=1",
     "--max-record-bytes=1",
@@ -59,28 +64,43 @@ class LoweredLimitTest {
   }
 
   @Test
-  void readsStreamAboveLoweredNameLimit(@TempDir Path directory) throws Exception {
-    String target = "/v1/stream/" + STREAM;
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1, "--io-threads=1")) {
-      DirectoryFixtures.createStream(cluster.getUrls().get(0), target, "x");
-    }
-    List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 1);
-
-    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--max-name-bytes=64");
+  void loweredNameLimitAppliesOnlyToNewNames(@TempDir Path directory) throws Exception {
+    String longName = "p".repeat(100);
+    AttemptId committed;
+    AttemptId aborted;
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--io-threads=1");
         EpochStreamClient client = createClient(cluster)) {
-      // An abort creates its stream, so the lowered limit must apply to it.
-      var abort = new Command.Abort(new AttemptId(STREAM + "2", "p", new Epoch(0, 1, 1), "w"), 0);
-      assertThatThrownBy(() -> client.getAdmin().sendRequest(abort, Response.class).join())
+      committed = prepareAttempt(client, longName);
+      aborted = prepareAttempt(client, longName + "2");
+    }
+    List<Path> nodes = DirectoryFixtures.listNodeDirectories(directory, 3);
+
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, LOWERED_NAME_LIMIT);
+        EpochStreamClient client = createClient(cluster)) {
+      for (Command command :
+          List.of(
+              new Command.Abort(new AttemptId(STREAM + "2", "p", new Epoch(0, 1, 1), "w"), 0),
+              new Command.Abort(new AttemptId("short", longName, new Epoch(0, 1, 1), "w"), 0),
+              new Command.Create(STREAM + "2", "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false),
+              new Command.Close(STREAM, 0, longName))) {
+        assertThatThrownBy(() -> client.getAdmin().sendRequest(command, Response.class).join())
+            .hasMessageContaining("above the limit of 64");
+      }
+      assertThatThrownBy(() -> prepareAttempt(client, "short"))
           .hasMessageContaining("above the limit of 64");
 
-      String body = sendRequest(cluster.getUrls().get(0), "GET", target, "").body();
-      KnownIssues.expectFailure(
-          "A lowered name limit makes streams with longer names inaccessible",
-          () -> assertThat(body).isEqualTo("x"));
+      client.getAdmin().sendRequest(new Command.Commit(committed), Response.class).join();
+      client.getAdmin().sendRequest(new Command.Abort(aborted, 0), Response.class).join();
+      client.getAdmin().closeStream(STREAM, 0, "closed").join();
     }
 
-    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, "--io-threads=1")) {
-      assertThat(sendRequest(cluster.getUrls().get(0), "GET", target, "").body()).isEqualTo("x");
+    // The shards have now logged the lowered limit, so only the cluster map has the earlier one.
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, LOWERED_NAME_LIMIT)) {
+      String target = "/v1/stream/" + STREAM;
+      for (URI url : cluster.getUrls()) {
+        assertThat(sendRequest(url, "GET", target, "").body()).isEqualTo("[" + RECORD + "]");
+      }
+      assertThat(sendRequest(cluster.getUrls().get(0), "DELETE", target, "").statusCode()).isEqualTo(204);
     }
   }
 
