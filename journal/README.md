@@ -45,7 +45,8 @@ that a later one has replaced in whole or in part.
 | [splitting](splitting.md) | Keep the parent's id and lower half, and continue the child's log at the split entry |
 | [change-pacing](change-pacing.md) | Delay each move of a repair by a random time |
 | [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
-| [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign at once |
+| [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign without a transfer |
+| [feature-levels](feature-levels.md) | A committed level gates formats, so that upgrades roll and can be rolled back |
 | [restore](restore.md) | A restore founds a new cluster id, and ends the streams that may lack commits |
 | [log-witness](log-witness.md) | A position outside the volume could detect a return to a snapshot. The first implementation was withdrawn |
 | [founding](founding.md) | Create a cluster only when every seed answers that it has none |
