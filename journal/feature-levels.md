@@ -27,5 +27,6 @@ That tests the mechanism and the gated formats. It cannot find a format change t
 
 ## What the test found
 
-We expected graceful stops to lose requests. They lost none: a transfer already waits until the log has committed. The failures came from
-[starved leaders](cpu-starvation.md), which resigned with entries in flight while another node's JVM started.
+We expected graceful stops to lose requests, but a transfer already waits until the log has committed. The failures that we traced came from
+[starved leaders](cpu-starvation.md), which resigned with entries in flight while another node's JVM started. In the simulation, a stop failed requests too if commits
+took longer than a transfer's 250 ms: each transfer was aborted, until the node stopped with entries in flight. A stopping leader now keeps waiting for those commits.

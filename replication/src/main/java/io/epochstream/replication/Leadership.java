@@ -28,8 +28,6 @@ final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
   private static final long TRANSFER_TIMEOUT_NANOS = 250_000_000;
 
-  private static final long RESIGNATION_TIMEOUT_NANOS = 500_000_000;
-
   /** Limits the time for which failing transfers around a failed link hold proposals. */
   private static final long BYPASS_CAUGHT_UP_NANOS = 4 * TRANSFER_TIMEOUT_NANOS;
 
@@ -73,6 +71,7 @@ final class Leadership {
   private boolean flushScheduled;
   private boolean confirmationScheduled;
   private boolean isTransferUrgent;
+  private boolean retired;
   private boolean ended;
 
   Leadership(NodeContext node, ReplicaLog log, LeaderLease predecessorLease, Listener listener) {
@@ -274,17 +273,25 @@ final class Leadership {
         log.getQuorum().isMetBy(this::isResponsive)
             ? 0
             : noQuorumNanos + FailureDetector.TICK_NANOS;
-    boolean isTransferOverdue = node.loop().nanoTime() - transferDeadlineNanos > 0;
-    if ((isTransferUrgent && isTransferOverdue)
-        || noQuorumNanos > node.settings().failureTimeout().toNanos()) {
+    if (noQuorumNanos > node.settings().failureTimeout().toNanos()) {
       listener.onResignation(isTransferUrgent ? transferTargetId : 0);
     } else if (transferTargetId != 0) {
-      if (isTransferOverdue) {
-        abortTransfer();
+      if (!isTransferUrgent && node.loop().nanoTime() - transferDeadlineNanos > 0) {
+        if (retired) {
+          scheduleResignation(transferTargetId);
+        } else {
+          abortTransfer();
+        }
       }
     } else if (!eligible) {
       transferToAny(log.getMembership());
     }
+  }
+
+  /** Hands over before a stop. A transfer that times out then becomes a resignation. */
+  void retire() {
+    retired = true;
+    runTick(/* eligible= */ false);
   }
 
   private void updateOptionalFollowers() {
@@ -295,14 +302,12 @@ final class Leadership {
 
   /**
    * Stops appending, and resigns once every appended entry is committed, so that its request has a
-   * result. Unlike {@link #transferTo}, it does not wait for the successor, and resigns at its
-   * timeout too.
+   * result. Unlike {@link #transferTo}, it does not wait for the successor. It has no timeout, because no other leader could commit without the same quorum.
    */
   void scheduleResignation(int successorId) {
     if (!isTransferUrgent) {
       isTransferUrgent = true;
       transferTargetId = successorId;
-      transferDeadlineNanos = node.loop().nanoTime() + RESIGNATION_TIMEOUT_NANOS;
       scheduleFlush();
     }
   }

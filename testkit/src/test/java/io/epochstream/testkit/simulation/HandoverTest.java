@@ -28,6 +28,8 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class HandoverTest {
   private static final int STREAM_COUNT = 8;
+  private static final Duration DISK_LATENCY = Duration.ofMillis(2);
+  private static final Duration SLOW_DISK_LATENCY = Duration.ofMillis(250);
   private static final String CONTENT_TYPE = "text/plain";
 
   private final List<Response> failures = new ArrayList<>();
@@ -46,7 +48,7 @@ class HandoverTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void rollingRestartFailsNoRequest(long seed) {
-    startLoad(seed);
+    startLoad(seed, DISK_LATENCY);
     for (SimulatedNode node : cluster.nodes) {
       node.shutDown();
       cluster.awaitCondition("the exit", () -> !node.getProcess().isAlive());
@@ -58,8 +60,20 @@ class HandoverTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void stopFailsNoRequestIfCommitsOutlastATransfer(long seed) {
+    startLoad(seed, SLOW_DISK_LATENCY);
+    SimulatedNode node = cluster.getNode(1);
+
+    node.shutDown();
+
+    cluster.awaitCondition("the exit", () -> !node.getProcess().isAlive());
+    awaitAppends();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void resignationOfAStarvedNodeFailsNoRequest(long seed) {
-    startLoad(seed);
+    startLoad(seed, seed % 3 == 0 ? SLOW_DISK_LATENCY : DISK_LATENCY);
     SimulatedNode node = cluster.getNode(1);
     assertThat(node.hasRole(GroupStatus.Role.LEADER)).isTrue();
 
@@ -70,13 +84,12 @@ class HandoverTest {
                   long nowNanos = cluster.scheduler.getNowNanos();
                   return new CpuTimes(nowNanos, /* cpuNanos= */ 0, /* runQueueNanos= */ nowNanos);
                 }));
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.awaitCondition("the resignation", () -> !node.hasRole(GroupStatus.Role.LEADER));
 
-    assertThat(node.hasRole(GroupStatus.Role.LEADER)).isFalse();
     awaitAppends();
   }
 
-  private void startLoad(long seed) {
+  private void startLoad(long seed, Duration diskLatency) {
     NodeSettings node =
         new NodeSettings(
             ReplicaSettings.DEFAULT,
@@ -85,7 +98,8 @@ class HandoverTest {
             64 << 10);
     cluster =
         ClusterFixture.startCluster(
-            seed, new SimulationSettings(3, 1, 3, 6, 250_000, 2_000_000, node));
+            seed, new SimulationSettings(3, 1, 3, 6, 250_000, diskLatency.toNanos(), node));
+    cluster.pollCondition("the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     cluster.runFor(Duration.ofSeconds(3));
     SimulatedClient client = cluster.addClient("client");
     ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
