@@ -30,6 +30,6 @@ Saltgrove ran at scale 0.12 on three nodes with two CPUs each, on a shared host.
   replies within 250 ms, which a starved loop reads too late.
 
 The resignation first came at the next tick, and so failed the plain appends in flight. The rolling upgrade test met that in two of three runs on an
-oversubscribed host. The leader now stops appending, and resigns once its log has committed. A timeout of 500 ms on that wait was dropped, because it failed the same requests with a slow disk. The runs above were not repeated.
+oversubscribed host. The leader now stops appending, and resigns once its log has committed. The wait has no timeout, because a successor would need the same quorum. The runs above were not repeated.
 
 **The readers miss the aim of 1 s.** The starved node itself has to end their 6,000 responses.

@@ -28,5 +28,7 @@ That tests the mechanism and the gated formats. It cannot find a format change t
 ## What the test found
 
 We expected graceful stops to lose requests, but a transfer already waits until the log has committed. The failures that we traced came from
-[starved leaders](cpu-starvation.md), which resigned with entries in flight while another node's JVM started. In the simulation, a stop failed requests too if commits
-took longer than a transfer's 250 ms: each transfer was aborted, until the node stopped with entries in flight. A stopping leader now keeps waiting for those commits.
+[starved leaders](cpu-starvation.md), which resigned with entries in flight while another node's JVM started.
+
+The test still failed on a very busy host. We blamed a timeout of that resignation, but `HandoverTest` with a slow disk failed identically without it. The cause was in the client:
+a plain append on a deposed leader gets 500 ms for its response, and kept that shortened deadline when it was resent to the successor.

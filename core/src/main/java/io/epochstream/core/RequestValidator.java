@@ -1,7 +1,5 @@
 package io.epochstream.core;
 
-import java.util.Set;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -24,6 +22,7 @@ import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamNames;
 import java.util.IntSummaryStatistics;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +39,15 @@ public final class RequestValidator {
 
   /** The commands that can store a name or a text. */
   private static final Set<Class<?>> ADDING_COMMANDS =
-      Set.of(Command.Open.class, Command.Abort.class, Command.Create.class, Command.PlainAppend.class, Command.Close.class, Command.Supersede.class, Command.Seed.class, Command.Redirect.class);
+      Set.of(
+          Command.Open.class,
+          Command.Abort.class,
+          Command.Create.class,
+          Command.PlainAppend.class,
+          Command.Close.class,
+          Command.Supersede.class,
+          Command.Seed.class,
+          Command.Redirect.class);
 
   /** Carries the first violation out of the nested checks. It never leaves this class. */
   private static final class ViolationException extends Exception {

@@ -17,7 +17,15 @@ public record Limits(
 
   @InternalApi
   public Limits withMaxNameBytes(int byteCount) {
-    return new Limits(byteCount, maxRecordBytes, maxRequestBytes, maxStagedBytesPerAttempt, maxConcurrentTasks, maxPreparedAttemptsPerTask, maxActiveProducers, maxStreamsPerEventsConnection);
+    return new Limits(
+        byteCount,
+        maxRecordBytes,
+        maxRequestBytes,
+        maxStagedBytesPerAttempt,
+        maxConcurrentTasks,
+        maxPreparedAttemptsPerTask,
+        maxActiveProducers,
+        maxStreamsPerEventsConnection);
   }
 
   /** A reference holds several of an engine's identifiers, which can be longer than a name. */

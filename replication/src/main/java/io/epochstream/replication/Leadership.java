@@ -302,7 +302,8 @@ final class Leadership {
 
   /**
    * Stops appending, and resigns once every appended entry is committed, so that its request has a
-   * result. Unlike {@link #transferTo}, it does not wait for the successor. It has no timeout, because no other leader could commit without the same quorum.
+   * result. Unlike {@link #transferTo}, it does not wait for the successor. It has no timeout,
+   * because no other leader could commit without the same quorum.
    */
   void scheduleResignation(int successorId) {
     if (!isTransferUrgent) {

@@ -114,7 +114,13 @@ final class PeerTransport {
   /** Returns a handshake that starts no session. May be called on any thread. */
   private Handshake createHeartbeat(int peerId) {
     return new Handshake(
-        clusterId, localId, peerId, /* bootId= */ 0, Handshake.WATCHDOG_SEQUENCE, featureLevels, FrameCounts.ZERO);
+        clusterId,
+        localId,
+        peerId,
+        /* bootId= */ 0,
+        Handshake.WATCHDOG_SEQUENCE,
+        featureLevels,
+        FrameCounts.ZERO);
   }
 
   AddressVerifier getAddressVerifier() {

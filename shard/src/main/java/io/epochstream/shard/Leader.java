@@ -1,12 +1,11 @@
 package io.epochstream.shard;
 
-import io.epochstream.core.RequestValidator;
-
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
 import io.epochstream.core.GenerationCoordinator;
 import io.epochstream.core.RecordValidator;
+import io.epochstream.core.RequestValidator;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
@@ -572,7 +571,9 @@ final class Leader {
     long nowMs = proposer.getOperationTimeMs();
     Response refusal = RecordValidator.validate(command, speculative);
     if (refusal == null && context.isNameLimitLowered()) {
-      refusal = new RequestValidator(context.settings.shardSettings().limits()).validateNewNames(command, speculative);
+      refusal =
+          new RequestValidator(context.settings.shardSettings().limits())
+              .validateNewNames(command, speculative);
     }
     if (refusal == null) {
       refusal = gate.checkOrder(command, speculative, nowMs);

@@ -67,6 +67,13 @@ final class PendingRequest {
 
   // The resend state, which RequestPipeline and ResponseHandler maintain.
   long deadlineNanos;
+
+  /**
+   * While the current transmission is on a deposed or silent node, when the request stops waiting
+   * for its response. Otherwise null, so that a resend has the whole deadline.
+   */
+  @Nullable Long abandonmentNanos;
+
   boolean maybeApplied;
 
   /** Covers the unanswered copies that a leader may still accept. Null once there are none. */

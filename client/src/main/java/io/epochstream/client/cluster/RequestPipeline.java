@@ -460,6 +460,7 @@ final class RequestPipeline {
 
   private void abandonTransmission(PendingRequest request) {
     if (request.connection == null || isAwaitingResult(request)) {
+      request.abandonmentNanos = null;
       return;
     }
     if (!request.sent || request.isIdempotent()) {
@@ -470,7 +471,9 @@ final class RequestPipeline {
           request.connection.isReady() && !request.connection.isSilentFor(MAX_SILENCE_NANOS)
               ? DEPOSED_LEADER_TIMEOUT_NANOS
               : 0;
-      request.deadlineNanos = nowNanos + Math.min(timeoutNanos, request.deadlineNanos - nowNanos);
+      if (request.abandonmentNanos == null || request.abandonmentNanos - nowNanos > timeoutNanos) {
+        request.abandonmentNanos = nowNanos + timeoutNanos;
+      }
     }
   }
 
@@ -576,6 +579,7 @@ final class RequestPipeline {
   private NodeConnection detachRequest(PendingRequest request) {
     NodeConnection connection = requireNonNull(request.connection);
     connection.removeRequest(request);
+    request.abandonmentNanos = null;
     unrepeatableBytes -= request.getUnrepeatableBytes();
     attachedCount--;
     return connection;

@@ -84,6 +84,7 @@ final class RequestTimeouts {
 
   private boolean hasTimedOut(PendingRequest request, long nowNanos) {
     return nowNanos - request.deadlineNanos >= 0
+        || (request.abandonmentNanos != null && nowNanos - request.abandonmentNanos >= 0)
         || (!request.pipeline.isAwaitingResult(request)
             && topology.hasRelayTimedOut(
                 request.pipeline.getRoutingHash(), nowNanos - request.startNanos));

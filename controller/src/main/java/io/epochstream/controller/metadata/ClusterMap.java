@@ -47,7 +47,8 @@ public final class ClusterMap {
           ShardPlan.class,
           ShardDescriptor.class,
           Rebuild.class,
-          FeatureLevelRecord.class, NameLimitRecord.class);
+          FeatureLevelRecord.class,
+          NameLimitRecord.class);
 
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();

@@ -6,14 +6,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.Hashing;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>After the preamble, the acceptor sends a nonce. The initiator answers with its own nonce and
  * an HMAC of its role and both nonces, under its first secret. The acceptor checks that against all
- * its secrets, and only then sends its own HMAC. The handler removes itself on success, and
- * leaves a {@link SecretMonitor}.
+ * its secrets, and only then sends its own HMAC. The handler removes itself on success, and leaves
+ * a {@link SecretMonitor}.
  */
 final class NodeHandshake extends ByteToMessageDecoder {
   static final int FIELD_BYTES = 32;

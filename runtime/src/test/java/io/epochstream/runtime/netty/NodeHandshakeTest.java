@@ -13,7 +13,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeHandshakeTest {
   @ParameterizedTest
@@ -60,7 +59,8 @@ class NodeHandshakeTest {
 
   @ParameterizedTest
   @CsvSource({"false,old", "true,old", "true,old other"})
-  void removingItsSecretAtEitherEndClosesAConnection(boolean removedByAcceptor, String remoteSecrets) throws Exception {
+  void removingItsSecretAtEitherEndClosesAConnection(
+      boolean removedByAcceptor, String remoteSecrets) throws Exception {
     AtomicReference<List<String>> secrets = new AtomicReference<>(List.of("old", "new"));
     TransportSecurity rotating = new TransportSecurity(null, null, secrets::get);
     CompletableFuture<Boolean> delivered = new CompletableFuture<>();

@@ -1,9 +1,5 @@
 package io.epochstream.server.node;
 
-import java.util.function.IntConsumer;
-
-import io.epochstream.controller.metadata.NameLimitRecord;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -21,6 +17,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NameLimitRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.network.ControlMessage;
@@ -48,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.protocol.RecordBatch;
-
-import io.epochstream.protocol.Expiry;
-
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,8 +10,9 @@ import io.epochstream.client.EpochStreamClient;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -81,7 +78,8 @@ class LoweredLimitTest {
           List.of(
               new Command.Abort(new AttemptId(STREAM + "2", "p", new Epoch(0, 1, 1), "w"), 0),
               new Command.Abort(new AttemptId("short", longName, new Epoch(0, 1, 1), "w"), 0),
-              new Command.Create(STREAM + "2", "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false),
+              new Command.Create(
+                  STREAM + "2", "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false),
               new Command.Close(STREAM, 0, longName))) {
         assertThatThrownBy(() -> client.getAdmin().sendRequest(command, Response.class).join())
             .hasMessageContaining("above the limit of 64");
@@ -100,7 +98,8 @@ class LoweredLimitTest {
       for (URI url : cluster.getUrls()) {
         assertThat(sendRequest(url, "GET", target, "").body()).isEqualTo("[" + RECORD + "]");
       }
-      assertThat(sendRequest(cluster.getUrls().get(0), "DELETE", target, "").statusCode()).isEqualTo(204);
+      assertThat(sendRequest(cluster.getUrls().get(0), "DELETE", target, "").statusCode())
+          .isEqualTo(204);
     }
   }
 

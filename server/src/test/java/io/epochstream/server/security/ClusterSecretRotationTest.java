@@ -1,9 +1,5 @@
 package io.epochstream.server.security;
 
-import java.util.concurrent.LinkedBlockingQueue;
-
-import java.util.concurrent.BlockingQueue;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
@@ -14,11 +10,11 @@ import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.TransportSecurity;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;

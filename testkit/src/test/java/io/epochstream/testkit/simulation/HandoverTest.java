@@ -37,7 +37,7 @@ class HandoverTest {
   private int appendCount;
 
   static LongStream listSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("handover.seeds", 3));
+    return LongStream.rangeClosed(1, Long.getLong("handover.seeds", 9));
   }
 
   @AfterEach
@@ -99,7 +99,8 @@ class HandoverTest {
     cluster =
         ClusterFixture.startCluster(
             seed, new SimulationSettings(3, 1, 3, 6, 250_000, diskLatency.toNanos(), node));
-    cluster.pollCondition("the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+    cluster.pollCondition(
+        "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     cluster.runFor(Duration.ofSeconds(3));
     SimulatedClient client = cluster.addClient("client");
     ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
