@@ -34,7 +34,7 @@ A state can be ahead of its own log, so equal log ends do not prove equal source
 
 **Costs.**
 
-- A voter whose log differs from the source's copies a whole snapshot, where a forced recovery copied entries. With no spare machine, it first deletes its own replica.
+- A voter whose log differs from the source's copies a whole snapshot, where a forced recovery copied entries. With no spare machine, it first [saves its own replica](bugs/rebuild-deletes-intact-copy.md).
 - Files that an earlier release's salvage replaced no longer fill gaps in later logs. They are only a last resort.
 - Each change of the controller's voters rewrites all plans.
 - Two rebuilds with `--without-majority` on both sides of a partition are not ordered.

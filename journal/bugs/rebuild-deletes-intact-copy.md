@@ -1,16 +1,24 @@
-# A rebuild can delete the only intact copy of records
+# A rebuild could delete the only intact copy of records
 
-Open. An independent model-run test found it on real processes, in 2 of 2 runs of each trigger.
+An independent model-run test found it on real processes, in 2 of 2 runs of each trigger.
 
 **Trigger.** Of three voters, one is gone and one lags. The rebuild reports that nothing is lost. While the lagging voter copies the source, the source's
 disk fails, or the copy meets a damaged block that nothing had read.
 
 **Effect.** After a disk failure, a second rebuild left 5 or 6 of 6 shards empty. Without the first rebuild, the lagging voter supplied all 384 records.
 
-**Cause.** A store holds one replica per hash, so `RebuildExecutor.isRangeRebuilt` deletes the sealed replica before the snapshot arrives. Any lag causes
+**Cause.** A store holds one replica per hash, so `RebuildExecutor.isRangeRebuilt` deleted the sealed replica before the snapshot arrives. Any lag causes
 a snapshot. The forced recovery of 0.3.0 copied log entries instead, so it had this window only when those were released.
 
-**Proposed fix.** Before the selection, sealed replicas copy the source's missing entries, and so become sources too. If the entries are released, the
-source first verifies its blocks, and the voter keeps its replica until the snapshot is complete.
+**Fix.** A node saves the rows in a file before it frees the range, and keeps the sealed log. A source keeps its sealed log too. Both stay until the successor has had
+a leader and is durable on that node. A salvage treats the file as one more state. After a damaged block, the source's quarantined log extends it, so no record is lost.
+
+| Rejected | Why |
+| --- | --- |
+| Copy the missing entries into the sealed replica | Released entries still need a snapshot, so this would be a second mechanism |
+| Verify the source's blocks first | It does not cover a disk that fails |
+| Stage the new snapshot, and then swap | A crash during the swap needs an installation that resumes, with the marker of its log |
+
+**Cost.** One local copy of the shard. A node writes one at a time, and waits while less than 256 MiB is free.
 
 **Test.** `RebuildSourceLossTest`.

@@ -294,12 +294,7 @@ public final class ReplicationService {
    * later.
    */
   public void deleteReplica(int shardId, Runnable callback) {
-    Replica replica = replicas.remove(shardId);
-    ReplicaLog log = replica == null ? new ReplicaLog(node.wal(), shardId) : replica.getLog();
-    if (replica != null) {
-      replica.getDriver().invalidateState();
-      replica.stop();
-    }
+    ReplicaLog log = removeReplica(shardId);
     if (log.getDivergedNodeId() == 0) {
       log.reset(
           log.getPosition(log.getCommitIndex()), log.getCommittedConfiguration(), State.DELETED);
@@ -308,6 +303,24 @@ public final class ReplicationService {
       log.reset(LogPosition.ORIGIN, Configuration.NONE, State.DELETED);
     }
     log.whenDurable(callback);
+  }
+
+  /** Like {@link #deleteReplica} for a sealed replica, but keeps its log. */
+  public void stopSealedReplica(int shardId, Runnable callback) {
+    ReplicaLog log = removeReplica(shardId);
+    checkState(log.isSealed(), "shard %s is not sealed", shardId);
+    log.saveCommitIndex();
+    log.whenDurable(callback);
+  }
+
+  private ReplicaLog removeReplica(int shardId) {
+    Replica replica = replicas.remove(shardId);
+    if (replica == null) {
+      return new ReplicaLog(node.wal(), shardId);
+    }
+    replica.getDriver().invalidateState();
+    replica.stop();
+    return replica.getLog();
   }
 
   /** Returns the groups in the write-ahead log, started or not, without the deleted ones. */

@@ -13,7 +13,7 @@ import java.util.Map;
  * @param intactLogEnds by group id, the last position of each log that has lost no entry
  * @param rebuildCount the number of rebuilds in the node's map
  * @param buildingIds the rebuilt groups whose first state this node is writing
- * @param hasLogsToSalvage whether a log in quarantine, or beside a lost state, can hold commits
+ * @param hasLogsToSalvage whether a log in quarantine, or beside a lost or copied state, can hold commits
  */
 public record NodeSurvey(
     List<Replica> replicas,
@@ -105,7 +105,7 @@ public record NodeSurvey(
   public enum Origin {
     /** The running replica, whose log a seal extends. */
     REPLICA,
-    /** A store in quarantine, or the first entry of a log. */
+    /** A store in quarantine, the copy of a sealed replica, or the first entry of a log. */
     DAMAGED_FILES,
     /** Files that the salvage of an earlier release replaced, which may hold another history. */
     REPLACED_FILES

@@ -20,7 +20,7 @@ final class VoterSelector {
     FREE,
     DRAINING,
     /**
-     * It must first delete a replaced replica, which is a second copy until the group has a leader.
+     * It must first move a replaced replica out of its store.
      */
     HOLDS_OLD_STATE,
     /** It is lost, or retains a replica in the range. */

@@ -115,7 +115,8 @@ public final class ControlPlane {
         new RebuildExecutor(
             context,
             replicas,
-            new ShardBuilder(context, environment, replicas, salvages, this::requestPass));
+            salvageEnvironment.snapshots(),
+new ShardBuilder(context, environment, replicas, salvages, salvageEnvironment.snapshots(), this::requestPass));
     surveyor = new NodeSurveyor(salvageEnvironment, replicas, rebuilds, lostLog, salvages);
     logServer =
         new LogServer(

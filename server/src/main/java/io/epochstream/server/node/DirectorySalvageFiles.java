@@ -28,8 +28,7 @@ import org.slf4j.LoggerFactory;
 final class DirectorySalvageFiles implements SalvageFiles {
   private static final Logger LOG = LoggerFactory.getLogger(DirectorySalvageFiles.class);
 
-  /** Leaves space for the replayed entries and for the node's own log. */
-  private static final long MIN_FREE_BYTES = 256L << 20;
+  
 
   private final Quarantine quarantine;
   private final NodeIdentity identity;

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ControlContext;
@@ -126,6 +127,15 @@ final class LocalReplicas {
    * split, or a replay that may reach one.
    */
   void deleteReplica(int groupId) {
+    removeReplica(groupId, context.replication()::deleteReplica);
+  }
+
+  /** Like {@link #deleteReplica} for a sealed shard, but keeps its log. */
+  void deleteRows(int shardId) {
+    removeReplica(shardId, context.replication()::stopSealedReplica);
+  }
+
+  private void removeReplica(int groupId, BiConsumer<Integer, Runnable> groupStopper) {
     ShardReplica shard = shards.get(groupId);
     if ((shard != null && (shard.isSplitting() || context.replication().isReplaying(groupId)))
         || !deletingGroupIds.add(groupId)) {
@@ -134,10 +144,7 @@ final class LocalReplicas {
     LOG.info("Deleting the replica of shard {}", groupId);
     shards.remove(groupId);
     groups.remove(groupId);
-    context
-        .replication()
-        .deleteReplica(
-            groupId,
+    groupStopper.accept(groupId,
             () -> {
               if (shard != null) {
                 shard.delete(
@@ -167,8 +174,7 @@ final class LocalReplicas {
   }
 
   /**
-   * Deletes the log of a closed shard whose rows belong to other shards now. {@code callback} may
-   * start those.
+   * Removes a closed shard whose rows belong to other shards now, and keeps its log. {@code callback} may start those.
    */
   void removeConvertedReplica(int shardId, Runnable callback) {
     ShardReplica shard = requireNonNull(shards.remove(shardId));
@@ -176,8 +182,7 @@ final class LocalReplicas {
     deletingGroupIds.add(shardId);
     context
         .replication()
-        .deleteReplica(
-            shardId,
+        .stopSealedReplica(shardId,
             () -> {
               directory.removeReplica(shard);
               deletingGroupIds.remove(shardId);

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -119,6 +120,7 @@ public final class Node {
             new SalvageEnvironment(
                 context,
                 salvageFiles,
+new SealedSnapshots(environment.loop(), environment.disk(), environment.store(), environment.storeWriteExecutor(), environment.bulkReadExecutor()),
                 environment.storeWriteExecutor(),
                 environment.bulkReadExecutor(),
                 settings.replica()));

@@ -97,8 +97,7 @@ final class NodeSurveyor {
             intactEnds,
             context.map().getRebuilds().size(),
             rebuilds.listBuildingIds(),
-            hasQuarantine
-                || described.stream()
+            hasQuarantine || !environment.snapshots().listRoutes().isEmpty() || described.stream()
                     .anyMatch(replica -> !replica.hasState() && replica.log().last().index() > 0),
             pollSalvage(request.task(), described));
     byte[] records =

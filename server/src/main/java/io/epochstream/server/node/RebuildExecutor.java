@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
@@ -33,10 +34,12 @@ final class RebuildExecutor {
   private final ClusterMap map;
   private final LocalReplicas replicas;
   private final GroupReplacer replacer;
-  private final ShardBuilder builder;
+  private final SealedSnapshots snapshots;
+private final ShardBuilder builder;
   private final Set<Integer> reportedGroupIds = new HashSet<>();
 
-  RebuildExecutor(ControlContext context, LocalReplicas replicas, ShardBuilder builder) {
+  RebuildExecutor(ControlContext context, LocalReplicas replicas, SealedSnapshots snapshots, ShardBuilder builder) {
+this.snapshots = snapshots;
     this.context = context;
     this.replicas = replicas;
     this.builder = builder;
@@ -67,6 +70,15 @@ final class RebuildExecutor {
     newGroups.forEach(this::prepareGroup);
     map.getRebuilds().forEach(builder::buildShards);
     replacedIds.forEach(this::deleteIfObsolete);
+    for (ShardRoute route : snapshots.listRoutes()) {
+      if (replicas.findShard(route.id()) == null && isReplacementComplete(route)) {
+        if (replacer.hasLog(route.id())) {
+          replicas.deleteReplica(route.id());
+        } else {
+          snapshots.deleteSnapshot(route.id());
+        }
+      }
+    }
     return !newGroups.isEmpty();
   }
 
@@ -173,26 +185,49 @@ final class RebuildExecutor {
             groupId,
             context.nodeId());
       }
-    } else if (map.isControllerId(groupId)
-        || (shard == null ? isLogObsolete(groupId) : isRangeRebuilt(shard.getRoute()))) {
-      replicas.deleteReplica(groupId);
+    } else if (shard == null) {
+      if (map.isControllerId(groupId) || isLogObsolete(groupId)) {
+        replicas.deleteReplica(groupId);
+      }
+    } else if (isRangeRebuilt(shard.getRoute())) {
+      if (isReplacementComplete(shard.getRoute())) {
+        replicas.deleteReplica(groupId);
+      } else if (builder.saveRows(shard)) {
+        replicas.deleteRows(groupId);
+      }
     }
   }
 
   /** A log without a state can only fill the gaps of a salvage. */
   private boolean isLogObsolete(int groupId) {
-    return map.getRebuilds().stream()
+    return !snapshots.hasSnapshot(groupId) && map.getRebuilds().stream()
         .anyMatch(
             rebuild ->
                 rebuild.replacedIds().contains(groupId)
                     && rebuild.participantIds().contains(context.nodeId())
                     && rebuild.groups().stream()
                         .allMatch(
-                            group -> map.findShard(group.id()) != null && isBuilt(group.id())));
+                            group -> isReplacementComplete(group.toDescriptor().toRoute())));
   }
 
   /**
-   * A replaced replica stays until its successors have had leaders. A voter of such a successor
+   * Returns whether each current shard in {@code route} has had a leader, and is durable on this
+   * node if that is a member.
+   */
+  private boolean isReplacementComplete(ShardRoute route) {
+    return map.getShards().stream()
+        .filter(shard -> shard.startHash() < route.endHash() && route.startHash() < shard.endHash())
+        .allMatch(
+            shard -> {
+              GroupStatus status = context.replication().getGroupStatus(shard.id());
+              return !isLeaderless(shard.id())
+                  && (!shard.membership().contains(context.nodeId())
+                      || (status != null && status.takesPartInRaft()));
+            });
+  }
+
+  /**
+   * A replaced replica keeps its range until its successors have had leaders. A voter of such a successor
    * needs the range sooner: once another node has the first state, or to write that state itself.
    */
   private boolean isRangeRebuilt(ShardRoute route) {

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import io.epochstream.server.salvage.SealedSnapshots;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ControlContext;
@@ -36,7 +37,8 @@ final class ShardBuilder {
   private final LocalReplicas replicas;
   private final GroupReplacer replacer;
   private final SalvageRunner salvages;
-  private final Runnable progressListener;
+  private final SealedSnapshots snapshots;
+private final Runnable progressListener;
 
   /** The new groups that are being written, and the sealed replicas that become such groups. */
   private final Set<Integer> busyGroupIds = new HashSet<>();
@@ -46,7 +48,8 @@ final class ShardBuilder {
       NodeEnvironment environment,
       LocalReplicas replicas,
       SalvageRunner salvages,
-      Runnable progressListener) {
+      SealedSnapshots snapshots, Runnable progressListener) {
+this.snapshots = snapshots;
     this.context = context;
     this.environment = environment;
     this.replicas = replicas;
@@ -56,7 +59,23 @@ final class ShardBuilder {
   }
 
   boolean isBusy(int groupId) {
-    return busyGroupIds.contains(groupId);
+    return busyGroupIds.contains(groupId) || snapshots.isSaving(groupId);
+  }
+
+  /** Returns whether the rows of the sealed {@code replica} are saved, and otherwise saves them. */
+  boolean saveRows(ShardReplica replica) {
+    int groupId = replica.getRoute().id();
+    if (snapshots.hasSnapshot(groupId)) {
+      return true;
+    }
+    if (!replica.isSplitting() && !context.replication().isReplaying(groupId)) {
+      snapshots.saveSnapshot(
+          replica.getRoute(),
+          replacer.hasState(groupId)
+              ? next -> replica.writeCheckpoint(unused -> next.run())
+              : Runnable::run);
+    }
+    return false;
   }
 
   /**
@@ -108,7 +127,7 @@ final class ShardBuilder {
   private void convertReplica(Rebuild rebuild, Rebuild.Source source) {
     int sourceId = source.groupId();
     ShardReplica replica = requireNonNull(replicas.findShard(sourceId));
-    if (replica.isSplitting() || context.replication().isReplaying(sourceId)) {
+    if (isBusy(sourceId) || replica.isSplitting() || context.replication().isReplaying(sourceId)) {
       return;
     }
     List<Rebuild.Group> groups =
@@ -119,11 +138,17 @@ final class ShardBuilder {
                         && group.source().groupId() == sourceId
                         && isBuilding(group))
             .toList();
+    ShardRoute route = replica.getRoute();
+    long convertedHashCount =
+        groups.stream().mapToLong(group -> group.endHash() - group.startHash()).sum();
+    // The conversion deletes the rows of the other hashes.
+    if (convertedHashCount < route.endHash() - route.startHash() && !saveRows(replica)) {
+      return;
+    }
     busyGroupIds.add(sourceId);
     groups.forEach(group -> busyGroupIds.add(group.id()));
     replacer.detachStateMachine(sourceId);
     replica.stopFollowerReads();
-    ShardRoute route = replica.getRoute();
     applyLog(
         replica,
         source.last().index(),

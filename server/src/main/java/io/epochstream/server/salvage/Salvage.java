@@ -1,5 +1,6 @@
 package io.epochstream.server.salvage;
 
+import java.util.concurrent.Callable;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings each state that one node has of the failed shards as far as the logs of all their nodes
- * reach. Those states are the node's running replicas, copies of its quarantined stores, and the
+ * reach. Those states are the node's running replicas, copies of its quarantined stores, its {@link SealedSnapshots}, and the
  * empty state before a log's first entry. Owned by the shard loop.
  */
 public final class Salvage {
@@ -91,13 +92,14 @@ public final class Salvage {
                         Steps.forEach(
                             entries,
                             this::replayStore,
-                            () ->
-                                Steps.forEach(
-                                    replicaRoutes,
-                                    this::extendReplica,
-                                    () ->
-                                        Steps.forEach(
-                                            listRootIds(), this::replayRoot, this::finish)))));
+                            () -> Steps.forEach(replicaRoutes, this::extendReplica, this::replayOtherStates))));
+  }
+
+  private void replayOtherStates() {
+    Steps.forEach(
+        environment.snapshots().listRoutes().stream().filter(this::isRequested).toList(),
+        this::replaySnapshot,
+        () -> Steps.forEach(listRootIds(), this::replayRoot, this::finish));
   }
 
   /** Returns whether this salvage is the one that the constructor's arguments would start. */
@@ -213,8 +215,37 @@ public final class Salvage {
             ? List.of(ownLog)
             : Stream.concat(Stream.of(ownLog), logs.stream()).distinct().toList();
     Origin origin = entry.replaced() ? Origin.REPLACED_FILES : Origin.DAMAGED_FILES;
+    replayRows(() -> openStore(entry), usableLogs, origin, callback);
+  }
+
+  private void replaySnapshot(ShardRoute route, Runnable callback) {
+    Stream<ScannedLog> ownLogs =
+        localLogs.stream().filter(log -> log.getGroupIds().contains(route.id()));
+    replayRows(
+        () -> loadSnapshot(route),
+        Stream.concat(ownLogs, logs.stream()).distinct().toList(),
+        Origin.DAMAGED_FILES,
+        callback);
+  }
+
+  private Optional<KeyValueStore> loadSnapshot(ShardRoute route) {
+    KeyValueStore store = environment.files().createStore();
+    try {
+      environment.snapshots().loadSnapshot(route, store);
+      return Optional.of(store);
+    } catch (CorruptStorageException e) {
+      notes.add("%s is unusable: %s".formatted(SealedSnapshots.getFileName(route), e.getMessage()));
+      return Optional.empty();
+    }
+  }
+
+  private void replayRows(
+      Callable<Optional<KeyValueStore>> storeOpener,
+      List<ScannedLog> usableLogs,
+      Origin origin,
+      Runnable callback) {
     readExecutor.submit(
-        () -> openStore(entry),
+        storeOpener,
         store -> {
           if (store.isEmpty()) {
             callback.run();

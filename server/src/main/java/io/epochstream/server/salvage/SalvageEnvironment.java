@@ -12,7 +12,7 @@ import io.epochstream.shard.ReplicaSettings;
  */
 public record SalvageEnvironment(
     ControlContext context,
-    SalvageFiles files,
+    SalvageFiles files, SealedSnapshots snapshots,
     BlockingExecutor writeExecutor,
     BlockingExecutor readExecutor,
     ReplicaSettings replicaSettings) {}

@@ -49,18 +49,20 @@ final class SimulatedOperator {
   }
 
   /**
-   * Repeats rounds until the rebuild has ended, and returns the last report with the ranges of all.
+   * Repeats rounds until the rebuild has ended, and returns the last report with the ranges and notes of all.
    */
   RebuildReport runRebuild(SimulatedNode node, RebuildRequest request) {
     List<RebuildReport.RangeReport> ranges = new ArrayList<>();
-    long deadlineNanos =
+    List<String> notes = new ArrayList<>();
+long deadlineNanos =
         cluster.scheduler.getNowNanos() + SimulatedCluster.PROGRESS_TIMEOUT.toNanos();
     while (true) {
       RebuildReport report = runRound(node, request);
       ranges.addAll(report.ranges());
+notes.addAll(report.notes());
       if (report.state() != RebuildReport.State.IN_PROGRESS) {
         return new RebuildReport(
-            report.state(), report.detail(), ranges, report.stoppedReplicas(), report.notes());
+            report.state(), report.detail(), ranges, report.stoppedReplicas(), notes);
       }
       checkState(
           cluster.scheduler.getNowNanos() < deadlineNanos,

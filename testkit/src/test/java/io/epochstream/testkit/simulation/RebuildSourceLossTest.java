@@ -1,5 +1,10 @@
 package io.epochstream.testkit.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.epochstream.protocol.Query;
+import com.google.common.collect.Iterables;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.Rebuild;
@@ -11,7 +16,6 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -19,11 +23,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
- * The source of a lossless rebuild loses its disk, and the other participant is a lagging voter.
+ * The source of a lossless rebuild loses its disk or has a damaged block, and the other participant is a lagging voter.
  */
 class RebuildSourceLossTest {
   private static final int SHARD_ID = 1;
   private static final String STREAM = "s";
+  private static final String RECORD = '"' + "x".repeat(1000) + '"';
   private static final RebuildRequest REQUEST =
       SimulatedOperator.createRequest(List.of(1), List.of());
 
@@ -52,35 +57,99 @@ class RebuildSourceLossTest {
 
   @Test
   void laggingReplicaReplacesASourceThatIsLostBeforeTheRebuild() {
-    assertThat(rebuildWithoutSource()).containsOnly(Rebuild.SourceKind.REPLICA);
+    assertThat(rebuildWithSourceStorage(NodeStorage.createEmpty()))
+        .containsOnly(Rebuild.SourceKind.REPLICA);
+    assertRecordCount(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingReplicaReplacesASourceThatIsLostBeforeItsSnapshotIsCopied(boolean losesPower) {
+    rebuildUntilTheLaggingReplicaIsRemoved();
+    if (losesPower) {
+      laggingNode.cutPower();
+      laggingNode.start();
+    }
+
+    assertThat(rebuildWithSourceStorage(NodeStorage.createEmpty()))
+        .isNotEmpty()
+        .doesNotContain(Rebuild.SourceKind.NONE);
+    assertRecordCount(1);
+  }
+
+  /** The source's sealed log supplies the record that the lagging replica lacks. */
+  @Test
+  void laggingReplicaReplacesASourceWithADamagedBlock() {
+    rebuildUntilTheLaggingReplicaIsRemoved();
+    source.kill();
+    NodeStorage damaged = source.getStorage().copy();
+    for (String name : damaged.disk().listFiles()) {
+      if (name.endsWith(".chunks")) {
+        invertBytes(damaged, name);
+      }
+    }
+
+    assertThat(rebuildWithSourceStorage(damaged.copyWithoutReplicas())).isNotEmpty();
+    assertRecordCount(2);
   }
 
   @Test
-  void laggingReplicaReplacesASourceThatIsLostBeforeItsSnapshotIsCopied() throws Exception {
+  void damagedCopyOfTheLaggingReplicaIsReported() {
+    rebuildUntilTheLaggingReplicaIsRemoved();
+    String fileName = Iterables.getOnlyElement(listSnapshotFiles());
+    invertBytes(laggingNode.getStorage(), fileName);
+    replaceSourceStorage(NodeStorage.createEmpty());
+
+    assertThat(ClusterFixture.rebuildCluster(cluster, laggingNode, 1).notes())
+        .anyMatch(note -> note.contains(fileName + " is unusable"));
+  }
+
+  @Test
+  void copyOfTheLaggingReplicaIsDeletedOnceItsSuccessorIsComplete() {
+    rebuildUntilTheLaggingReplicaIsRemoved();
+    assertThat(listSnapshotFiles()).hasSize(1);
+
+    ClusterFixture.rebuildCluster(cluster, laggingNode, 1);
+
+    assertRecordCount(2);
+  }
+
+  private void rebuildUntilTheLaggingReplicaIsRemoved() {
     for (int round = 0; round < 100 && hasReplacedReplica(); round++) {
       source.runOnControlPlane(control -> control.runRebuildRound(REQUEST, report -> {}));
       var unused = cluster.runUntil(() -> !hasReplacedReplica(), Duration.ofMillis(500));
     }
     assertThat(hasReplacedReplica()).isFalse();
-
-    List<Rebuild.SourceKind> sourceKinds = rebuildWithoutSource();
-
-    assertThat(sourceKinds).isNotEmpty();
-    KnownIssues.expectFailure(
-        "A rebuild can delete the only intact copy of records",
-        () -> assertThat(sourceKinds).containsOnly(Rebuild.SourceKind.REPLICA));
   }
 
   private boolean hasReplacedReplica() {
     return laggingNode.findStatus(SHARD_ID).isPresent();
   }
 
-  /** Erases the source's disk, and returns the kinds of the next rebuild's stream sources. */
-  private List<Rebuild.SourceKind> rebuildWithoutSource() {
-    source.cutPower();
-    source.replaceStorage(NodeStorage.createEmpty());
+  private List<String> listSnapshotFiles() {
+    return laggingNode.getStorage().disk().listFiles().stream()
+        .filter(name -> name.startsWith("sealed"))
+        .toList();
+  }
+
+  /** Keeps the first 64 bytes, which have the file's header. */
+  private static void invertBytes(NodeStorage storage, String fileName) {
+    byte[] contents = storage.disk().readFile(fileName);
+    for (int i = 64; i < contents.length; i++) {
+      contents[i] = (byte) ~contents[i];
+    }
+    storage.disk().replaceFile(fileName, contents);
+  }
+
+  private void replaceSourceStorage(NodeStorage storage) {
+    source.replaceStorage(storage);
     source.start();
     cluster.runFor(Duration.ofSeconds(15));
+  }
+
+  /** Returns the kinds of the next rebuild's stream sources. */
+  private List<Rebuild.SourceKind> rebuildWithSourceStorage(NodeStorage storage) {
+    replaceSourceStorage(storage);
     return ClusterFixture.rebuildCluster(cluster, laggingNode, 1).ranges().stream()
         .filter(range -> !range.controller())
         .map(RebuildReport.RangeReport::source)
@@ -88,12 +157,28 @@ class RebuildSourceLossTest {
         .toList();
   }
 
+  /** Also requires that nothing of the replaced shard remains. */
+  private void assertRecordCount(int expectedCount) {
+    assertThat(client.sendRequest(new Query.Read(STREAM, 0, 0, 1 << 20)))
+        .isInstanceOfSatisfying(
+            Response.Records.class,
+            page ->
+                assertThat(page.ranges())
+                    .flatMap(range -> range.records().toList())
+                    .hasSize(expectedCount)
+                    .containsOnly(RECORD.getBytes(UTF_8)));
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(listSnapshotFiles()).isEmpty();
+    assertThat(List.of(source, laggingNode))
+        .noneMatch(node -> node.getReplication().getStoredGroupIds().contains(SHARD_ID));
+  }
+
   private void appendRecord() {
     Command append =
         new Command.PlainAppend(
             STREAM,
             ContentKind.DEFAULT_CONTENT_TYPE,
-            RecordBatch.ofStrings("{}"),
+            RecordBatch.ofStrings(RECORD),
             false,
             null,
             null);
