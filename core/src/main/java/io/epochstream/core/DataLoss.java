@@ -16,6 +16,9 @@ import io.netty.buffer.ByteBuf;
  * @param lastKeptIncarnation the last incarnation that the shard had issued before the loss
  * @param lastSkippedIncarnation the end of the range that is reserved for the lost history
  * @param wallClockMs when the shard resumed. The lost history ended earlier
+ * @param unprovenTimeMs the shard time from which the state has writes that may never have
+ *     committed, so that the lost history may have others. It is {@link #NO_TIME} without such
+ *     writes, and after the sweep
  * @param sweptHash no stream with a lower hash {@linkplain ShardState#mayLackCommits may lack
  *     commits} without having been closed
  */
@@ -24,15 +27,25 @@ public record DataLoss(
     long lastKeptIncarnation,
     long lastSkippedIncarnation,
     long wallClockMs,
+    long unprovenTimeMs,
     long sweptHash) {
-  public static final DataLoss NONE = new DataLoss(0, 0, 0, 0, StreamHash.END);
+  static final long NO_TIME = Long.MAX_VALUE;
+
+  public static final DataLoss NONE = new DataLoss(0, 0, 0, 0, NO_TIME, StreamHash.END);
 
   public DataLoss withRestoreId(long id) {
-    return new DataLoss(id, lastKeptIncarnation, lastSkippedIncarnation, wallClockMs, sweptHash);
+    return new DataLoss(
+        id, lastKeptIncarnation, lastSkippedIncarnation, wallClockMs, unprovenTimeMs, sweptHash);
   }
 
   public DataLoss withSweptHash(long hash) {
-    return new DataLoss(restoreId, lastKeptIncarnation, lastSkippedIncarnation, wallClockMs, hash);
+    return new DataLoss(
+        restoreId,
+        lastKeptIncarnation,
+        lastSkippedIncarnation,
+        wallClockMs,
+        hash == StreamHash.END ? NO_TIME : unprovenTimeMs,
+        hash);
   }
 
   /** Returns the generation in which the writers of {@code stream} continue. */
@@ -56,12 +69,14 @@ public record DataLoss(
     writeVarLong(output, lastKeptIncarnation);
     writeVarLong(output, lastSkippedIncarnation);
     writeVarLong(output, wallClockMs);
+    writeVarLong(output, unprovenTimeMs);
     writeVarLong(output, sweptHash);
   }
 
   public static DataLoss readFrom(ByteBuf input) {
     return new DataLoss(
         input.readLong(),
+        readVarLong(input),
         readVarLong(input),
         readVarLong(input),
         readVarLong(input),

@@ -116,6 +116,7 @@ public final class RowCodec {
     output.writeLong(wallClock.candidateSinceMs());
     output.writeLong(wallClock.lowestOffsetMs());
     output.writeLong(wallClock.unconfirmedOffsetMs());
+    writeVarLong(output, shard.unprovenTimeMs);
     shard.getDataLoss().writeTo(output);
   }
 
@@ -134,6 +135,7 @@ public final class RowCodec {
             readVarLong(input),
             version < WALL_CLOCK_VERSION ? WallClockEstimate.NONE : readWallClock(input, version));
     if (version >= DATA_LOSS_VERSION) {
+      shard.unprovenTimeMs = readVarLong(input);
       shard.setDataLoss(DataLoss.readFrom(input));
     }
     if (version >= FEATURE_LEVEL_VERSION) {

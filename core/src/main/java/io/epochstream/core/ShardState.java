@@ -20,6 +20,10 @@ public final class ShardState {
   private StartThreshold purgeHorizon;
   private long purgedIncarnation;
   private WallClockEstimate wallClock;
+
+  /** The {@link DataLoss#unprovenTimeMs} that this state would have as the source of a rebuild. */
+  long unprovenTimeMs = DataLoss.NO_TIME;
+
   private DataLoss dataLoss = DataLoss.NONE;
   private int featureLevel = INITIAL_FEATURE_LEVEL;
 
@@ -62,6 +66,7 @@ public final class ShardState {
             purgeHorizon,
             purgedIncarnation,
             wallClock);
+    copy.unprovenTimeMs = unprovenTimeMs;
     copy.dataLoss = dataLoss;
     copy.featureLevel = featureLevel;
     return copy;
@@ -100,7 +105,28 @@ public final class ShardState {
             lastIncarnation,
             lastIncarnation + skippedCount,
             wallClockMs,
+            Math.min(dataLoss.unprovenTimeMs(), unprovenTimeMs),
             /* sweptHash= */ 0));
+    clearUnprovenEntries();
+  }
+
+  public boolean hasUnprovenEntries() {
+    return unprovenTimeMs != DataLoss.NO_TIME;
+  }
+
+  /** Records that the entries from the shard time {@code entryTimeMs} on may not have committed. */
+  public void recordUnprovenEntries(long entryTimeMs) {
+    unprovenTimeMs = entryTimeMs;
+  }
+
+  /** Records that no other history contradicts the applied entries. */
+  public void clearUnprovenEntries() {
+    unprovenTimeMs = DataLoss.NO_TIME;
+  }
+
+  /** Returns whether the lost history may have other records at the offsets of {@code stream}. */
+  boolean hasUnprovenWrite(StreamState stream) {
+    return stream.lastWriteMs >= dataLoss.unprovenTimeMs();
   }
 
   /** Returns whether a lost history can have issued {@code incarnation}. */
@@ -117,7 +143,7 @@ public final class ShardState {
   public boolean mayLackCommits(StreamState stream) {
     return stream.getIncarnation() <= dataLoss.lastKeptIncarnation()
         && stream.exists()
-        && !stream.hasEnded()
+        && (!stream.hasEnded() || hasUnprovenWrite(stream))
         && !stream.getName().startsWith(ReservedNames.PREFIX);
   }
 

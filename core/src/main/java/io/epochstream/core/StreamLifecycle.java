@@ -455,13 +455,18 @@ final class StreamLifecycle {
    * since then, so the outcomes of its prepared attempts complete it.
    */
   void applyDataLoss(StreamState stream) {
+    StreamHeader.Closure closure = stream.header.closure;
+    if (closure != null && closure.closedAtMs() >= shard.getDataLoss().unprovenTimeMs()) {
+      // The close may never have committed.
+      replaceCloseReason(stream, StreamInfo.REASON_DATA_LOST);
+    }
     stream.markChanged();
     // A conversation has no end, so its new incarnation tells its readers.
     if (!stream.isClosed() && !StreamNames.isConversation(stream.getName())) {
       closeAfterDataLoss(stream);
     }
-    if (!stream.hasEnded()) {
-      // The lost history may have other records at the offsets that the prepared attempts will get.
+    if (!stream.hasEnded() || shard.hasUnprovenWrite(stream)) {
+      // The lost history may have other records at the offsets of prepared or unproven records.
       stream.header.visibleIncarnation = shard.allocateIncarnation();
     }
   }

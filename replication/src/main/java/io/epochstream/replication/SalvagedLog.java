@@ -29,6 +29,9 @@ public final class SalvagedLog {
   /** By source: the term from which its entries belong to another history. */
   private final Map<ScannedGroup, Long> firstDiscardedTerms = new HashMap<>();
 
+  private final Start start;
+  private final List<ScannedLog> logs;
+
   private LogPosition last;
   private Configuration committed;
   private Configuration latest;
@@ -61,6 +64,8 @@ public final class SalvagedLog {
    */
   public SalvagedLog(int groupId, Start start, List<ScannedLog> logs) {
     this.groupId = groupId;
+    this.start = start;
+    this.logs = logs;
     sources =
         logs.stream()
             .sorted(Comparator.comparing(log -> log.getGroup(groupId), BY_LAST_POSITION.reversed()))
@@ -177,6 +182,32 @@ public final class SalvagedLog {
       }
     }
     return entries;
+  }
+
+  /** Returns the last index of the whole log that is provably committed. It moves no position. */
+  public long findProvenIndex() {
+    List<LogPosition> commits =
+        logs.stream().map(log -> findProvenCommit(log.getGroup(groupId))).toList();
+    SalvagedLog reader = new SalvagedLog(groupId, start, logs);
+    long provenIndex = start.position.index();
+    long term = start.position.term();
+    long firstIndexOfTerm = provenIndex;
+    for (var entries = reader.readEntries(); !entries.isEmpty(); entries = reader.readEntries()) {
+      for (LogEntry entry : entries) {
+        if (entry.term() == term) {
+          // A leader appends its second entry only once its first has committed.
+          provenIndex = Math.max(provenIndex, firstIndexOfTerm);
+        } else {
+          term = entry.term();
+          firstIndexOfTerm = entry.index();
+        }
+        if (commits.stream()
+            .anyMatch(commit -> commit.term() == entry.term() && commit.index() >= entry.index())) {
+          provenIndex = entry.index();
+        }
+      }
+    }
+    return provenIndex;
   }
 
   /** Describes the entries that have been read. */

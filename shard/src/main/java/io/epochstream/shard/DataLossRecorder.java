@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.DataLossPage;
 import java.util.function.BiConsumer;
@@ -84,7 +85,7 @@ final class DataLossRecorder {
     Runnable callback =
         () -> {
           if (--pendingStreamCount == 0) {
-            sweptHash = page.endHash();
+            sweptHash = page.endHash() < state.route.endHash() ? page.endHash() : StreamHash.END;
             phase = Phase.READY;
           }
         };

@@ -14,7 +14,7 @@ import java.util.List;
  * @param replacedIds the groups whose replicas were known, also those without a range
  * @param participantIds the nodes whose replicas were compared. Any other node may hold later
  *     commits
- * @param seed with {@code timeMs}, makes all sources of a group record its loss in the same way
+ * @param seed with {@code timeMs}, determines how the source of a group records its loss
  * @param groups have consecutive ids. A controller is the only group of its record
  */
 public record Rebuild(

@@ -13,7 +13,8 @@ import java.util.Map;
  * @param intactLogEnds by group id, the last position of each log that has lost no entry
  * @param rebuildCount the number of rebuilds in the node's map
  * @param buildingIds the rebuilt groups whose first state this node is writing
- * @param hasLogsToSalvage whether a log in quarantine, or beside a lost or copied state, can hold commits
+ * @param hasLogsToSalvage whether a log in quarantine, or beside a lost or copied state, can hold
+ *     commits
  */
 public record NodeSurvey(
     List<Replica> replicas,

@@ -335,8 +335,7 @@ public final class RebuildRound {
     for (ClusterSurvey.FailedRange range : ranges) {
       for (SourceSelector.Selection selection : sources.selectSources(range)) {
         SourceSelector.Candidate candidate = selection.source();
-        List<Integer> sourceIds =
-            candidate == null ? List.of() : sources.listSourceNodeIds(candidate);
+        List<Integer> sourceIds = sources.listSourceNodeIds(selection);
         VoterSelector.Voters voters = voterSelector.selectVoters(selection.range(), sourceIds);
         Rebuild.Source source =
             candidate == null

@@ -101,8 +101,17 @@ final class SourceSelector {
     return selections;
   }
 
-  /** Returns the node of {@code source}, and then the others whose replicas have the same log. */
-  List<Integer> listSourceNodeIds(Candidate source) {
+  /**
+   * Returns the node of the selected source, and then the others whose replicas have the same log.
+   * A lossy source has no others, because its state depends on which commits its node knows.
+   */
+  List<Integer> listSourceNodeIds(Selection selection) {
+    Candidate source = selection.source();
+    if (source == null) {
+      return List.of();
+    } else if (!isLossless(selection)) {
+      return List.of(source.nodeId());
+    }
     Stream<Candidate> equalReplicas =
         candidates.stream()
             .filter(

@@ -19,9 +19,7 @@ final class VoterSelector {
   private enum Suitability {
     FREE,
     DRAINING,
-    /**
-     * It must first move a replaced replica out of its store.
-     */
+    /** It must first move a replaced replica out of its store. */
     HOLDS_OLD_STATE,
     /** It is lost, or retains a replica in the range. */
     UNAVAILABLE

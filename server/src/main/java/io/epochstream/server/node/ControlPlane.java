@@ -116,7 +116,13 @@ public final class ControlPlane {
             context,
             replicas,
             salvageEnvironment.snapshots(),
-new ShardBuilder(context, environment, replicas, salvages, salvageEnvironment.snapshots(), this::requestPass));
+            new ShardBuilder(
+                context,
+                environment,
+                replicas,
+                salvages,
+                salvageEnvironment.snapshots(),
+                this::requestPass));
     surveyor = new NodeSurveyor(salvageEnvironment, replicas, rebuilds, lostLog, salvages);
     logServer =
         new LogServer(

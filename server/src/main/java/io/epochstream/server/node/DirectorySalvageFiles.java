@@ -28,8 +28,6 @@ import org.slf4j.LoggerFactory;
 final class DirectorySalvageFiles implements SalvageFiles {
   private static final Logger LOG = LoggerFactory.getLogger(DirectorySalvageFiles.class);
 
-  
-
   private final Quarantine quarantine;
   private final NodeIdentity identity;
   private final Path temporaryPath;

@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ControlContext;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -144,21 +144,22 @@ final class LocalReplicas {
     LOG.info("Deleting the replica of shard {}", groupId);
     shards.remove(groupId);
     groups.remove(groupId);
-    groupStopper.accept(groupId,
-            () -> {
-              if (shard != null) {
-                shard.delete(
-                    () -> {
-                      directory.removeReplica(shard);
-                      deletingGroupIds.remove(groupId);
-                    });
-              } else if (controller != null && controller.getGroupId() == groupId) {
-                controller.delete(() -> deletingGroupIds.remove(groupId));
-                controller = null;
-              } else {
-                deletingGroupIds.remove(groupId);
-              }
-            });
+    groupStopper.accept(
+        groupId,
+        () -> {
+          if (shard != null) {
+            shard.delete(
+                () -> {
+                  directory.removeReplica(shard);
+                  deletingGroupIds.remove(groupId);
+                });
+          } else if (controller != null && controller.getGroupId() == groupId) {
+            controller.delete(() -> deletingGroupIds.remove(groupId));
+            controller = null;
+          } else {
+            deletingGroupIds.remove(groupId);
+          }
+        });
     if (shard != null) {
       // The shard's queue may hold a split, which must not start a child of a deleted group.
       shard.close();
@@ -174,7 +175,8 @@ final class LocalReplicas {
   }
 
   /**
-   * Removes a closed shard whose rows belong to other shards now, and keeps its log. {@code callback} may start those.
+   * Removes a closed shard whose rows belong to other shards now, and keeps its log. {@code
+   * callback} may start those.
    */
   void removeConvertedReplica(int shardId, Runnable callback) {
     ShardReplica shard = requireNonNull(shards.remove(shardId));
@@ -182,7 +184,8 @@ final class LocalReplicas {
     deletingGroupIds.add(shardId);
     context
         .replication()
-        .stopSealedReplica(shardId,
+        .stopSealedReplica(
+            shardId,
             () -> {
               directory.removeReplica(shard);
               deletingGroupIds.remove(shardId);

@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -12,6 +11,7 @@ import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
+import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
@@ -120,7 +120,12 @@ public final class Node {
             new SalvageEnvironment(
                 context,
                 salvageFiles,
-new SealedSnapshots(environment.loop(), environment.disk(), environment.store(), environment.storeWriteExecutor(), environment.bulkReadExecutor()),
+                new SealedSnapshots(
+                    environment.loop(),
+                    environment.disk(),
+                    environment.store(),
+                    environment.storeWriteExecutor(),
+                    environment.bulkReadExecutor()),
                 environment.storeWriteExecutor(),
                 environment.bulkReadExecutor(),
                 settings.replica()));

@@ -97,7 +97,9 @@ final class NodeSurveyor {
             intactEnds,
             context.map().getRebuilds().size(),
             rebuilds.listBuildingIds(),
-            hasQuarantine || !environment.snapshots().listRoutes().isEmpty() || described.stream()
+            hasQuarantine
+                || !environment.snapshots().listRoutes().isEmpty()
+                || described.stream()
                     .anyMatch(replica -> !replica.hasState() && replica.log().last().index() > 0),
             pollSalvage(request.task(), described));
     byte[] records =

@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
@@ -10,6 +9,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupReplacer;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogPosition;
+import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.shard.ShardReplica;
 import java.util.HashSet;
 import java.util.List;
@@ -35,11 +35,15 @@ final class RebuildExecutor {
   private final LocalReplicas replicas;
   private final GroupReplacer replacer;
   private final SealedSnapshots snapshots;
-private final ShardBuilder builder;
+  private final ShardBuilder builder;
   private final Set<Integer> reportedGroupIds = new HashSet<>();
 
-  RebuildExecutor(ControlContext context, LocalReplicas replicas, SealedSnapshots snapshots, ShardBuilder builder) {
-this.snapshots = snapshots;
+  RebuildExecutor(
+      ControlContext context,
+      LocalReplicas replicas,
+      SealedSnapshots snapshots,
+      ShardBuilder builder) {
+    this.snapshots = snapshots;
     this.context = context;
     this.replicas = replicas;
     this.builder = builder;
@@ -200,14 +204,15 @@ this.snapshots = snapshots;
 
   /** A log without a state can only fill the gaps of a salvage. */
   private boolean isLogObsolete(int groupId) {
-    return !snapshots.hasSnapshot(groupId) && map.getRebuilds().stream()
-        .anyMatch(
-            rebuild ->
-                rebuild.replacedIds().contains(groupId)
-                    && rebuild.participantIds().contains(context.nodeId())
-                    && rebuild.groups().stream()
-                        .allMatch(
-                            group -> isReplacementComplete(group.toDescriptor().toRoute())));
+    return !snapshots.hasSnapshot(groupId)
+        && map.getRebuilds().stream()
+            .anyMatch(
+                rebuild ->
+                    rebuild.replacedIds().contains(groupId)
+                        && rebuild.participantIds().contains(context.nodeId())
+                        && rebuild.groups().stream()
+                            .allMatch(
+                                group -> isReplacementComplete(group.toDescriptor().toRoute())));
   }
 
   /**
@@ -227,8 +232,9 @@ this.snapshots = snapshots;
   }
 
   /**
-   * A replaced replica keeps its range until its successors have had leaders. A voter of such a successor
-   * needs the range sooner: once another node has the first state, or to write that state itself.
+   * A replaced replica keeps its range until its successors have had leaders. A voter of such a
+   * successor needs the range sooner: once another node has the first state, or to write that state
+   * itself.
    */
   private boolean isRangeRebuilt(ShardRoute route) {
     List<Rebuild.Group> successors =

@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.server.salvage.SealedSnapshots;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.ControlContext;
@@ -11,6 +10,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupReplacer;
 import io.epochstream.server.salvage.Salvage;
 import io.epochstream.server.salvage.SalvageRunner;
+import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.server.salvage.Steps;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.RangeReassignment;
@@ -38,7 +38,7 @@ final class ShardBuilder {
   private final GroupReplacer replacer;
   private final SalvageRunner salvages;
   private final SealedSnapshots snapshots;
-private final Runnable progressListener;
+  private final Runnable progressListener;
 
   /** The new groups that are being written, and the sealed replicas that become such groups. */
   private final Set<Integer> busyGroupIds = new HashSet<>();
@@ -48,8 +48,9 @@ private final Runnable progressListener;
       NodeEnvironment environment,
       LocalReplicas replicas,
       SalvageRunner salvages,
-      SealedSnapshots snapshots, Runnable progressListener) {
-this.snapshots = snapshots;
+      SealedSnapshots snapshots,
+      Runnable progressListener) {
+    this.snapshots = snapshots;
     this.context = context;
     this.environment = environment;
     this.replicas = replicas;
@@ -200,7 +201,7 @@ this.snapshots = snapshots;
         replica.getAppliedIndex() + 1,
         payloads -> {
           for (byte[] payload : payloads) {
-            replica.apply(
+            replica.applyUnproven(
                 replica.getAppliedIndex() + 1,
                 ShardReplica.findChildRoute(payload, replica.getRoute()) == null
                     ? payload
@@ -244,8 +245,9 @@ this.snapshots = snapshots;
 
   private static ShardRow createRow(Rebuild rebuild, Rebuild.Group group, ShardState sourceState) {
     ShardState state = sourceState.copy();
-    if (!group.lossless()) {
-      // Random's algorithm is specified, so all sources get the same state on any JDK.
+    if (group.lossless()) {
+      state.clearUnprovenEntries();
+    } else {
       state.recordDataLoss(new Random(rebuild.seed() + group.id()), rebuild.timeMs());
     }
     return new ShardRow(

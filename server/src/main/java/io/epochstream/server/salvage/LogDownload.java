@@ -21,8 +21,6 @@ import java.util.function.Consumer;
 final class LogDownload {
   private static final int MAX_SEND_COUNT = 3;
 
-  
-
   private final SalvageEnvironment environment;
   private final BlockingExecutor executor;
   private final Consumer<String> failureHandler;
@@ -95,7 +93,8 @@ final class LogDownload {
   private static int writeChunk(Disk disk, String fileName, long offset, byte[] bytes) {
     checkState(fileName.matches("\\w+\\.\\w+"), "'%s' is not the name of a log file", fileName);
     checkState(
-        disk.getFreeBytes() > SalvageFiles.MIN_FREE_BYTES, "the disk has no space for copies of the logs");
+        disk.getFreeBytes() > SalvageFiles.MIN_FREE_BYTES,
+        "the disk has no space for copies of the logs");
     try (DiskFile file = offset == 0 ? disk.createFile(fileName) : disk.openFile(fileName)) {
       file.write(offset, ByteBuffer.wrap(bytes));
     }

@@ -1,9 +1,9 @@
 package io.epochstream.server.salvage;
 
-import java.util.concurrent.Callable;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.network.NodeSurvey;
@@ -34,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,8 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings each state that one node has of the failed shards as far as the logs of all their nodes
- * reach. Those states are the node's running replicas, copies of its quarantined stores, its {@link SealedSnapshots}, and the
- * empty state before a log's first entry. Owned by the shard loop.
+ * reach. Those states are the node's running replicas, copies of its quarantined stores, its {@link
+ * SealedSnapshots}, and the empty state before a log's first entry. Owned by the shard loop.
  */
 public final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
@@ -92,7 +93,9 @@ public final class Salvage {
                         Steps.forEach(
                             entries,
                             this::replayStore,
-                            () -> Steps.forEach(replicaRoutes, this::extendReplica, this::replayOtherStates))));
+                            () ->
+                                Steps.forEach(
+                                    replicaRoutes, this::extendReplica, this::replayOtherStates))));
   }
 
   private void replayOtherStates() {
@@ -403,11 +406,15 @@ public final class Salvage {
           boolean isLater = !current.last().isAtLeast(salvaged.last());
           if (isLater && task.action() == NodeSurvey.Action.SEAL) {
             readExecutor.submit(
-                () -> new SalvagedLog(route.id(), start, logs),
-                log ->
+                () -> {
+                  SalvagedLog log = new SalvagedLog(route.id(), start, logs);
+                  return Map.entry(log, log.findProvenIndex());
+                },
+                opened ->
                     appendEntries(
                         route,
-                        log,
+                        opened.getKey(),
+                        opened.getValue(),
                         () -> {
                           addReplica(route, salvaged);
                           callback.run();
@@ -434,7 +441,8 @@ public final class Salvage {
   /**
    * The log of a child proves that its split has committed. The next salvage extends that child.
    */
-  private void appendEntries(ShardRoute route, SalvagedLog log, Runnable callback) {
+  private void appendEntries(
+      ShardRoute route, SalvagedLog log, long provenIndex, Runnable callback) {
     readExecutor.submit(
         log::readEntries,
         entries -> {
@@ -442,18 +450,18 @@ public final class Salvage {
             callback.run();
             return;
           }
-          long splitIndex = 0;
+          long commitIndex = Math.min(provenIndex, Iterables.getLast(entries).index());
           for (LogEntry entry : entries) {
             ShardRoute child =
                 ShardReplica.findChildRoute(SalvagedLog.getStateMachinePayload(entry), route);
             if (child != null
                 && SalvagedLog.findFirstStart(child.id(), entry.index(), logs) != null) {
-              splitIndex = entry.index();
+              commitIndex = Math.max(commitIndex, entry.index());
             }
           }
           GroupReplacer replacer = environment.context().replication().getReplacer();
-          if (replacer.extendSealedLog(route.id(), entries, splitIndex)) {
-            replacer.whenDurable(() -> appendEntries(route, log, callback));
+          if (replacer.extendSealedLog(route.id(), entries, commitIndex)) {
+            replacer.whenDurable(() -> appendEntries(route, log, provenIndex, callback));
           } else {
             fail("the damaged logs contradict the replica of shard " + route.id());
           }

@@ -12,7 +12,8 @@ import io.epochstream.shard.ReplicaSettings;
  */
 public record SalvageEnvironment(
     ControlContext context,
-    SalvageFiles files, SealedSnapshots snapshots,
+    SalvageFiles files,
+    SealedSnapshots snapshots,
     BlockingExecutor writeExecutor,
     BlockingExecutor readExecutor,
     ReplicaSettings replicaSettings) {}

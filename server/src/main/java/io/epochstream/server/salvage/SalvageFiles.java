@@ -18,7 +18,7 @@ public interface SalvageFiles {
   /** The space that copies leave free, because a full disk would stop the node's own log. */
   long MIN_FREE_BYTES = 256L << 20;
 
-/**
+  /**
    * One log in quarantine, with the store that was written beside it.
    *
    * @param replaced whether the salvage of an earlier release has replaced these files

@@ -45,7 +45,8 @@ public final class SealedSnapshots {
   private final BlockingExecutor readExecutor;
   private final Map<Integer, ShardRoute> routesByGroupId = new TreeMap<>();
 
-  /** The group whose file is being written, or -1. One at a time bounds the disk usage. */ private int savingGroupId = -1;
+  /** The group whose file is being written, or -1. One at a time bounds the disk usage. */
+  private int savingGroupId = -1;
 
   private long retryNanos;
 

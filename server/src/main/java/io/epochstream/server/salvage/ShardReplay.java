@@ -32,6 +32,7 @@ final class ShardReplay {
   private final List<Integer> coveredIds = new ArrayList<>();
   private ShardRow row;
   private ShardReplica replica;
+  private long provenIndex;
 
   /** What the replays of one store share. */
   record Workspace(
@@ -58,15 +59,23 @@ final class ShardReplay {
   }
 
   void run(Consumer<Result> resultListener, Runnable callback) {
-    applyLog(
-        () ->
-            replica.writeCheckpoint(
-                unused -> {
-                  replica.close();
-                  resultListener.accept(new Result(row.route(), log.summarize(), coveredIds));
-                  Steps.forEach(
-                      children, (child, next) -> child.run(resultListener, next), callback);
-                }));
+    workspace
+        .readExecutor()
+        .submit(
+            log::findProvenIndex,
+            index -> {
+              provenIndex = index;
+              applyLog(() -> finishReplay(resultListener, callback));
+            });
+  }
+
+  private void finishReplay(Consumer<Result> resultListener, Runnable callback) {
+    replica.writeCheckpoint(
+        unused -> {
+          replica.close();
+          resultListener.accept(new Result(row.route(), log.summarize(), coveredIds));
+          Steps.forEach(children, (child, next) -> child.run(resultListener, next), callback);
+        });
   }
 
   private void applyLog(Runnable callback) {
@@ -91,7 +100,11 @@ final class ShardReplay {
       LogEntry entry = entries.next();
       byte[] payload = SalvagedLog.getStateMachinePayload(entry);
       ShardRoute child = ShardReplica.findChildRoute(payload, row.route());
-      replica.apply(entry.index(), child == null ? payload : new byte[0]);
+      if (child == null && entry.index() > provenIndex) {
+        replica.applyUnproven(entry.index(), payload);
+      } else {
+        replica.apply(entry.index(), child == null ? payload : new byte[0]);
+      }
       if (child != null) {
         SalvagedLog.Start start =
             SalvagedLog.findFirstStart(child.id(), entry.index(), workspace.logs());

@@ -17,7 +17,9 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ final class LedgerWorkload {
 
   /** The acknowledged records of each stream whose creation was acknowledged, by offset. */
   private final NavigableMap<String, NavigableMap<Long, String>> ledgers = new TreeMap<>();
+
+  /** The incarnation in which each of those streams acknowledged its records. */
+  private final Map<String, Long> incarnations = new HashMap<>();
 
   private int streamCount;
   private int recordCount;
@@ -94,17 +99,29 @@ final class LedgerWorkload {
                       .toList()
                       .forEach(record -> records.add(new String(record, UTF_8))));
       if (records.size() == page.stream().nextOffset()) {
+        boolean isReplaced = isIncarnationReplaced(reader, name);
         reader.close();
         Contents contents =
             new Contents(records, StreamInfo.REASON_DATA_LOST.equals(page.stream().endReason()));
-        checkOffsets(name, contents);
+        checkOffsets(name, contents, isReplaced);
         return contents;
       }
     }
   }
 
-  /** A lossy rebuild can apply the uncommitted records of a deposed leader. */
-  private void checkOffsets(String name, Contents contents) {
+  /** Returns whether a read with an offset token of the writer is refused. */
+  private boolean isIncarnationReplaced(ClusterChannel reader, String name) {
+    Query read = new Query.Read(name, requireNonNull(incarnations.get(name)), 0, 1);
+    Response response =
+        cluster.awaitResult("a read", client.loop, callback -> reader.send(read, callback));
+    return response instanceof Response.Refused refused
+        && refused.code() == ErrorCode.STREAM_REPLACED;
+  }
+
+  /** Only a new incarnation may have other records: the uncommitted ones of a deposed leader. */
+  private void checkOffsets(String name, Contents contents, boolean isReplaced) {
+    checkState(
+        !isReplaced || contents.marked(), "violation: %s was replaced without data-lost", name);
     NavigableMap<Long, String> ledger = requireNonNull(ledgers.get(name));
     ledger
         .headMap((long) contents.records().size())
@@ -112,7 +129,7 @@ final class LedgerWorkload {
             (offset, value) -> {
               String stored = contents.records().get(offset.intValue());
               checkState(
-                  stored.equals(value) || (contents.marked() && !ledger.containsValue(stored)),
+                  stored.equals(value) || (isReplaced && !ledger.containsValue(stored)),
                   "violation: %s has another record at offset %s",
                   name,
                   offset);
@@ -125,7 +142,8 @@ final class LedgerWorkload {
         new Command.Create(
             name, CONTENT_TYPE, new Expiry(Expiry.UNSET, Expiry.UNSET), RecordBatch.EMPTY, false),
         response -> {
-          if (response instanceof Response.Written) {
+          if (response instanceof Response.Written written) {
+            incarnations.put(name, written.stream().incarnation());
             ledgers.put(name, new TreeMap<>());
             scheduleStep(() -> appendRecord(name));
           } else {

@@ -49,17 +49,18 @@ final class SimulatedOperator {
   }
 
   /**
-   * Repeats rounds until the rebuild has ended, and returns the last report with the ranges and notes of all.
+   * Repeats rounds until the rebuild has ended, and returns the last report with the ranges and
+   * notes of all.
    */
   RebuildReport runRebuild(SimulatedNode node, RebuildRequest request) {
     List<RebuildReport.RangeReport> ranges = new ArrayList<>();
     List<String> notes = new ArrayList<>();
-long deadlineNanos =
+    long deadlineNanos =
         cluster.scheduler.getNowNanos() + SimulatedCluster.PROGRESS_TIMEOUT.toNanos();
     while (true) {
       RebuildReport report = runRound(node, request);
       ranges.addAll(report.ranges());
-notes.addAll(report.notes());
+      notes.addAll(report.notes());
       if (report.state() != RebuildReport.State.IN_PROGRESS) {
         return new RebuildReport(
             report.state(), report.detail(), ranges, report.stoppedReplicas(), notes);

@@ -1,18 +1,16 @@
 package io.epochstream.testkit.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.epochstream.protocol.Query;
-import com.google.common.collect.Iterables;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
@@ -21,9 +19,12 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * The source of a lossless rebuild loses its disk or has a damaged block, and the other participant is a lagging voter.
+ * The source of a lossless rebuild loses its disk or has a damaged block, and the other participant
+ * is a lagging voter.
  */
 class RebuildSourceLossTest {
   private static final int SHARD_ID = 1;
