@@ -38,4 +38,4 @@ A state can be ahead of its own log, so equal log ends do not prove equal source
 - Files that an earlier release's salvage replaced no longer fill gaps in later logs. They are only a last resort.
 - Each change of the controller's voters rewrites all plans.
 - Two rebuilds with `--without-majority` on both sides of a partition are not ordered.
-- A node that had not yet stored its id joins a rebuilt controller under a new one. If another map has the old id, that stays as a member that is down until `cluster remove`. The simulation reports this as no progress in about 1 of 2,500 rebuild seeds.
+- A node that had not yet stored its id joins a rebuilt controller under a new one. If only a lost node's map has the old id, nothing can prevent that. When that map returns, the controller [removes the lower id](bugs/lost-join.md).

@@ -381,6 +381,29 @@ class ClusterRebuildTest {
   }
 
   /** Node 3 cannot rule out that its disk is old, so it waits for node 1. */
+  /** Only the lost nodes know the first id of node 4. */
+  @Test
+  void unusedIdOfANodeThatJoinedTwiceIsRemoved() {
+    List<SimulatedNode> lostNodes =
+        loseMajorityAfter(
+            () -> {
+              addNodes(1);
+              cluster.pollCondition("the first join", () -> cluster.nodes.get(3).findMap() != null);
+cluster.nodes.get(3).replaceStorage(NodeStorage.createEmpty());
+            });
+    SimulatedNode joining = cluster.nodes.get(3);
+    joining.start();
+    cluster.pollCondition("the second join", () -> joining.findMap() != null);
+
+    lostNodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(joining.findMap().getNodes())
+        .filteredOn(node -> node.info().address().getHost().equals(joining.getHost()))
+        .extracting(NodeRecord::state)
+        .containsExactly(NodeRecord.State.REMOVED, NodeRecord.State.ACTIVE);
+  }
+
   private void loseNodeBesideARestart() {
     cluster.getNode(1).cutPower();
     cluster.getNode(3).kill();
