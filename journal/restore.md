@@ -49,4 +49,5 @@ A stream needs no flag: it is stale exactly if it has not ended and its incarnat
 
 Every third seed of the simulation also restores a second cluster once or twice, from simultaneous or staggered snapshots, under faults and beside nodes with later data.
 It requires that no position ever has two records, that each token gets its records or 410, and that a stream which lacks a completed attempt has ended with `data-lost`.
-It showed one limit: a node that joined so shortly before a snapshot that no other saved map has it is not awaited. It holds no replica yet, and is told to start empty.
+It showed one limit: a node that joined so shortly before a snapshot that no other saved map has it is not awaited. It is told to start empty.
+One seed in 10,000 showed that such a node could hold replicas: only a group's leader stored a learner's address first, and that leader had no snapshot. A majority of the voters now stores it.

@@ -46,6 +46,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.ConfirmMachine.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
+@JsonSubTypes.Type(ControlMessage.StoreNode.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
@@ -150,6 +151,9 @@ public sealed interface ControlMessage {
 
   /** Accepted only by the node {@code nodeId}. */
   record ConfirmLearner(int nodeId) implements ControlMessage {}
+
+  /** Accepted only by the node {@code recipientId}, once its map file has {@code node}. */
+  record StoreNode(int recipientId, NodeRecord node) implements ControlMessage {}
 
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.

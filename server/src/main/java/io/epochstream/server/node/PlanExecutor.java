@@ -93,7 +93,7 @@ final class PlanExecutor {
       Membership next = computeNextMembership(status, plan);
       if (next.learners().stream()
           .allMatch(
-              nodeId -> status.membership().contains(nodeId) || admission.tryAdmitNode(nodeId))) {
+              nodeId -> status.membership().contains(nodeId) || admission.tryAdmitNode(nodeId, status.membership()))) {
         context.replication().changeMembership(status.shardId(), next);
       }
     }

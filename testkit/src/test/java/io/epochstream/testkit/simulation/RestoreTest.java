@@ -1,5 +1,9 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.controller.metadata.Version;
+import io.epochstream.protocol.NodeInfo;
+import com.google.common.net.HostAndPort;
+import io.epochstream.replication.ReplicationSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.NodeRecord;
@@ -182,6 +186,35 @@ class RestoreTest {
       assertThat(describeStream(client, "restored", i)).isInstanceOf(Response.Described.class);
       assertThat(((Response.Refused) describeStream(client, "later", i)).code())
           .isEqualTo(ErrorCode.STREAM_NOT_FOUND);
+    }
+  }
+
+  /** The leader that added node 4 has no snapshot, and node 4 starts last. */
+  @Test
+  void restoreWaitsForANodeThatHasJustBecomeAVoter() {
+    try (SimulatedCluster cluster = ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
+      // With 200 more records, a node saves a change of its map only after 1 s.
+      for (int id = 100; id < 300; id++) {
+        NodeInfo info = new NodeInfo(id, HostAndPort.fromParts("removed", id), "removed", "");
+        NodeRecord removed = new NodeRecord(Version.INITIAL, info, 0, NodeRecord.State.REMOVED, false, false);
+        cluster.nodes.forEach(node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(removed)));
+      }
+      cluster.runFor(Duration.ofSeconds(3));
+      cluster.addNode("machine4");
+      SimulatedNode newVoter = cluster.nodes.get(3);
+      cluster.awaitCondition("the join", () -> cluster.nodes.stream().allMatch(node -> node.findMap() != null && node.findMap().findNode(4) != null));
+      SimulatedNode leader = cluster.getNode(1);
+      ClusterFixture.moveGroup(cluster, 1, List.of(1, 2, 4));
+      SimulatedBackup backup = new SimulatedBackup(cluster);
+      backup.addSnapshots(cluster.nodes.stream().filter(node -> node != leader).toList());
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      assertThat(restoredNodes).contains(newVoter);
+      restoredNodes.stream().filter(node -> node != newVoter).forEach(SimulatedNode::start);
+      cluster.runFor(CONTACT_TIME);
+      newVoter.start();
+
+      backup.awaitFounding(restoredNodes);
     }
   }
 
