@@ -32,10 +32,14 @@ forever, and the survey saw no failure. It now compares each lost store's checkp
 **What porting the old tests found.** A store without its log was overwritten, although the offline salvage had read it. It now goes into quarantine.
 A state can be ahead of its own log, so equal log ends do not prove equal sources.
 
+**Files that an earlier release's salvage replaced.** At first they were only a last resort, so a rebuild recovered less than 0.3.0: they filled no gap in a later log, and their
+stores were not continued by one. 0.3.0 had to prove that such an entry was not discarded. A rebuild need not, because [unproven writes get a new incarnation](bugs/rebuild-applies-uncommitted-records.md).
+It must only avoid joining two histories, so `SalvageLogs` omits what a later log contradicts. It also omits a term that 0.2.0 may have reused, unless an equal entry follows.
+That is stricter than 0.3.0 if the replaced log has lost that term's hard state or a segment header, and shares no later entry with a current log.
+
 **Costs.**
 
 - A voter whose log differs from the source's copies a whole snapshot, where a forced recovery copied entries. With no spare machine, it first [saves its own replica](bugs/rebuild-deletes-intact-copy.md).
-- Files that an earlier release's salvage replaced no longer fill gaps in later logs. They are only a last resort.
 - Each change of the controller's voters rewrites all plans.
 - Two rebuilds with `--without-majority` on both sides of a partition are not ordered.
 - A node that had not yet stored its id joins a rebuilt controller under a new one. If only a lost node's map has the old id, nothing can prevent that. When that map returns, the controller [removes the lower id](bugs/lost-join.md).

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +24,20 @@ public final class SalvagedLog {
 
   private final int groupId;
 
-  /** The most up-to-date first, because another may hold entries that the group has discarded. */
+  /**
+   * The most up-to-date first, because another may hold entries that the group has discarded. The
+   * replaced logs are last.
+   */
   private final List<ScannedLog> sources;
 
   /** By source: the term from which its entries belong to another history. */
   private final Map<ScannedGroup, Long> firstDiscardedTerms = new HashMap<>();
 
   private final Start start;
-  private final List<ScannedLog> logs;
+  private final SalvageLogs logs;
+
+  /** By replaced log: the positions that may be read. */
+  private final Map<ScannedLog, Predicate<LogPosition>> filters = new HashMap<>();
 
   private LogPosition last;
   private Configuration committed;
@@ -55,6 +62,10 @@ public final class SalvagedLog {
       this.position = position;
       this.configuration = configuration;
     }
+
+    public LogPosition getPosition() {
+      return position;
+    }
   }
 
   /**
@@ -62,15 +73,18 @@ public final class SalvagedLog {
    *
    * @param logs by precedence, which matters only if an undeclared restore has reused a term
    */
-  public SalvagedLog(int groupId, Start start, List<ScannedLog> logs) {
+  public SalvagedLog(int groupId, Start start, SalvageLogs logs) {
     this.groupId = groupId;
     this.start = start;
     this.logs = logs;
     sources =
-        logs.stream()
-            .sorted(Comparator.comparing(log -> log.getGroup(groupId), BY_LAST_POSITION.reversed()))
+        logs.listAll().stream()
+            .sorted(
+                Comparator.<ScannedLog, Boolean>comparing(logs.replaced()::contains)
+                    .thenComparing(log -> log.getGroup(groupId), BY_LAST_POSITION.reversed()))
             .toList();
-    recordDiscardedTerms(logs.stream().map(log -> log.getGroup(groupId)).toList());
+    logs.replaced().forEach(log -> filters.put(log, logs.createFilter(groupId, log)));
+    recordDiscardedTerms(logs.listAll().stream().map(log -> log.getGroup(groupId)).toList());
     last = start.position;
     committed = start.configuration;
     latest = start.configuration;
@@ -187,19 +201,19 @@ public final class SalvagedLog {
   /** Returns the last index of the whole log that is provably committed. It moves no position. */
   public long findProvenIndex() {
     List<LogPosition> commits =
-        logs.stream().map(log -> findProvenCommit(log.getGroup(groupId))).toList();
+        logs.current().stream().map(log -> findProvenCommit(log.getGroup(groupId))).toList();
     SalvagedLog reader = new SalvagedLog(groupId, start, logs);
     long provenIndex = start.position.index();
     long term = start.position.term();
     long firstIndexOfTerm = provenIndex;
     for (var entries = reader.readEntries(); !entries.isEmpty(); entries = reader.readEntries()) {
       for (LogEntry entry : entries) {
-        if (entry.term() == term) {
-          // A leader appends its second entry only once its first has committed.
-          provenIndex = Math.max(provenIndex, firstIndexOfTerm);
-        } else {
+        if (entry.term() != term) {
           term = entry.term();
           firstIndexOfTerm = entry.index();
+        } else if (logs.isCurrentPosition(groupId, new LogPosition(term, entry.index()))) {
+          // A leader appends its second entry only once its first has committed.
+          provenIndex = Math.max(provenIndex, firstIndexOfTerm);
         }
         if (commits.stream()
             .anyMatch(commit -> commit.term() == entry.term() && commit.index() >= entry.index())) {
@@ -244,7 +258,11 @@ public final class SalvagedLog {
           entry = readFirstEntryOfTerm(source, last.index() + 1, nextTerm);
         }
       }
-      if (entry != null && !isDiscarded(source, entry.term())) {
+      if (entry != null
+          && !isDiscarded(source, entry.term())
+          && filters
+              .getOrDefault(log, position -> true)
+              .test(new LogPosition(entry.term(), entry.index()))) {
         return entry;
       }
     }

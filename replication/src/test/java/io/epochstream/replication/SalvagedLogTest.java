@@ -158,7 +158,10 @@ class SalvagedLogTest {
     List<ScannedLog> logs = List.of(new ScannedLog(new MemoryDisk(), OWNER));
     for (int index = 1; index <= 5; index++) {
       LogSummary start =
-          new SalvagedLog(GROUP_ID, SalvagedLog.findStoredStart(GROUP_ID, store, index, logs), logs)
+          new SalvagedLog(
+                  GROUP_ID,
+                  SalvagedLog.findStoredStart(GROUP_ID, store, index, logs),
+                  new SalvageLogs(logs, List.of()))
               .summarize();
       assertThat(start.last()).isEqualTo(log.getPosition(index));
       assertThat(start.latest()).isEqualTo((index < 3 ? initial : changed).membership());
@@ -203,7 +206,7 @@ class SalvagedLogTest {
   }
 
   private static LogPosition readToEnd(SalvagedLog.Start start, ScannedLog... logs) {
-    SalvagedLog log = new SalvagedLog(GROUP_ID, start, List.of(logs));
+    SalvagedLog log = new SalvagedLog(GROUP_ID, start, new SalvageLogs(List.of(logs), List.of()));
     assertThat(log.readEntries()).hasSizeLessThan(100);
     assertThat(log.readEntries()).isEmpty();
     return log.summarize().last();

@@ -46,7 +46,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.ConfirmMachine.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
-@JsonSubTypes.Type(ControlMessage.StoreNode.class),
+  @JsonSubTypes.Type(ControlMessage.StoreNode.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
@@ -196,8 +196,12 @@ public sealed interface ControlMessage {
 
   /** The answer to {@link ListLogs}, newest first. */
   record LogList(List<Log> logs) implements ControlMessage {
-    /** One log, whose files have one of the two stamps. */
-    public record Log(String name, long stamp, long previousStamp, List<String> fileNames) {}
+    /**
+     * One log, whose files have one of the two stamps. An earlier salvage may have {@code replaced}
+     * it.
+     */
+    public record Log(
+        String name, boolean replaced, long stamp, long previousStamp, List<String> fileNames) {}
   }
 
   /** Asks for a part of a file from a {@link LogList}. Answered by {@link LogFileChunk}. */

@@ -374,7 +374,8 @@ public final class ControlPlane {
     } else if (request instanceof ControlMessage.ConfirmLearner learner
         && learner.nodeId() == context.nodeId()) {
       callback.accept(new Accepted());
-    } else if (request instanceof ControlMessage.StoreNode store && store.recipientId() == context.nodeId()) {
+    } else if (request instanceof ControlMessage.StoreNode store
+        && store.recipientId() == context.nodeId()) {
       context.map().mergeRecord(store.node());
       mapFile.saveNewNodes(() -> callback.accept(new Accepted()));
     } else if (request instanceof ControlMessage.SurveyNode survey

@@ -28,6 +28,9 @@ import org.slf4j.LoggerFactory;
 final class DirectorySalvageFiles implements SalvageFiles {
   private static final Logger LOG = LoggerFactory.getLogger(DirectorySalvageFiles.class);
 
+  /** The directory in an entry with the log that a salvage of release 0.3.0 wrote. */
+  static final String OUTPUT_LOG_NAME = "output-log";
+
   private final Quarantine quarantine;
   private final NodeIdentity identity;
   private final Path temporaryPath;
@@ -44,7 +47,7 @@ final class DirectorySalvageFiles implements SalvageFiles {
   public List<Entry> listEntries() {
     List<Path> damagedEntries = quarantine.listEntries(Quarantine.Kind.DAMAGED);
     return quarantine.listNewestFirst().stream()
-        .map(path -> createEntry(path, !damagedEntries.contains(path)))
+        .flatMap(path -> listLogs(path, !damagedEntries.contains(path)).stream())
         .toList();
   }
 
@@ -56,6 +59,9 @@ final class DirectorySalvageFiles implements SalvageFiles {
   @Override
   public KeyValueStore copyStore(Entry entry, boolean acceptsUnstampedSegments) {
     Path sourcePath = quarantine.getPath().resolve(entry.name()).resolve(DataDirectory.STORE_NAME);
+    if (!Files.isDirectory(sourcePath)) {
+      return createStore();
+    }
     Disk source = new FileDisk(sourcePath);
     Path path = createPath();
     Disk copy = new FileDisk(path);
@@ -101,11 +107,21 @@ final class DirectorySalvageFiles implements SalvageFiles {
   }
 
   /** An entry's own identity file has the stamps from when the entry was made. */
-  private Entry createEntry(Path path, boolean replaced) {
+  private List<Entry> listLogs(Path path, boolean replaced) {
     Disk disk = new FileDisk(path);
     NodeIdentity owner =
         Quarantine.hasValidIdentity(disk) ? requireNonNull(NodeIdentity.readFrom(disk)) : identity;
-    return new Entry(path.getFileName().toString(), disk, owner.toStorageOwner(), replaced);
+    Entry entry = new Entry(path.getFileName().toString(), disk, owner.toStorageOwner(), replaced);
+    Path output = path.resolve(OUTPUT_LOG_NAME);
+    return Files.isDirectory(output)
+        ? List.of(
+            new Entry(
+                entry.name() + "/" + OUTPUT_LOG_NAME,
+                new FileDisk(output),
+                entry.owner(),
+                /* replaced= */ true),
+            entry)
+        : List.of(entry);
   }
 
   private synchronized Path createPath() {

@@ -1,21 +1,22 @@
 package io.epochstream.server.node;
 
-import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.replication.Membership;
-import java.util.Set;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.HashMultimap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMapFile;
+import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.replication.Membership;
+import java.util.Set;
 
 /**
  * Decides whether a leader may add a node to its group. After a power loss, a group's replicas wait
  * for all its members. A member without an identity, at an address that no disk holds, could never
- * answer, because the controller that assigns identities may be waiting for it too. And a restore waits only for the nodes in the map files, which may lack that of the leader. Owned by the
- * shard loop.
+ * answer, because the controller that assigns identities may be waiting for it too. And a restore
+ * waits only for the nodes in the map files, which may lack that of the leader. Owned by the shard
+ * loop.
  */
 final class LearnerAdmission {
   private final ControlContext context;

@@ -93,7 +93,9 @@ final class PlanExecutor {
       Membership next = computeNextMembership(status, plan);
       if (next.learners().stream()
           .allMatch(
-              nodeId -> status.membership().contains(nodeId) || admission.tryAdmitNode(nodeId, status.membership()))) {
+              nodeId ->
+                  status.membership().contains(nodeId)
+                      || admission.tryAdmitNode(nodeId, status.membership()))) {
         context.replication().changeMembership(status.shardId(), next);
       }
     }

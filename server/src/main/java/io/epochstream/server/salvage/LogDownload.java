@@ -27,7 +27,7 @@ final class LogDownload {
   private final List<Copy> copies = new ArrayList<>();
 
   /** The copy of one log of the node {@code nodeId}. */
-  record Copy(int nodeId, String name, Disk disk, StorageOwner owner) {}
+  record Copy(int nodeId, String name, boolean replaced, Disk disk, StorageOwner owner) {}
 
   LogDownload(
       SalvageEnvironment environment, BlockingExecutor executor, Consumer<String> failureHandler) {
@@ -65,7 +65,11 @@ final class LogDownload {
         disk -> {
           Copy copy =
               new Copy(
-                  nodeId, log.name(), disk, new StorageOwner(log.stamp(), log.previousStamp()));
+                  nodeId,
+                  log.name(),
+                  log.replaced(),
+                  disk,
+                  new StorageOwner(log.stamp(), log.previousStamp()));
           copies.add(copy);
           Steps.forEach(
               log.fileNames(), (fileName, nextFile) -> copyFile(copy, fileName, 0, nextFile), next);

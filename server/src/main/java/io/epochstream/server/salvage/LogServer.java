@@ -39,6 +39,7 @@ public final class LogServer {
                         log ->
                             new ControlMessage.LogList.Log(
                                 log.name(),
+                                log.replaced(),
                                 log.owner().stamp(),
                                 log.owner().previousStamp(),
                                 WriteAheadLog.listScannedFileNames(log.logDisk())))
@@ -64,8 +65,7 @@ public final class LogServer {
   }
 
   private Stream<SalvageFiles.Entry> streamLogs() {
-    return Stream.concat(
-        Stream.of(currentLog), files.listEntries().stream().filter(entry -> !entry.replaced()));
+    return Stream.concat(Stream.of(currentLog), files.listEntries().stream());
   }
 
   private static byte[] readChunk(Disk disk, ControlMessage.ReadLogFile request) {

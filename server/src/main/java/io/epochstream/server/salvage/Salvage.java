@@ -3,7 +3,6 @@ package io.epochstream.server.salvage;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.network.NodeSurvey;
@@ -14,9 +13,9 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupReplacer;
 import io.epochstream.replication.LogSummary;
+import io.epochstream.replication.SalvageLogs;
 import io.epochstream.replication.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
-import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.RecordRows;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,11 +63,17 @@ public final class Salvage {
   private final List<String> notes = new ArrayList<>();
   private final Map<SalvageFiles.Entry, ScannedLog> quarantinedLogs = new LinkedHashMap<>();
   private final List<ScannedLog> localLogs = new ArrayList<>();
-  private final List<ScannedLog> logs = new ArrayList<>();
+  private final SalvageLogs logs = new SalvageLogs(new ArrayList<>(), new ArrayList<>());
 
   private NodeSurvey.Salvage report = NodeSurvey.Salvage.RUNNING;
 
   private record StoredShard(SalvagedShard shard, KeyValueStore store, ShardRoute storedRoute) {}
+
+  private record ReplayPlan(
+      ShardRow row,
+      SalvagedLog.Start start,
+      SalvageLogs logs,
+      Function<ShardReplay.Result, Origin> origins) {}
 
   /** The rows of a salvaged shard, whose own row is at the start of {@code route}. */
   public record Rows(KeyValueStore store, ShardRoute route) {}
@@ -146,10 +152,7 @@ public final class Salvage {
                 .readExecutor()
                 .submit(
                     () -> {
-                      logs.forEach(ScannedLog::close);
-                      quarantinedLogs.values().stream()
-                          .filter(log -> !logs.contains(log))
-                          .forEach(ScannedLog::close);
+                      logs.listAll().forEach(ScannedLog::close);
                       environment.files().deleteTemporaryFiles();
                       return true;
                     },
@@ -173,8 +176,10 @@ public final class Salvage {
     for (LogDownload.Copy copy : copies) {
       ScannedLog log =
           scanLog("%s of node %d".formatted(copy.name(), copy.nodeId()), copy.disk(), copy.owner());
-      if (log != null) {
-        (copy.name().equals(LogServer.CURRENT_LOG_NAME) ? logs : peerLogs).add(log);
+      if (log != null && copy.replaced()) {
+        logs.replaced().add(log);
+      } else if (log != null) {
+        (copy.name().equals(LogServer.CURRENT_LOG_NAME) ? logs.current() : peerLogs).add(log);
         if (copy.nodeId() == environment.context().nodeId()) {
           localLogs.add(log);
         }
@@ -186,17 +191,15 @@ public final class Salvage {
         continue;
       }
       quarantinedLogs.put(entry, log);
-      if (!entry.replaced()) {
-        logs.add(log);
-        localLogs.add(log);
-      }
+      (entry.replaced() ? logs.replaced() : logs.current()).add(log);
+      localLogs.add(log);
       if (log.getGapCount() > 0) {
         notes.add(
             "the log in %s has %d damaged or missing ranges, which may have held writes beyond the reported indexes"
                 .formatted(entry.name(), log.getGapCount()));
       }
     }
-    logs.addAll(peerLogs);
+    logs.current().addAll(peerLogs);
     return List.copyOf(quarantinedLogs.keySet());
   }
 
@@ -212,22 +215,14 @@ public final class Salvage {
   }
 
   private void replayStore(SalvageFiles.Entry entry, Runnable callback) {
-    ScannedLog ownLog = requireNonNull(quarantinedLogs.get(entry));
-    List<ScannedLog> usableLogs =
-        entry.replaced()
-            ? List.of(ownLog)
-            : Stream.concat(Stream.of(ownLog), logs.stream()).distinct().toList();
-    Origin origin = entry.replaced() ? Origin.REPLACED_FILES : Origin.DAMAGED_FILES;
-    replayRows(() -> openStore(entry), usableLogs, origin, callback);
+    replayRows(
+        () -> openStore(entry), List.of(requireNonNull(quarantinedLogs.get(entry))), callback);
   }
 
   private void replaySnapshot(ShardRoute route, Runnable callback) {
-    Stream<ScannedLog> ownLogs =
-        localLogs.stream().filter(log -> log.getGroupIds().contains(route.id()));
     replayRows(
         () -> loadSnapshot(route),
-        Stream.concat(ownLogs, logs.stream()).distinct().toList(),
-        Origin.DAMAGED_FILES,
+        localLogs.stream().filter(log -> log.getGroupIds().contains(route.id())).toList(),
         callback);
   }
 
@@ -242,11 +237,9 @@ public final class Salvage {
     }
   }
 
+  /** {@code ownLogs} were written beside the store. */
   private void replayRows(
-      Callable<Optional<KeyValueStore>> storeOpener,
-      List<ScannedLog> usableLogs,
-      Origin origin,
-      Runnable callback) {
+      Callable<Optional<KeyValueStore>> storeOpener, List<ScannedLog> ownLogs, Runnable callback) {
     readExecutor.submit(
         storeOpener,
         store -> {
@@ -254,16 +247,55 @@ public final class Salvage {
             callback.run();
             return;
           }
-          ShardReplay.Workspace workspace = createWorkspace(store.get(), usableLogs);
+          ShardContext context = createContext(store.get());
           readExecutor.submit(
               () ->
                   ShardRow.readAll(store.get()).stream()
                       .filter(row -> row.appliedIndex() > 0 && isRequested(row.route()))
+                      .map(row -> planReplay(store.get(), row, ownLogs))
                       .toList(),
-              rows ->
+              plans ->
                   Steps.forEach(
-                      rows, (row, next) -> replayRow(workspace, row, origin, next), callback));
+                      plans,
+                      (plan, next) ->
+                          replayRow(createWorkspace(context, store.get(), plan.logs()), plan, next),
+                      callback));
         });
+  }
+
+  /** Blocks. A state that an earlier salvage has discarded continues only with its own log. */
+  private ReplayPlan planReplay(KeyValueStore store, ShardRow row, List<ScannedLog> ownLogs) {
+    int groupId = row.route().id();
+    List<ScannedLog> allLogs =
+        Stream.concat(ownLogs.stream(), logs.current().stream()).distinct().toList();
+    SalvagedLog.Start start =
+        SalvagedLog.findStoredStart(groupId, store, row.appliedIndex(), allLogs);
+    if (ownLogs.isEmpty() || !logs.replaced().contains(ownLogs.get(0))) {
+      SalvageLogs usableLogs =
+          new SalvageLogs(
+              allLogs.stream().filter(logs.current()::contains).toList(), logs.replaced());
+      return new ReplayPlan(row, start, usableLogs, result -> Origin.DAMAGED_FILES);
+    }
+    // An earlier salvage has discarded a stored state only if that had lost records.
+    boolean isRetained =
+        logs.isCurrentPosition(groupId, start.getPosition())
+            && RecordRows.listLostRows(store).isEmpty();
+    boolean isCombinable =
+        isRetained || logs.createFilter(groupId, ownLogs.get(0)).test(start.getPosition());
+    if (!isRetained) {
+      row.state().recordUnprovenEntries(0);
+      row.writeTo(store);
+    }
+    return isCombinable
+        ? new ReplayPlan(row, start, logs, this::getOrigin)
+        : new ReplayPlan(
+            row, start, new SalvageLogs(ownLogs, List.of()), result -> Origin.REPLACED_FILES);
+  }
+
+  private Origin getOrigin(ShardReplay.Result result) {
+    return logs.isInCurrentTerm(result.route().id(), result.log().last())
+        ? Origin.DAMAGED_FILES
+        : Origin.REPLACED_FILES;
   }
 
   private Optional<KeyValueStore> openStore(SalvageFiles.Entry entry) {
@@ -277,19 +309,12 @@ public final class Salvage {
     }
   }
 
-  private void replayRow(
-      ShardReplay.Workspace workspace, ShardRow row, Origin origin, Runnable callback) {
-    int groupId = row.route().id();
+  private void replayRow(ShardReplay.Workspace workspace, ReplayPlan plan, Runnable callback) {
     List<ShardReplay.Result> results = new ArrayList<>();
     readExecutor.submit(
-        () ->
-            new SalvagedLog(
-                groupId,
-                SalvagedLog.findStoredStart(
-                    groupId, workspace.store(), row.appliedIndex(), workspace.logs()),
-                workspace.logs()),
+        () -> new SalvagedLog(plan.row().route().id(), plan.start(), plan.logs()),
         log ->
-            new ShardReplay(workspace, row, log)
+            new ShardReplay(workspace, plan.row(), log)
                 .run(
                     results::add,
                     () ->
@@ -299,7 +324,11 @@ public final class Salvage {
                               results.forEach(
                                   result ->
                                       addStoredShard(
-                                          workspace, result, result.route(), origin, names));
+                                          workspace,
+                                          result,
+                                          result.route(),
+                                          plan.origins().apply(result),
+                                          names));
                               callback.run();
                             })));
   }
@@ -346,11 +375,13 @@ public final class Salvage {
   private void replayRoot(int groupId, Runnable callback) {
     ShardRow row = ShardRow.createInitial(new ShardRoute(groupId, 0, StreamHash.END, List.of()), 0);
     SalvagedLog.Start start =
-        requireNonNullElse(SalvagedLog.findFirstStart(groupId, 0, logs), SalvagedLog.Start.ORIGIN);
+        requireNonNullElse(
+            SalvagedLog.findFirstStart(groupId, 0, logs.listAll()), SalvagedLog.Start.ORIGIN);
     readExecutor.submit(
         () -> Map.entry(environment.files().createStore(), new SalvagedLog(groupId, start, logs)),
         opened -> {
-          ShardReplay.Workspace workspace = createWorkspace(opened.getKey(), logs);
+          ShardReplay.Workspace workspace =
+              createWorkspace(createContext(opened.getKey()), opened.getKey(), logs);
           new ShardReplay(workspace, row, opened.getValue())
               .run(result -> addRootResult(workspace, result), callback);
         });
@@ -367,7 +398,7 @@ public final class Salvage {
                 group.startHash(),
                 Math.min(group.endHash(), result.route().endHash()),
                 List.of());
-        addStoredShard(workspace, result, route, Origin.DAMAGED_FILES, List.of());
+        addStoredShard(workspace, result, route, getOrigin(result), List.of());
       }
     }
   }
@@ -450,12 +481,12 @@ public final class Salvage {
             callback.run();
             return;
           }
-          long commitIndex = Math.min(provenIndex, Iterables.getLast(entries).index());
+          long commitIndex = Math.min(provenIndex, entries.get(entries.size() - 1).index());
           for (LogEntry entry : entries) {
             ShardRoute child =
                 ShardReplica.findChildRoute(SalvagedLog.getStateMachinePayload(entry), route);
             if (child != null
-                && SalvagedLog.findFirstStart(child.id(), entry.index(), logs) != null) {
+                && SalvagedLog.findFirstStart(child.id(), entry.index(), logs.current()) != null) {
               commitIndex = Math.max(commitIndex, entry.index());
             }
           }
@@ -468,11 +499,10 @@ public final class Salvage {
         });
   }
 
-  private ShardReplay.Workspace createWorkspace(KeyValueStore store, List<ScannedLog> usableLogs) {
-    EventLoop loop = environment.context().loop();
+  private ShardContext createContext(KeyValueStore store) {
     ShardContext context =
         new ShardContext(
-            loop,
+            environment.context().loop(),
             store,
             writeExecutor,
             readExecutor,
@@ -481,7 +511,13 @@ public final class Salvage {
             () -> Long.MAX_VALUE);
     context.startTimer();
     contexts.add(context);
-    return new ShardReplay.Workspace(loop, context, store, writeExecutor, readExecutor, usableLogs);
+    return context;
+  }
+
+  private ShardReplay.Workspace createWorkspace(
+      ShardContext context, KeyValueStore store, SalvageLogs usableLogs) {
+    return new ShardReplay.Workspace(
+        environment.context().loop(), context, store, writeExecutor, readExecutor, usableLogs);
   }
 
   private boolean isRequested(ShardRoute route) {
@@ -491,7 +527,7 @@ public final class Salvage {
   }
 
   private long findLastSeenIndex(int groupId) {
-    return logs.stream()
+    return logs.current().stream()
         .mapToLong(log -> log.getGroup(groupId).getLastIndex())
         .reduce(0, Math::max);
   }

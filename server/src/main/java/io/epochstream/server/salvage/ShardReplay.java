@@ -6,6 +6,7 @@ import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.LogSummary;
 import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.SalvageLogs;
 import io.epochstream.replication.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
@@ -14,7 +15,6 @@ import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.wal.LogEntry;
-import io.epochstream.storage.wal.ScannedLog;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -41,7 +41,7 @@ final class ShardReplay {
       KeyValueStore store,
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
-      List<ScannedLog> logs) {}
+      SalvageLogs logs) {}
 
   /**
    * The stored state that a replay has reached.
@@ -107,7 +107,7 @@ final class ShardReplay {
       }
       if (child != null) {
         SalvagedLog.Start start =
-            SalvagedLog.findFirstStart(child.id(), entry.index(), workspace.logs());
+            SalvagedLog.findFirstStart(child.id(), entry.index(), workspace.logs().listAll());
         if (start != null && row.route().containsHash(child.startHash())) {
           splitShard(child, entry.index(), start, () -> applyEntries(entries, callback));
           return;

@@ -91,10 +91,11 @@ class SalvageTest {
     }
   }
 
-  /** Such files may hold a discarded history, although their log is longer. */
+  /** The shards have not continued since the other files, so the replaced ones extend them. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void filesThatAnEarlierSalvageReplacedAreTheLastResort(boolean hasOtherFiles) throws IOException {
+  void filesThatAnEarlierSalvageReplacedSupplyTheLaterRecords(boolean hasOtherFiles)
+      throws IOException {
     List<Path> nodes = copyCluster(singleNode);
     Path node = nodes.get(0);
     Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(0);
@@ -108,9 +109,54 @@ class SalvageTest {
 
     try (RebuildFixture cluster = new RebuildFixture(nodes)) {
       cluster.rebuild("");
-      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
-      assertThat(sendRequest(cluster.getUrl(), "GET", "/v1/stream/late", "").statusCode())
-          .isEqualTo(hasOtherFiles ? 404 : 200);
+      assertLateStreamIsServed(cluster.getUrl());
+    }
+  }
+
+  /** The replaced files have a discarded history, whose log is longer. */
+  @Test
+  void replacedFilesYieldToTheHistoryThatContinued() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    // The first start replaces the stamps from before the relocation.
+    startNodes(nodes).close();
+    Path node = nodes.get(0);
+    Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(0);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      for (int i = 0; i < 20; i++) {
+        DirectoryFixtures.createStream(cluster.getUrls().get(0), "/v1/stream/discarded" + i, "x");
+      }
+    }
+    new Quarantine(node).addEntry(Quarantine.Kind.SALVAGED, "replaced");
+    DataDirectory.moveLogAndStore(earlier, node);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      createLateStream(cluster.getUrls().get(0));
+    }
+    RebuildFixture.markStoreCorrupt(node);
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertLateStreamIsServed(cluster.getUrl());
+      assertThat(listStreamEnds(cluster.getUrl())).noneMatch(line -> line.startsWith("discarded"));
+    }
+  }
+
+  /** The only log has a gap before the state of the only store. */
+  @Test
+  void replacedStoreContinuesWithTheCurrentLog() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path node = nodes.get(0);
+    Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(0);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      createLateStream(cluster.getUrls().get(0));
+    }
+    deleteLog(earlier);
+    replacePath(earlier, node.resolve("quarantine/salvaged-0001"));
+    flipBit(node.resolve("0000000000000000000.wal"), formatRecord("own", 7));
+    MoreFiles.deleteRecursively(node.resolve("store"));
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+      assertLateStreamIsServed(cluster.getUrl());
     }
   }
 

@@ -72,6 +72,11 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
                 .toMutation()));
   }
 
+  /** Replaces the shard's row. Blocks. */
+  public void writeTo(KeyValueStore store) {
+    store.write(List.of(toMutation()));
+  }
+
   /** Returns the approximate disk usage of the shard's rows. Blocks. */
   public long estimateShardBytes(KeyValueStore store) {
     long bytes = 0;

@@ -33,6 +33,10 @@ public final class ReleasedLogWriter {
     block.addRecord(LogRecord.ofMarker(LogRecord.Type.SNAPSHOT_MARKER, groupId, marker));
   }
 
+  public void saveHardState(int groupId, HardState state) {
+    block.addRecord(LogRecord.ofHardState(groupId, state));
+  }
+
   public void endBlock() {
     long endPosition = writer.writeBlock(block);
     block = new Block(segment, endPosition, disk.getBlockBytes());

@@ -25,6 +25,8 @@ public final class ScannedGroup {
   /** The number of gaps before the last appended entry. */
   private int lastAppendGapCount;
 
+  private long hardStateTerm;
+
   /**
    * An index whose term is known.
    *
@@ -65,7 +67,7 @@ public final class ScannedGroup {
         slots.tailMap(record.index()).clear();
         lastMarkersByGapCount.remove(gapCount);
       }
-      case HARD_STATE -> {}
+      case HARD_STATE -> hardStateTerm = record.term();
       case SNAPSHOT_MARKER -> addMarker(record, gapCount);
       case RESET -> {
         slots.clear();
@@ -94,6 +96,11 @@ public final class ScannedGroup {
 
   public long getLastIndex() {
     return slots.isEmpty() ? 0 : slots.lastKey();
+  }
+
+  /** Returns the term of the last intact hard state, or 0. */
+  public long getHardStateTerm() {
+    return hardStateTerm;
   }
 
   public long getLastTerm() {

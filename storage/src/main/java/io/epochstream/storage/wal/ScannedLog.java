@@ -25,6 +25,7 @@ public final class ScannedLog implements Closeable {
 
   private long endPosition = -1;
   private int gapCount;
+  private boolean hasDamagedHeader;
 
   /** A gap that lies within one segment. */
   private record DamagedRange(Segment segment, long startOffset, long endOffset) {}
@@ -52,6 +53,10 @@ public final class ScannedLog implements Closeable {
   /** Returns the number of ranges that are known to be damaged or missing. */
   public int getGapCount() {
     return gapCount;
+  }
+
+  public boolean hasDamagedHeader() {
+    return hasDamagedHeader;
   }
 
   /** Returns whether no gap can hide the end of the log of {@code groupId}. */
@@ -109,6 +114,7 @@ public final class ScannedLog implements Closeable {
     Segment segment = Segment.readHeader(fileName, file);
 
     if (segment == null) {
+      hasDamagedHeader = true;
       segment = Segment.recoverHeader(fileName, file, owner);
     }
     if (segment == null) {

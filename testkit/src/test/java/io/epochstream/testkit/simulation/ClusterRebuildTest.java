@@ -389,7 +389,7 @@ class ClusterRebuildTest {
             () -> {
               addNodes(1);
               cluster.pollCondition("the first join", () -> cluster.nodes.get(3).findMap() != null);
-cluster.nodes.get(3).replaceStorage(NodeStorage.createEmpty());
+              cluster.nodes.get(3).replaceStorage(NodeStorage.createEmpty());
             });
     SimulatedNode joining = cluster.nodes.get(3);
     joining.start();

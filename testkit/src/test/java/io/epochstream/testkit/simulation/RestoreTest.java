@@ -1,19 +1,19 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.controller.metadata.Version;
-import io.epochstream.protocol.NodeInfo;
-import com.google.common.net.HostAndPort;
-import io.epochstream.replication.ReplicationSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.RestorePlan;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.RestoreRequest;
 import java.time.Duration;
 import java.util.List;
@@ -192,17 +192,24 @@ class RestoreTest {
   /** The leader that added node 4 has no snapshot, and node 4 starts last. */
   @Test
   void restoreWaitsForANodeThatHasJustBecomeAVoter() {
-    try (SimulatedCluster cluster = ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
+    try (SimulatedCluster cluster =
+        ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
       // With 200 more records, a node saves a change of its map only after 1 s.
       for (int id = 100; id < 300; id++) {
         NodeInfo info = new NodeInfo(id, HostAndPort.fromParts("removed", id), "removed", "");
-        NodeRecord removed = new NodeRecord(Version.INITIAL, info, 0, NodeRecord.State.REMOVED, false, false);
-        cluster.nodes.forEach(node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(removed)));
+        NodeRecord removed =
+            new NodeRecord(Version.INITIAL, info, 0, NodeRecord.State.REMOVED, false, false);
+        cluster.nodes.forEach(
+            node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(removed)));
       }
       cluster.runFor(Duration.ofSeconds(3));
       cluster.addNode("machine4");
       SimulatedNode newVoter = cluster.nodes.get(3);
-      cluster.awaitCondition("the join", () -> cluster.nodes.stream().allMatch(node -> node.findMap() != null && node.findMap().findNode(4) != null));
+      cluster.awaitCondition(
+          "the join",
+          () ->
+              cluster.nodes.stream()
+                  .allMatch(node -> node.findMap() != null && node.findMap().findNode(4) != null));
       SimulatedNode leader = cluster.getNode(1);
       ClusterFixture.moveGroup(cluster, 1, List.of(1, 2, 4));
       SimulatedBackup backup = new SimulatedBackup(cluster);
