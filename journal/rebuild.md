@@ -42,4 +42,4 @@ That is stricter than 0.3.0 if the replaced log has lost that term's hard state 
 - A voter whose log differs from the source's copies a whole snapshot, where a forced recovery copied entries. With no spare machine, it first [saves its own replica](bugs/rebuild-deletes-intact-copy.md).
 - Each change of the controller's voters rewrites all plans.
 - Two rebuilds with `--without-majority` on both sides of a partition are not ordered.
-- A node that had not yet stored its id joins a rebuilt controller under a new one. If only a lost node's map has the old id, nothing can prevent that. When that map returns, the controller [removes the lower id](bugs/lost-join.md).
+- A node that had not yet stored its id joins a rebuilt controller under a new one. If only a lost node's map has the old id, nothing can prevent that. When that map returns, the controller [removes the unused id](bugs/lost-join.md).

@@ -9,7 +9,7 @@ and the lost node returned. Both had id 4, and neither stayed ready.
 again once its record returns.
 
 If the lost node's address joins again, it now has two ids. Joins select the higher one, and `cluster relocate` accepts such a map. The
-controller removes the lower id once it is down. A delayed join that reaches the replaced controller has the same effect
+controller pings both, and removes the others once one answers. Waiting for the lower id to be down missed one that nothing reported, and the node may have stored either. A delayed join that reaches the replaced controller has the same effect
 (`ClusterRebuildTest.rebuiltControllerKeepsALostJoinAndOverridesALostDrain`).
 
 **Cost.** After a forced recovery, a new node has an id such as 20001, and each map's array of nodes has that length. Such nodes attach to

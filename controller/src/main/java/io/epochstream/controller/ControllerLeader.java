@@ -48,7 +48,7 @@ import org.slf4j.LoggerFactory;
 final class ControllerLeader {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerLeader.class);
   private static final long TICK_NANOS = 100_000_000;
-  private static final int REPORT_INTERVALS_PER_DISK_CHECK = 3;
+  private static final int REPORT_INTERVALS_PER_NODE_CHECK = 3;
 
   // Planning shares the shard loop, so it runs in short tasks with pauses between them.
   private static final int STEPS_PER_TASK = 64;
@@ -83,7 +83,7 @@ final class ControllerLeader {
 
   private Cancellable timer;
   private boolean proposing;
-  private long lastDiskCheckNanos;
+  private long lastNodeCheckNanos;
   private long requestCount;
   private long logEntryCount;
   private long recordCount;
@@ -116,7 +116,7 @@ final class ControllerLeader {
     this.context = context;
     this.group = group;
     this.term = term;
-    lastDiskCheckNanos = context.loop().nanoTime();
+    lastNodeCheckNanos = context.loop().nanoTime();
     generation = getGeneration();
     planningTerm = Version.computeControllerTerm(generation, term);
     loader = new PlacementLoader(context.map(), planningTerm);
@@ -245,6 +245,9 @@ final class ControllerLeader {
               reply -> {
                 pingedNodeIds.remove(nodeId);
                 requireNonNull(planner).setNodeDown(nodeId, !(reply instanceof Pong));
+                if (reply instanceof Pong) {
+                  planner.removeOtherIds(nodeId);
+                }
                 planner.setNodeRecovering(nodeId, reply instanceof Pong pong && pong.recovering());
                 recordDiskState(
                     nodeId, reply instanceof Pong pong ? pong.diskState() : DiskState.OK);
@@ -257,12 +260,13 @@ final class ControllerLeader {
     requireNonNull(planner).setDiskState(nodeId, state);
   }
 
-  private void checkDisks() {
+  private void checkNodes() {
     long nowNanos = context.loop().nanoTime();
-    if (nowNanos - lastDiskCheckNanos
-        >= REPORT_INTERVALS_PER_DISK_CHECK * context.settings().reportInterval().toNanos()) {
-      lastDiskCheckNanos = nowNanos;
+    if (nowNanos - lastNodeCheckNanos
+        >= REPORT_INTERVALS_PER_NODE_CHECK * context.settings().reportInterval().toNanos()) {
+      lastNodeCheckNanos = nowNanos;
       diskStates.keySet().forEach(this::pingNode);
+      requireNonNull(planner).listIdsAtSharedAddresses().forEach(this::pingNode);
     }
   }
 
@@ -297,7 +301,7 @@ final class ControllerLeader {
       restartCallback.run();
       return;
     }
-    checkDisks();
+    checkNodes();
     timer =
         context
             .loop()

@@ -229,8 +229,8 @@ public final class ClusterMap {
 
   /**
    * Returns the node at {@code address} that is not removed, or null. An address has several ids if
-   * it joined again after a rebuild of the controller had lost its join, and the highest one is
-   * returned.
+   * it joined again after a rebuild of the controller had lost its join, until the controller has
+   * removed the unused ones. The highest one is returned.
    */
   public @Nullable NodeRecord findNodeAt(HostAndPort address) {
     return streamMembers()

@@ -2,6 +2,8 @@ package io.epochstream.controller.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
@@ -43,7 +45,11 @@ public final class Planner {
   private final Splitter splitter;
 
   private final List<ShardPlan> conflictingPlans;
-  private final Set<HostAndPort> addresses = new HashSet<>();
+  private final SetMultimap<HostAndPort, Integer> memberIdsByAddress = LinkedHashMultimap.create();
+
+  /** The addresses that have several members; see {@link ClusterMap#findNodeAt}. */
+  private final Set<HostAndPort> sharedAddresses = new LinkedHashSet<>();
+
   private final Map<HostAndPort, NodeRecord> removedNodes = new HashMap<>();
   private final Set<PlacedNode> unissuedNodes = new LinkedHashSet<>();
   private final Set<PlacedNode> unplannedNodes = new LinkedHashSet<>();
@@ -112,7 +118,7 @@ public final class Planner {
   }
 
   private void addMember(NodeInfo candidate) {
-    if (!addresses.contains(candidate.address())) {
+    if (!memberIdsByAddress.containsKey(candidate.address())) {
       NodeRecord former = removedNodes.remove(candidate.address());
       PlacedNode node =
           placement.addNewNode(
@@ -185,6 +191,26 @@ public final class Planner {
     }
   }
 
+  /** Returns the members whose address has another member. */
+  public List<Integer> listIdsAtSharedAddresses() {
+    return sharedAddresses.stream()
+        .flatMap(address -> memberIdsByAddress.get(address).stream())
+        .toList();
+  }
+
+  /** Removes the other members at the address of {@code nodeId}, which has answered there. */
+  public void removeOtherIds(int nodeId) {
+    PlacedNode node = placement.nodes.get(nodeId);
+    if (node != null
+        && node.state != NodeRecord.State.REMOVING
+        && sharedAddresses.contains(node.info.address())) {
+      List<Integer> otherIds =
+          memberIdsByAddress.get(node.info.address()).stream().filter(id -> id != nodeId).toList();
+      // After a refusal for lack of machines, the next answer repeats the change.
+      var unused = setNodeState(otherIds, NodeRecord.State.REMOVING);
+    }
+  }
+
   public void setNodeDown(int nodeId, boolean down) {
     PlacedNode node = placement.nodes.get(nodeId);
     if (node != null && node.down != down) {
@@ -254,7 +280,6 @@ public final class Planner {
     if (nodesChanged) {
       nodesChanged = false;
       massOutage = (massOutage || !downSinceNanos.isEmpty()) && MassOutage.isInProgress(map);
-      removeSupersededIds();
     }
     if (mapChanged) {
       mapChanged = false;
@@ -285,11 +310,8 @@ public final class Planner {
       node.version = node.version.createSuccessor(term);
       records.add(node.toRecord());
       if (node.state == NodeRecord.State.REMOVED) {
-        HostAndPort address = node.info.address();
-        if (placement.nodes.values().stream()
-            .noneMatch(other -> other.info.address().equals(address))) {
-          addresses.remove(address);
-        }
+        memberIdsByAddress.remove(node.info.address(), node.getId());
+        sharedAddresses.removeIf(address -> memberIdsByAddress.get(address).size() < 2);
         recordRemoval(node.toRecord());
       }
     }
@@ -359,7 +381,10 @@ public final class Planner {
   }
 
   private void trackNode(PlacedNode node) {
-    addresses.add(node.info.address());
+    memberIdsByAddress.put(node.info.address(), node.getId());
+    if (memberIdsByAddress.get(node.info.address()).size() > 1) {
+      sharedAddresses.add(node.info.address());
+    }
     unissuedNodes.add(node);
     replanNode(node);
   }
@@ -380,19 +405,6 @@ public final class Planner {
       removingNodes.add(node);
     } else {
       removingNodes.remove(node);
-    }
-  }
-
-  /** An address has two ids if a controller that a rebuild has replaced admitted it too. */
-  private void removeSupersededIds() {
-    if (addresses.size() == placement.nodes.size()) {
-      return;
-    }
-    for (PlacedNode node : placement.nodes.values()) {
-      NodeRecord latest = node.down ? map.findNodeAt(node.info.address()) : null;
-      if (latest != null && latest.id() > node.getId() && !latest.down()) {
-        setNodeState(List.of(node.getId()), NodeRecord.State.REMOVING);
-      }
     }
   }
 

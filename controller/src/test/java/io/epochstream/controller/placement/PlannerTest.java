@@ -301,7 +301,7 @@ final class PlannerTest {
   }
 
   @Test
-  void lowerIdOfAnAddressIsRemovedOnceItIsDown() {
+  void otherIdOfAnAddressIsRemovedOnceOneAnswers() {
     PlannerFixture cluster = new PlannerFixture(3, 1, 1);
     NodeInfo joiner = cluster.createNode();
     cluster.rebuildController(10_000);
@@ -313,6 +313,7 @@ final class PlannerTest {
     cluster.planner = cluster.createPlanner();
 
     cluster.planner.setNodeDown(joiner.id(), true);
+    cluster.planner.removeOtherIds(10_001);
     cluster.runForSeconds(30);
     cluster.planner.addNode(joiner);
     cluster.runForSeconds(30);
