@@ -288,7 +288,9 @@ public final class AsyncAttemptWriter {
               open.concurrentTasks(),
               open.timeoutMs(),
               open.contentType(),
-              open.reference());
+              open.reference(),
+              SeedPolicy.NONE,
+              open.chainStartedAtMs());
       sendOpen();
     } else {
       mayBeOpen = refusal.code() != ErrorCode.NOT_SEEDED && next == null;

@@ -145,7 +145,8 @@ public final class OutcomeDelivery {
    * Closes this incarnation of {@code stream} if its workflow has ended; returns whether it did.
    */
   public CompletableFuture<Boolean> closeIfWorkflowEnded(StreamInfo stream) {
-    if (stream.closed()) {
+    // The cluster passes a close on to a continuation.
+    if (stream.closed() && !stream.hasContinuation()) {
       return CompletableFuture.completedFuture(false);
     }
     return querySource(() -> source.getEndReason(stream.name(), stream.reference()))

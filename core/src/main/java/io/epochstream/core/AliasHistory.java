@@ -47,13 +47,14 @@ public record AliasHistory(
    * Returns the history after {@code target} has competed for the alias, which it gets unless it
    * started earlier.
    */
-  AliasHistory withCandidate(Target target, Lineage lineage) {
+  AliasHistory withCandidate(Target target, Lineage lineage, boolean isContinuation) {
     if (lineage.startedAtMs() < startedAtMs) {
       return this;
     }
     Target alias = findAlias();
     boolean continuesExecution =
         lineage.origin() == Lineage.Origin.SEED
+ || isContinuation
             || (alias != null && alias.generation().equals(target.generation()));
     int dropCount = targets.size() < MAX_TARGET_COUNT ? 0 : 1;
     return new AliasHistory(

@@ -300,7 +300,7 @@ final class AttemptWrites {
         producer.selectAttempts(
             other -> other.isPrepared() && !producer.getFences().isTaskWritable(other.getEpoch()));
     if (!inDoubt.isEmpty()) {
-      return refuseInDoubt(id, stream, inDoubt);
+      return Refusals.refuseInDoubt(id, inDoubt.stream().map(other -> other.getInfo(stream.getName(), shard.getTimeMs())).toList());
     }
     // An unprepared attempt is the highest of its task, so all the others are prepared.
     int maxPrepared = shard.getSettings().limits().maxPreparedAttemptsPerTask();
@@ -335,15 +335,6 @@ final class AttemptWrites {
     return producer.getFences().isAboveFence(id.epoch())
         ? Refusals.refuseNotOpen(id)
         : Refusals.refuseFenced(id, producer);
-  }
-
-  private Refused refuseInDoubt(AttemptId id, StreamState stream, List<Attempt> inDoubt) {
-    String reason =
-        "cannot prepare until the superseded attempt %s has an outcome (%s in doubt)"
-            .formatted(inDoubt.get(0).getEpoch(), inDoubt.size());
-    Refused refusal = Refusals.refuseAttempt(ErrorCode.IN_DOUBT, id, reason);
-    return new Refused(
-        refusal.code(), refusal.detail(), describeAttempts(stream, inDoubt), null, null);
   }
 
   private static Refused refuseGap(AttemptId id, Attempt attempt, long sequence) {

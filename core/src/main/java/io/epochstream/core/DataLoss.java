@@ -49,7 +49,7 @@ public record DataLoss(
   }
 
   /** Returns the generation in which the writers of {@code stream} continue. */
-  String getContinuation(String stream) {
+  public String getContinuation(String stream) {
     return StreamNames.getContinuation(stream, lastSkippedIncarnation);
   }
 
@@ -57,10 +57,13 @@ public record DataLoss(
    * Returns whether the lost history may have had commits in {@code stream}, which has none now, of
    * a chain that started at {@code chainStartedAtMs}. That time is 0 if it is unknown.
    */
-  boolean mayHaveLostChain(String stream, long chainStartedAtMs) {
-    return chainStartedAtMs > 0
-        && chainStartedAtMs <= wallClockMs
-        && !stream.equals(getContinuation(stream));
+  public boolean mayHaveLostChain(String stream, long chainStartedAtMs) {
+    long lossId = StreamNames.getLossId(stream);
+    if (lossId != 0) {
+      // The continuation after an earlier loss may have been written before this one.
+      return lastSkippedIncarnation != 0 && lossId != lastSkippedIncarnation;
+    }
+    return chainStartedAtMs > 0 && chainStartedAtMs <= wallClockMs;
   }
 
   /** Writes the value for a log entry or a row. */

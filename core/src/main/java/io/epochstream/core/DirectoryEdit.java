@@ -95,7 +95,7 @@ final class DirectoryEdit {
       aliases =
           aliases.withCandidate(
               new AliasHistory.Target(getGeneration(), stream.getStorageIncarnation()),
-              stream.header.lineage);
+              stream.header.lineage, stream.isContinuation());
     }
   }
 
@@ -116,6 +116,10 @@ final class DirectoryEdit {
         ownsOpenSegment()
             ? previousNextOffset - openSegment.offset()
             : openSegment.countRecords(owner);
+    // Its prepared attempts have committed behind the first notice, and lost commits may follow.
+    if (closedRecordCount > 0 && owner.hasContinuation()) {
+      notice = ForkNotice.DATA_LOST;
+    }
     // A delete has removed the link already.
     if (owner.isLinked()) {
       links.add(new StreamUpdate.Link(owner.getName(), StreamHeader.NOT_LINKED));

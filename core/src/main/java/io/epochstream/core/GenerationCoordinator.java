@@ -49,8 +49,12 @@ public final class GenerationCoordinator {
    * #execute}.
    */
   public static boolean isInvolved(@Nullable Command command, StreamState stream) {
+    if (command instanceof Command.Prepare) {
+      return stream.isContinuation();
+    }
     if (command instanceof Command.Open open) {
       return stream.getNext() != null
+          || stream.isContinuation()
           || stream.header.seedPlan != null
           || (stream.isGeneration() && mayChangeDirectory(open, stream));
     }
@@ -85,6 +89,10 @@ public final class GenerationCoordinator {
    */
   public static boolean loadStreams(
       @Nullable Command command, StreamState stream, StreamLookup streams) {
+    if ((command instanceof Command.Open || command instanceof Command.Prepare)
+        && Continuations.findPredecessors(stream.getName(), streams) == null) {
+      return false;
+    }
     if (command instanceof Command.Open open && stream.getNext() != null) {
       return OpenRouter.loadStreams(stream, open.seed(), streams);
     }
@@ -150,7 +158,12 @@ public final class GenerationCoordinator {
       return executeStep(command, stream);
     }
     StreamState conversation = streams.getStream(StreamNames.getConversation(stream.getName()));
-    return executeOnGeneration(command, stream, conversation, streams);
+    Result result = executeOnGeneration(command, stream, conversation, streams);
+    return stream.isContinuation() && result.response() instanceof Response.Opened opened
+        ? new Result(
+            Continuations.extendOpenReply(opened, stream, streams, shard.getTimeMs()),
+            result.steps())
+        : result;
   }
 
   /**
@@ -205,6 +218,9 @@ public final class GenerationCoordinator {
           ? null
           : Refusals.refuseContentType(plain, open.contentType());
     }
+    if (command instanceof Command.Prepare prepare) {
+      return Continuations.checkPrepare(prepare.attempt(), stream, streams, shard.getTimeMs());
+    }
     if (command instanceof Command.Create create && !stream.isGeneration()) {
       // A new plain stream would hide the alias.
       StreamState alias =
@@ -224,18 +240,18 @@ public final class GenerationCoordinator {
 
   /**
    * Returns the plain stream if a create has only configured it in advance, for the absent {@code
-   * generation}.
+   * generation}. A data loss does not change that, except for the plain stream's own continuation.
    */
-  private @Nullable StreamState findAdoptableStream(StreamState generation, StreamLookup streams) {
+  private static @Nullable StreamState findAdoptableStream(StreamState generation, StreamLookup streams) {
     StreamState plain = streams.getStream(StreamNames.getPlainName(generation.getName()));
     return plain.exists()
             && plain.header.writeMode == StreamHeader.WriteMode.PLAIN
             && plain.getNextOffset() == 0
-            && !plain.isClosed()
+            && (!plain.isClosed() || plain.hasContinuation())
             && plain.header.keptProducersIncarnation == 0
             && plain.getProducerRowCount() == 0
             && plain.getIncarnation() > generation.getDeletedIncarnation()
-            && !shard.mayLackCommits(plain)
+            && !StreamNames.isContinuationOf(generation.getName(), plain.getName())
             && mayHaveAlias(generation)
         ? plain
         : null;
@@ -280,6 +296,7 @@ public final class GenerationCoordinator {
       }
       preset = createPreset(stream, adopted, conversation.getDirectory().expiry());
     }
+    ForkNotice notice = findSeedNotice(command, stream);
     // Only a creation reads the preset, so a refusal leaves no trace of it.
     stream.header.preset = preset;
     Result result = executeStep(command, stream);
@@ -295,7 +312,7 @@ public final class GenerationCoordinator {
     if (adopted != null) {
       edit.setExpiry(adopted.header.expiry);
     }
-    edit.finish(findNotice(command, stream));
+    edit.finish(command instanceof Command.Open && stream.hasContinuation() ? ForkNotice.DATA_LOST : notice);
     // No command reads a link, so the replicas can apply it first, and store the commit's
     // conversation offset.
     edit.listLinks()
@@ -311,20 +328,27 @@ public final class GenerationCoordinator {
     return new Result(result.response(), steps);
   }
 
-  /** Returns the conversation's notice for {@code command}, which has changed {@code stream}. */
-  private static @Nullable ForkNotice findNotice(@Nullable Command command, StreamState stream) {
-    ForkNotice fork = command instanceof StreamUpdate.BeginSeed seed ? seed.notice() : null;
-    boolean createsLostChain =
-        (command instanceof Command.Open || command instanceof StreamUpdate.BeginSeed)
-            && stream.header.lineage.hasContinuation();
-    return fork == null && createsLostChain ? ForkNotice.DATA_LOST : fork;
+  /** Returns the conversation's notice for the step of a seed that is about to run, or null. */
+  private static @Nullable ForkNotice findSeedNotice(@Nullable Command command, StreamState stream) {
+    if (command instanceof StreamUpdate.BeginSeed seed) {
+      return seed.notice();
+    }
+    SeedPlan plan = stream.header.seedPlan;
+    return command instanceof StreamUpdate.CopyCommit
+            && plan != null
+            && plan.getPart().isGap()
+            && !plan.getPart().isInConversation()
+        ? ForkNotice.DATA_LOST
+        : null;
   }
 
   private StreamUpdate.@Nullable Preset createPreset(
       StreamState stream, @Nullable StreamState adopted, Expiry nameExpiry) {
     if (adopted != null) {
+      // A lost history may have records under the plain stream's incarnation.
+      boolean isLost = adopted.hasContinuation() || shard.mayLackCommits(adopted);
       return new StreamUpdate.Preset(
-          stream.getName(), adopted.getIncarnation(), adopted.header.expiry);
+          stream.getName(), isLost ? 0 : adopted.getIncarnation(), adopted.header.expiry);
     }
     boolean applies =
         nameExpiry.ttlMs() != Expiry.UNSET || nameExpiry.expiresAtMs() > shard.getCommitTimeMs();

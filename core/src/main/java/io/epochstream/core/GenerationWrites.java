@@ -136,9 +136,6 @@ final class GenerationWrites {
         seed.firstOffset());
     stream.header.reference = seed.reference();
     stream.header.seedPlan = SeedPlan.startPart(seed.parts(), 0);
-    if (shard.getDataLoss().mayHaveLostChain(stream.getName(), seed.startedAtMs())) {
-      lifecycle.closeAfterDataLoss(stream);
-    }
     return StreamStateMachine.DONE;
   }
 
@@ -150,7 +147,9 @@ final class GenerationWrites {
     }
     stream.header.seedPlan = plan.skipRecords(source.recordCount());
     transitions.recordWrite(stream);
-    if (copy.records().getRecordCount() > 0) {
+    if (plan.getPart().isGap()) {
+      lifecycle.closeWithContinuation(stream, plan.getPart().range().stream());
+    } else if (copy.records().getRecordCount() > 0) {
       long offset = stream.getNextOffset();
       addCommit(
           stream,

@@ -62,11 +62,6 @@ record Lineage(
     return new Lineage(origin, startedAtMs, producerPrefixes, stream, redirection);
   }
 
-  /** Returns whether all attempts go to {@code next}, unchanged, because of a {@link DataLoss}. */
-  boolean hasContinuation() {
-    return next != null && redirection == null && StreamNames.isContinuation(next);
-  }
-
   boolean continuesProducer(String producer) {
     return producerPrefixes.stream().anyMatch(producer::startsWith);
   }

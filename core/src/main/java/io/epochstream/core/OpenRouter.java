@@ -65,7 +65,7 @@ public final class OpenRouter {
     if (redirection != null) {
       return redirectAttempt(id, requireNonNull(stream.getNext()), redirection);
     }
-    if (stream.header.lineage.hasContinuation()) {
+    if (stream.hasContinuation()) {
       // The continuation starts without fences, so it would accept a committed task again.
       ProducerState producer = stream.producers.get(id.producer());
       return producer.getFences().isAboveFence(id.epoch())
@@ -90,7 +90,7 @@ public final class OpenRouter {
       return refuseUnseeded(last);
     }
     boolean continues =
-        (last.getNext() != null && !last.header.lineage.hasContinuation())
+        (last.getNext() != null && !last.hasContinuation())
             || last.header.lineage.continuesProducer(id.producer());
     String target = continues ? last.getName() : StreamNames.getSideGeneration(last.getName());
     return refuseWithTarget(id, new AttemptId(target, id.producer(), id.epoch(), id.writer()));
@@ -109,7 +109,7 @@ public final class OpenRouter {
       if (successor == null) {
         return null;
       }
-      if (successor.getNext() != null && !successor.header.lineage.hasContinuation()) {
+      if (successor.getNext() != null && !successor.hasContinuation()) {
         StreamState side = streams.findStream(StreamNames.getSideGeneration(successor.getName()));
         if (side == null) {
           return null;
@@ -123,7 +123,7 @@ public final class OpenRouter {
   }
 
   private static boolean endsChain(StreamState stream) {
-    return stream.isRedirected() || stream.header.lineage.hasContinuation();
+    return stream.isRedirected() || stream.hasContinuation();
   }
 
   private static Refused redirectAttempt(AttemptId id, String target, Redirection redirection) {

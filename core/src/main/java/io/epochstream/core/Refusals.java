@@ -4,6 +4,8 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response.Refused;
 import java.util.List;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the refusals that several commands share. */
@@ -40,6 +42,15 @@ final class Refusals {
   static Refused refuseSuperseded(StreamState stream) {
     return refuseStream(
         ErrorCode.SUPERSEDED, stream, "was superseded by '" + stream.getNext() + "'");
+  }
+
+  static Refused refuseInDoubt(AttemptId id, List<AttemptInfo> inDoubt) {
+    String reason =
+        "cannot prepare until the superseded attempt %s has an outcome (%s in doubt)"
+            .formatted(inDoubt.get(0).id().epoch(), inDoubt.size());
+    List<AttemptInfo> listed = inDoubt.stream().limit(Response.Opened.MAX_LISTED_ATTEMPTS).toList();
+    Refused refusal = refuseAttempt(ErrorCode.IN_DOUBT, id, reason);
+    return new Refused(refusal.code(), refusal.detail(), listed, null, null);
   }
 
   static Refused refuseSeeding(StreamState stream) {

@@ -166,6 +166,10 @@ public final class RequestValidator {
     } else if (command instanceof Command.Supersede supersede) {
       checkGenerationName("next", supersede.next());
       checkRelatedName("next", supersede.next(), supersede.stream());
+      if (StreamNames.isContinuation(supersede.next())) {
+        throw new ViolationException(
+            "next is '%s', but only the cluster names a continuation".formatted(supersede.next()));
+      }
     } else if (command instanceof Command.Seed seed) {
       checkSeed(seed);
     } else if (command instanceof Command.Redirect redirect) {
@@ -304,7 +308,8 @@ public final class RequestValidator {
     }
   }
 
-  private void checkStreamName(String field, String name) throws ViolationException {
+  private void checkStreamName(String field, String fullName) throws ViolationException {
+    String name = StreamNames.removeSuffixes(fullName);
     int index = name.indexOf(StreamNames.SEPARATOR);
     if (index < 0) {
       checkName(field, name);
@@ -375,7 +380,7 @@ public final class RequestValidator {
     } else if (query instanceof Query.NotifyResolver notification) {
       checkNotification(notification);
     } else if (query instanceof Query.ListAttempts list) {
-      checkText(list.isPrefix() ? "prefix" : "stream", list.name());
+      checkText(list.isPrefix() ? "prefix" : "stream", StreamNames.removeSuffixes(list.name()));
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
     } else if (query instanceof Query.ListTailed list) {

@@ -11,6 +11,7 @@ import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.wire.ValueCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,19 @@ public record SeedPlan(List<Part> parts, int partIndex, long offset) {
    * added again.
    */
   public record Part(SeedRange range, boolean isInConversation) {
+    /**
+     * Returns a last part, which ends the generation with {@code data-lost} instead of copying.
+     *
+     * @param isInConversation whether the conversation shows the gap already
+     */
+    public static Part ofGap(String continuation, boolean isInConversation) {
+      return new Part(new SeedRange(continuation, 0, 0, 0), isInConversation);
+    }
+
+    public boolean isGap() {
+      return range.incarnation() == 0;
+    }
+
     void writeTo(ByteBuf output) {
       ValueCodec.writeSeedRange(output, range);
       output.writeBoolean(isInConversation);
@@ -58,6 +72,14 @@ public record SeedPlan(List<Part> parts, int partIndex, long offset) {
     return offset + recordCount < getPart().range().toOffset()
         ? new SeedPlan(parts, partIndex, offset + recordCount)
         : startPart(parts, partIndex + 1);
+  }
+
+  /** Returns a plan that ends with a gap, which leads to {@code continuation} if it is new. */
+  SeedPlan withGap(String continuation) {
+    Part gap = Part.ofGap(continuation, /* isInConversation= */ false);
+    return parts.get(parts.size() - 1).isGap()
+        ? this
+        : new SeedPlan(Stream.concat(parts.stream(), Stream.of(gap)).toList(), partIndex, offset);
   }
 
   long estimateBytes() {

@@ -259,7 +259,8 @@ final class StreamLifecycle {
   private static void replaceCloseReason(StreamState stream, String reason) {
     StreamHeader.Closure closure = requireNonNull(stream.header.closure);
     if (!closure.reason().equals(reason)
-        && !closure.reason().equals(StreamInfo.REASON_SUPERSEDED)) {
+        && !closure.reason().equals(StreamInfo.REASON_SUPERSEDED)
+        && !closure.reason().equals(StreamInfo.REASON_DATA_LOST)) {
       stream.header.closure =
           new StreamHeader.Closure(reason, closure.closedAtMs(), closure.plainProducer());
       stream.markChanged();
@@ -461,8 +462,12 @@ final class StreamLifecycle {
       replaceCloseReason(stream, StreamInfo.REASON_DATA_LOST);
     }
     stream.markChanged();
-    // A conversation has no end, so its new incarnation tells its readers.
-    if (!stream.isClosed() && !StreamNames.isConversation(stream.getName())) {
+    SeedPlan plan = stream.header.seedPlan;
+    if (plan != null) {
+      // The rest of the copy precedes the gap, and a later fork must find it.
+      stream.header.seedPlan = plan.withGap(shard.getDataLoss().getContinuation(stream.getName()));
+    } else if (!stream.isClosed() && !StreamNames.isConversation(stream.getName())) {
+      // A conversation has no end, so its new incarnation tells its readers.
       closeAfterDataLoss(stream);
     }
     if (!stream.hasEnded() || shard.hasUnprovenWrite(stream)) {
@@ -476,9 +481,14 @@ final class StreamLifecycle {
    */
   void closeAfterDataLoss(StreamState stream) {
     if (stream.header.writeMode != WriteMode.PLAIN || stream.getNextOffset() == 0) {
-      stream.header.lineage =
-          stream.header.lineage.withNext(shard.getDataLoss().getContinuation(stream.getName()));
+      closeWithContinuation(stream, shard.getDataLoss().getContinuation(stream.getName()));
+    } else {
+      closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
     }
+  }
+
+  void closeWithContinuation(StreamState stream, String continuation) {
+    stream.header.lineage = stream.header.lineage.withNext(continuation);
     closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
   }
 

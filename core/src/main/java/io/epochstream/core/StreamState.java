@@ -34,6 +34,7 @@ public final class StreamState {
 
   private final String name;
   private final boolean isGeneration;
+  private final boolean isContinuation;
   final ProducerTable producers;
   StreamHeader header;
   // Not in the header, so that an append touches one object less.
@@ -51,6 +52,7 @@ public final class StreamState {
   StreamState(String name, StreamHeader header, ProducerTable producers) {
     this.name = name;
     isGeneration = StreamNames.isGeneration(name);
+    isContinuation = isGeneration && StreamNames.isContinuation(name);
     this.header = header;
     this.producers = producers;
   }
@@ -198,11 +200,24 @@ public final class StreamState {
    */
   public boolean keepsFences() {
     StreamHeader.Closure closure = header.closure;
-    return isGeneration
+    return hasContinuation() || (isGeneration
         && (closure == null
-            || header.lineage.hasContinuation()
             || closure.reason().equals(StreamStateMachine.REASON_EXPIRED)
-            || closure.reason().equals(StreamInfo.REASON_SUPERSEDED));
+            || closure.reason().equals(StreamInfo.REASON_SUPERSEDED)));
+  }
+
+  /** Returns whether all attempts go to {@link #getNext}, because of a {@link DataLoss}. */
+  public boolean hasContinuation() {
+    return !isRedirected() && StreamNames.isContinuationOf(getNext(), name);
+  }
+
+  public boolean isContinuation() {
+    return isContinuation;
+  }
+
+  /** Returns the time with which the generation competes for the alias. Not positive if none. */
+  public long getStartedAtMs() {
+    return header.lineage.startedAtMs();
   }
 
   /** Returns the name of the successor, which a tombstone keeps, or null. */

@@ -81,6 +81,12 @@ public record StreamInfo(
     return REASON_SUPERSEDED.equals(endReason) ? next : null;
   }
 
+  /** Returns whether the stream's writers continue in {@link #next} after a data loss. */
+  @InternalApi
+  public boolean hasContinuation() {
+    return redirection == null && StreamNames.isContinuationOf(next, name);
+  }
+
   public boolean hasEnded() {
     return endReason != null;
   }

@@ -1,5 +1,7 @@
 package io.epochstream.protocol;
 
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
 
 /**
@@ -9,11 +11,16 @@ import java.util.regex.Pattern;
 public final class StreamNames {
   public static final char SEPARATOR = '\u001F';
 
+  /** The maximum number of bytes that {@link #removeSuffixes} removes. */
+  @InternalApi public static final int MAX_SUFFIX_BYTES = 24;
+
   private static final String SIDE_SUFFIX = "~side";
 
   private static final String CONTINUATION_MARK = "~after-";
+
+  /** A loss id is below 2^53, and so has at most 11 digits. */
   private static final Pattern CONTINUATION_SUFFIX =
-      Pattern.compile(CONTINUATION_MARK + "[0-9a-z]+(?=(" + SIDE_SUFFIX + ")?$)");
+      Pattern.compile(CONTINUATION_MARK + "([1-9a-z][0-9a-z]{0,10})(?=(" + SIDE_SUFFIX + ")?$)");
 
   private StreamNames() {}
 
@@ -77,7 +84,46 @@ public final class StreamNames {
 
   @InternalApi
   public static boolean isContinuation(String stream) {
-    return CONTINUATION_SUFFIX.matcher(getGeneration(stream)).find();
+    return getLossId(stream) != 0;
+  }
+
+  /** Returns whether the writers of {@code stream} continue in {@code next} after a data loss. */
+  @InternalApi
+  public static boolean isContinuationOf(@Nullable String next, String stream) {
+    return next != null && isContinuation(next) && getOriginal(next).equals(getOriginal(stream));
+  }
+
+  /** Returns the id of the data loss after which {@code stream} is a continuation, or 0. */
+  @InternalApi
+  public static long getLossId(String stream) {
+    if (!stream.contains(CONTINUATION_MARK)) {
+      return 0;
+    }
+    Matcher suffix = CONTINUATION_SUFFIX.matcher(getGeneration(stream));
+    return suffix.find() ? Long.parseLong(suffix.group(1), Character.MAX_RADIX) : 0;
+  }
+
+  /** Returns the stream that {@code stream} continues after data losses, or else {@code stream}. */
+  @InternalApi
+  public static String getOriginal(String stream) {
+    if (!isContinuation(stream)) {
+      return stream;
+    }
+    String generation = CONTINUATION_SUFFIX.matcher(getGeneration(stream)).replaceFirst("");
+    String plainName = getPlainName(stream);
+    return generation.isEmpty() ? plainName : pinGeneration(plainName, generation);
+  }
+
+  /**
+   * Returns {@code stream} without the suffixes of a continuation and of a side generation. The
+   * cluster adds those, so the limit on a name's size does not count them.
+   */
+  @InternalApi
+  public static String removeSuffixes(String stream) {
+    String original = getOriginal(stream);
+    return isSideGeneration(original) && !getGeneration(original).equals(SIDE_SUFFIX)
+        ? original.substring(0, original.length() - SIDE_SUFFIX.length())
+        : original;
   }
 
   public static boolean isSideGeneration(String stream) {

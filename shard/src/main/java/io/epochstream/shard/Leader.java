@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import io.epochstream.core.StreamLookup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ final class Leader {
   private @Nullable FeatureGate featureGate;
   private @Nullable ResolverGate resolverGate;
   private @Nullable GenerationCoordinator coordinator;
+  private final StreamLookup streamLookup = this::findSpeculativeState;
   private @Nullable DataLossRecorder dataLossRecorder;
   private boolean closed;
 
@@ -441,7 +443,7 @@ final class Leader {
     }
     proposeGroup(
         requireNonNull(coordinator)
-            .execute(null, speculative, this::findSpeculativeState, nowMs)
+            .execute(null, speculative, streamLookup, nowMs)
             .steps(),
         null,
         null);
@@ -476,7 +478,7 @@ final class Leader {
       proposeGroup(
           requireNonNull(coordinator)
               .prepareConversation(
-                  command, speculative, this::findSpeculativeState, proposer.getOperationTimeMs()),
+                  command, speculative, streamLookup, proposer.getOperationTimeMs()),
           null,
           null);
     }
@@ -576,7 +578,7 @@ final class Leader {
               .validateNewNames(command, speculative);
     }
     if (refusal == null) {
-      refusal = gate.checkOrder(command, speculative, nowMs);
+      refusal = gate.checkOrder(command, speculative, streamLookup, nowMs);
     }
     if (refusal != null) {
       return refusal;
@@ -585,7 +587,7 @@ final class Leader {
     if (GenerationCoordinator.isInvolved(command, speculative)) {
       GenerationCoordinator.Result result =
           requireNonNull(coordinator)
-              .execute(command, speculative, this::findSpeculativeState, nowMs);
+              .execute(command, speculative, streamLookup, nowMs);
       response = result.response();
       group.addAll(result.steps());
     } else {

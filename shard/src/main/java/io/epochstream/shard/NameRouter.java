@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.core.AliasHistory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
@@ -15,6 +17,7 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.StreamId;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -43,6 +46,7 @@ final class NameRouter {
     if (request instanceof Command command) {
       return command instanceof Command.Seed
           || command instanceof Command.Supersede
+          || command instanceof Command.Close
           || (command instanceof IncarnationCommand
               && !(command instanceof Command.Create)
               && !StreamNames.isGeneration(command.stream()));
@@ -59,7 +63,62 @@ final class NameRouter {
   }
 
   void route(Request request) {
-    if (request instanceof Command.Seed seed) {
+    // A lost outcome concerns one attempt, and does not end the workflow.
+    if (request instanceof Command.Close close
+        && !close.reason().equals(StreamInfo.REASON_OUTCOME_LOST)) {
+      new NameRouter(state, sender, response -> closeContinuation(close.reason(), response))
+          .routeByName(request);
+    } else {
+      routeByName(request);
+    }
+  }
+
+  /**
+   * Passes a close on to the stream in which the writers continue after a data loss. If they never
+   * wrote there, it is created, but does not take the alias from the stream that shows the gap.
+   */
+  private void closeContinuation(String reason, Response response) {
+    if (!(response instanceof Response.Described described)
+        || !described.stream().hasContinuation()) {
+      callback.accept(response);
+      return;
+    }
+    StreamInfo stream = described.stream();
+    String next = requireNonNull(stream.next());
+    Consumer<Response> onClosed =
+        result ->
+            callback.accept(
+                result instanceof Response.Described || SeedCopier.isDeleted(result)
+                    ? response
+                    : result);
+    Command.Seed seed =
+        new Command.Seed(
+            next,
+            /* predecessor= */ "",
+            List.of(),
+            List.of(),
+            stream.contentType(),
+            stream.reference(),
+            /* startedAtMs= */ 0);
+    new SeedPlanner(
+            state,
+            sender,
+            seed,
+            result -> {
+              if (result instanceof Response.Done) {
+                new NameRouter(state, sender, onClosed)
+                    .route(new Command.Close(next, IncarnationCommand.ANY, reason));
+              } else {
+                callback.accept(result);
+              }
+            })
+        .start();
+  }
+
+  private void routeByName(Request request) {
+    if (request instanceof Command.Close close && StreamNames.isGeneration(close.stream())) {
+      sender.send(close, callback);
+    } else if (request instanceof Command.Seed seed) {
       new SeedPlanner(state, sender, seed, callback).start();
     } else if (request instanceof Command.Supersede supersede) {
       supersedeAfterSeed(supersede);

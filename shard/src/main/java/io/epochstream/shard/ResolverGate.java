@@ -13,6 +13,9 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import java.util.List;
 import java.util.function.LongSupplier;
+import io.epochstream.core.Continuations;
+import io.epochstream.core.StreamLookup;
+import com.google.common.collect.Iterables;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the writers that have to wait for a resolver, and queues what they wait for. */
@@ -35,10 +38,10 @@ final class ResolverGate {
    * completed before this one opened. Such an attempt was prepared before the open, and no resolver
    * has found it running since.
    */
-  @Nullable Refused checkOrder(Command command, StreamState stream, long nowMs) {
+  @Nullable Refused checkOrder(Command command, StreamState stream, StreamLookup streams, long nowMs) {
     if (!(command instanceof Command.Prepare prepare)
         || !prepare.ordered()
-        || stream.getActiveProducerCount() < 2) {
+        || (stream.getActiveProducerCount() < 2 && !stream.isContinuation())) {
       return null;
     }
     AttemptId id = prepare.attempt();
@@ -47,16 +50,19 @@ final class ResolverGate {
       return null;
     }
     AttemptInfo oldest = null;
-    for (Attempt other : stream.listPreparedAttempts()) {
-      if (other.getProducer().equals(id.producer())
-          || !other.mayBePreparedBeforeOpenOf(attempt)
-          || queue.wasRunningAfter(other.getId(id.stream()), attempt.getNumber())) {
-        continue;
-      }
-      AttemptInfo info = other.getInfo(id.stream(), nowMs);
-      oldest = oldest == null ? info : oldest;
-      if (info.idleMs() >= MIN_PRECEDING_IDLE_MS) {
-        queue.announceAttempt(Reason.PRECEDING, info, lastAttemptNumber.getAsLong());
+    for (StreamState owner :
+        Iterables.concat(Continuations.getPredecessors(stream, streams), List.of(stream))) {
+      for (Attempt other : owner.listPreparedAttempts()) {
+        if (other.getProducer().equals(id.producer())
+            || !other.mayBePreparedBeforeOpenOf(attempt)
+            || queue.wasRunningAfter(other.getId(owner.getName()), attempt.getNumber())) {
+          continue;
+        }
+        AttemptInfo info = other.getInfo(owner.getName(), nowMs);
+        oldest = oldest == null ? info : oldest;
+        if (info.idleMs() >= MIN_PRECEDING_IDLE_MS) {
+          queue.announceAttempt(Reason.PRECEDING, info, lastAttemptNumber.getAsLong());
+        }
       }
     }
     if (oldest == null) {

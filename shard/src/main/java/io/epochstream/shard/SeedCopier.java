@@ -63,8 +63,13 @@ final class SeedCopier {
             return false;
           }
           SeedPlan plan = generation.getSeedPlan();
-          if (plan == null) {
+          if (plan == null && generation.hasContinuation()) {
+            new SeedCopier(state, sender, requireNonNull(generation.getNext()), callback)
+                .copyNextPage();
+          } else if (plan == null) {
             callback.accept(new Response.Done());
+          } else if (plan.getPart().isGap()) {
+            skipRecords(plan, plan.offset());
           } else {
             readRecords(plan);
           }

@@ -28,6 +28,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.Iterator;
+import io.epochstream.core.DataLoss;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * sources, to find what the conversation loses and what it has already. It logs the result as a
  * {@link StreamUpdate.BeginSeed}, and then starts a {@link SeedCopier}. Nothing changes before that
  * entry, so a failure only repeats the work.
+ *
+ * <p>A fork keeps the gaps of the streams that it replaces or copies. Its generation gets the
+ * records before the first data loss and ends with {@code data-lost}, and a continuation gets those
+ * after each loss.
  */
 final class SeedPlanner {
   private final AppliedState state;
@@ -42,8 +48,7 @@ final class SeedPlanner {
   private final Command.Seed seed;
   private final Consumer<Response> callback;
 
-  /** The streams from the seed's predecessor to its generation. */
-  private final Set<String> chain = new HashSet<>();
+  private final ForkChain chain;
 
   /**
    * The conversation's offsets of the replaced generation's commits. Each leaves the set once a
@@ -51,16 +56,14 @@ final class SeedPlanner {
    */
   private final RangeSet<Long> discardedOffsets = TreeRangeSet.create();
 
-  private final List<SeedPlan.Part> parts = new ArrayList<>();
+  /** The seed's generation, and then the continuations that get records. */
+  private final List<Target> targets = new ArrayList<>();
 
-  /** The last stream of {@link #chain} that was more than a placeholder, or null. */
+  /** The id of the last data loss that has interrupted a source or a stream of the chain, or 0. */
+  private long lastLossId;
+
+  /** The last replaced stream that is in the conversation, or null if the fork needs no notice. */
   private @Nullable String replacedStream;
-
-  /** The next stream to add to {@link #chain}, or null after its end. */
-  private @Nullable String chainPosition;
-
-  /** 0 if {@link #replacedStream} is null or deleted. */
-  private long replacedIncarnation;
 
   /** The conversation that has the replaced generation and will get the new one, or 0. */
   private long conversationIncarnation;
@@ -70,7 +73,19 @@ final class SeedPlanner {
 
   private @Nullable String contentType;
   private Expiry expiry = Expiry.NEVER;
-  private long firstOffset;
+
+  /** One stream that the seed creates. */
+  private static final class Target {
+    final String stream;
+    final List<SeedPlan.Part> parts = new ArrayList<>();
+
+    /** The trim point of the first source. */
+    long firstOffset;
+
+    Target(String stream) {
+      this.stream = stream;
+    }
+  }
 
   SeedPlanner(
       AppliedState state, RequestSender sender, Command.Seed seed, Consumer<Response> callback) {
@@ -78,7 +93,8 @@ final class SeedPlanner {
     this.sender = sender;
     this.seed = seed;
     this.callback = callback;
-    chainPosition = seed.predecessor().isEmpty() ? null : seed.predecessor();
+    chain = new ForkChain(seed);
+    targets.add(new Target(seed.stream()));
   }
 
   void start() {
@@ -99,41 +115,30 @@ final class SeedPlanner {
 
   private boolean tryFollowChain(StreamLookup streams) {
     StreamState conversation = streams.findStream(StreamNames.getConversation(seed.stream()));
-    if (conversation == null) {
+    if (conversation == null || !chain.tryWalk(streams)) {
       return false;
     }
-    // The position is a field, so that each load continues the walk.
-    while (chainPosition != null) {
-      StreamState stream = streams.findStream(chainPosition);
-      if (stream == null) {
-        return false;
+    lastLossId = chain.getLastLossId();
+    if (seed.startedAtMs() != 0 && !StreamNames.isSideGeneration(seed.stream())) {
+      for (ForkChain.Member member : chain.listReplacedStreams()) {
+        if (member.isInConversation()) {
+          replacedStream = member.name();
+          conversationIncarnation = conversation.getStorageIncarnation();
+        }
       }
-      chain.add(stream.getName());
-      if (!stream.isUnused() && !stream.isPlaceholder()) {
-        replacedStream = stream.getName();
-        boolean joinsConversation =
-            seed.startedAtMs() != 0 && !StreamNames.isSideGeneration(seed.stream());
-        conversationIncarnation =
-            joinsConversation && stream.isInConversation()
-                ? conversation.getStorageIncarnation()
-                : 0;
-        replacedIncarnation = stream.getIncarnation();
-      }
-      String next = stream.getNext();
-      chainPosition =
-          stream.isRedirected() || seed.stream().equals(next) || chain.contains(next) ? null : next;
     }
-    listReplacedCommits();
+    listReplacedCommits(
+        chain.listReplacedStreams().stream().filter(member -> member.incarnation() != 0).iterator());
     return true;
   }
 
-  private void listReplacedCommits() {
-    if (replacedStream == null || replacedIncarnation == 0) {
+  private void listReplacedCommits(Iterator<ForkChain.Member> replaced) {
+    if (!replaced.hasNext()) {
       planRange(0);
       return;
     }
     listCommits(
-        new SeedRange(replacedStream, replacedIncarnation, 0, Long.MAX_VALUE),
+        replaced.next().getWholeRange(),
         page -> {
           contentType = page.stream().contentType();
           expiry = page.stream().expiry();
@@ -145,7 +150,7 @@ final class SeedPlanner {
               .forEach(commit -> discardedOffsets.add(getConversationRange(commit)));
           return null;
         },
-        () -> planRange(0));
+        () -> listReplacedCommits(replaced));
   }
 
   private void planRange(int firstIndex) {
@@ -180,9 +185,12 @@ final class SeedPlanner {
     if (refusal != null) {
       return refusal;
     }
-    if (rangeIndex == 0) {
-      firstOffset = page.stream().firstOffset();
+    StreamInfo source = page.stream();
+    if (rangeIndex == 0 && !isAfterLoss(source, targets.get(0))) {
+      targets.get(0).firstOffset = source.firstOffset();
     }
+    String last = source.hasContinuation() ? Objects.requireNonNull(source.next()) : source.name();
+    lastLossId = Math.max(lastLossId, StreamNames.getLossId(last));
     // An empty source may be a placeholder, whose content type no writer has chosen.
     if (contentType == null && page.stream().nextOffset() > 0) {
       contentType = page.stream().contentType();
@@ -201,12 +209,28 @@ final class SeedPlanner {
       if (isInConversation) {
         discardedOffsets.remove(getConversationRange(commit));
       }
-      addPart(range, commit, isInConversation);
+      addPart(selectTarget(source).parts, range, commit, isInConversation);
     }
     return null;
   }
 
-  private void addPart(SeedRange range, CommitInfo commit, boolean isInConversation) {
+  private Target selectTarget(StreamInfo source) {
+    Target target = targets.get(targets.size() - 1);
+    if (isAfterLoss(source, target)) {
+      target =
+          new Target(
+              StreamNames.getContinuation(seed.stream(), StreamNames.getLossId(source.name())));
+      target.firstOffset = source.firstOffset();
+      targets.add(target);
+    }
+    return target;
+  }
+
+  private static boolean isAfterLoss(StreamInfo source, Target target) {
+    return StreamNames.getLossId(source.name()) > StreamNames.getLossId(target.stream);
+  }
+
+  private static void addPart(List<SeedPlan.Part> parts, SeedRange range, CommitInfo commit, boolean isInConversation) {
     long fromOffset = commit.offset();
     SeedPlan.Part last = parts.isEmpty() ? null : parts.get(parts.size() - 1);
     if (last != null
@@ -298,29 +322,65 @@ final class SeedPlanner {
           }
           // A fork takes the alias from its predecessor, whatever the engine's clocks say.
           long startedAtMs =
-              seed.startedAtMs() != 0 && chain.contains(conversation.findAliasName())
+              seed.startedAtMs() != 0 && chain.containsStream(conversation.findAliasName())
                   ? Math.max(
                       seed.startedAtMs(), conversation.getDirectory().aliases().startedAtMs())
                   : seed.startedAtMs();
-          sender.send(
-              new StreamUpdate.BeginSeed(
-                  seed.stream(),
-                  Objects.requireNonNullElse(contentType, seed.contentType()),
-                  expiry,
-                  seed.reference(),
-                  startedAtMs,
-                  seed.producerPrefixes(),
-                  firstOffset,
-                  List.copyOf(parts),
-                  createNotice()),
-              response -> {
-                if (response instanceof Response.Done) {
-                  copyRecords();
-                } else {
-                  callback.accept(response);
-                }
-              });
+          addGaps();
+          createTarget(targets.size() - 1, startedAtMs);
           return true;
+        });
+  }
+
+  /** Ends each target with a gap, and the last one unless it follows every loss. */
+  private void addGaps() {
+    DataLoss loss = state.shard.getDataLoss();
+    boolean precedesLoss =
+        loss.mayHaveLostChain(
+            seed.stream(),
+            seed.startedAtMs() != 0 ? seed.startedAtMs() : chain.getBaseStartedAtMs());
+    // Records that the conversation gets again need the gaps again.
+    boolean isInConversation =
+        conversationIncarnation != 0
+            && !precedesLoss
+            && !chain.endsConversationWithGap()
+            && targets.stream()
+                .flatMap(target -> target.parts.stream())
+                .allMatch(SeedPlan.Part::isInConversation);
+    for (int index = 1; index < targets.size(); index++) {
+      targets.get(index - 1).parts.add(SeedPlan.Part.ofGap(targets.get(index).stream, isInConversation));
+    }
+    Target last = targets.get(targets.size() - 1);
+    String continuation = loss.getContinuation(last.stream);
+    if ((precedesLoss || lastLossId > StreamNames.getLossId(last.stream))
+        && StreamNames.isContinuation(continuation)
+        && !continuation.equals(last.stream)) {
+      last.parts.add(SeedPlan.Part.ofGap(continuation, isInConversation));
+    }
+  }
+
+  /** The targets are created in reverse, so that no writer is sent to one that lacks its plan. */
+  private void createTarget(int index, long startedAtMs) {
+    Target target = targets.get(index);
+    sender.send(
+        new StreamUpdate.BeginSeed(
+            target.stream,
+            Objects.requireNonNullElse(contentType, seed.contentType()),
+            expiry,
+            seed.reference(),
+            startedAtMs,
+            seed.producerPrefixes(),
+            target.firstOffset,
+            List.copyOf(target.parts),
+            index == 0 ? createNotice() : null),
+        response -> {
+          if (!(response instanceof Response.Done)) {
+            callback.accept(response);
+          } else if (index > 0) {
+            createTarget(index - 1, startedAtMs);
+          } else {
+            copyRecords();
+          }
         });
   }
 

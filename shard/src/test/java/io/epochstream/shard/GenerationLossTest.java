@@ -17,6 +17,16 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.SeedRange;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests how the workflows that ran during a data loss continue, and what their readers see. */
@@ -29,7 +39,6 @@ class GenerationLossTest {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final TestShard shard = new TestShard(2, ReplicaSettings.DEFAULT, 1);
-  private long restoreId;
   private long task;
 
   @AfterEach
@@ -44,7 +53,7 @@ class GenerationLossTest {
   void workflowContinuesInANewGenerationBehindANotice(boolean readsConversationFirst) {
     write(FIRST, OWNER, START_MS, "before");
     long conversationIncarnation = shard.describeStream(CONVERSATION).incarnation();
-    declareRestore();
+    shard.declareRestore();
     if (readsConversationFirst) {
       assertThat(readConversation()).containsExactly("before", "data-lost");
     }
@@ -61,17 +70,25 @@ class GenerationLossTest {
         .isEqualTo(ErrorCode.STREAM_REPLACED);
   }
 
-  @Test
-  void epochThatWasFencedBeforeTheLossGetsNoContinuation() {
-    write(FIRST, OWNER, START_MS, "committed");
-    shard.execute(new TestAttempt(FIRST, task + 1, 2).open());
-    declareRestore();
+  @ParameterizedTest
+  @ValueSource(strings = {NAME, NAME + StreamNames.SEPARATOR + "run-1"})
+  void epochThatWasFencedBeforeTheLossGetsNoContinuation(String stream) {
+    write(stream, OWNER, START_MS, "committed");
+    write(stream, "child", START_MS, "child");
+    write(stream, OWNER, START_MS, "committed");
+    shard.execute(new TestAttempt(stream, task + 1, 2).open());
+    shard.declareRestore();
+    assertThat(shard.describeStream(stream).endReason()).isEqualTo("data-lost");
+    shard.writeCheckpoints();
+    shard.crashNode(shard.leaderIndex);
 
-    assertThat(shard.getErrorCode(new TestAttempt(FIRST, task, 2).open()))
+    assertThat(shard.getErrorCode(new TestAttempt(stream, "child", task - 1, 2).open()))
         .isEqualTo(ErrorCode.FENCED);
-    assertThat(shard.getErrorCode(new TestAttempt(FIRST, task + 1, 1).open()))
+    assertThat(shard.getErrorCode(new TestAttempt(stream, task, 2).open()))
         .isEqualTo(ErrorCode.FENCED);
-    assertThat(shard.getErrorCode(new TestAttempt(FIRST, task + 1, 3).open()))
+    assertThat(shard.getErrorCode(new TestAttempt(stream, task + 1, 1).open()))
+        .isEqualTo(ErrorCode.FENCED);
+    assertThat(shard.getErrorCode(new TestAttempt(stream, task + 1, 3).open()))
         .isEqualTo(ErrorCode.SUPERSEDED);
   }
 
@@ -79,7 +96,7 @@ class GenerationLossTest {
   void laterExecutionFollowsTheNoticeEvenIfEveryGenerationHadEnded() {
     write(FIRST, OWNER, START_MS, "before");
     shard.execute(new Command.Close(FIRST, 0, "completed"));
-    declareRestore();
+    shard.declareRestore();
 
     assertThat(write(SECOND, OWNER, shard.nowMs, "after")).isEqualTo(SECOND);
 
@@ -91,7 +108,7 @@ class GenerationLossTest {
     write(FIRST, OWNER, START_MS, "before");
     TestAttempt prepared = new TestAttempt(FIRST, ++task, 1);
     shard.execute(prepared.open(), prepared.append(0, "prepared"), prepared.prepare(1));
-    declareRestore();
+    shard.declareRestore();
 
     shard.execute(prepared.open(), prepared.prepare(1), prepared.commit());
 
@@ -101,7 +118,7 @@ class GenerationLossTest {
   @ParameterizedTest
   @ValueSource(strings = {NAME, NAME + StreamNames.SEPARATOR + "run-1"})
   void streamThatTheBackupLacksEndsWithDataLostIfItsChainIsOlder(String stream) {
-    declareRestore();
+    shard.declareRestore();
 
     String continuation = write(stream, OWNER, START_MS, "after");
 
@@ -112,7 +129,7 @@ class GenerationLossTest {
 
   @Test
   void seedOfAnOlderChainEndsWithDataLost() {
-    declareRestore();
+    shard.declareRestore();
 
     shard.execute(createSeed(FIRST, "", START_MS));
 
@@ -125,10 +142,10 @@ class GenerationLossTest {
   void secondLossEndsTheContinuationWhetherOrNotItExists() {
     write(FIRST, OWNER, START_MS, "a");
     write(SECOND, OWNER, START_MS, "a");
-    declareRestore();
+    shard.declareRestore();
     String written = write(FIRST, OWNER, START_MS, "b");
     String absent = shard.describeStream(SECOND).next();
-    declareRestore();
+    shard.declareRestore();
 
     assertThat(write(FIRST, OWNER, START_MS, "c")).isNotEqualTo(written);
     assertThat(write(SECOND, OWNER, START_MS, "c")).isNotEqualTo(absent);
@@ -141,7 +158,7 @@ class GenerationLossTest {
     write(FIRST, OWNER, START_MS, "a");
     shard.execute(new Command.Supersede(FIRST, SECOND));
     shard.execute(createSeed(SECOND, FIRST, START_MS + 1));
-    declareRestore();
+    shard.declareRestore();
     String continuation = write(SECOND, OWNER, START_MS + 1, "owner");
 
     assertThat(write(FIRST, "child/1/a", START_MS, "kept")).isEqualTo(continuation);
@@ -149,26 +166,191 @@ class GenerationLossTest {
         .isEqualTo(StreamNames.getSideGeneration(continuation));
   }
 
-  private void declareRestore() {
-    shard.runFor(1_000);
-    shard.writeCheckpoints();
-    shard.crashNode(shard.leaderIndex);
-    restoreId++;
-    shard.nodes.forEach(node -> node.context.setRestoreId(restoreId));
-    shard.electLeader(shard.leaderIndex);
-    shard.runUntilIdle();
-    shard.advanceClocks(1);
+  @Test
+  void forkKeepsTheGapOfItsBase() {
+    write(FIRST, OWNER, START_MS, "before");
+    shard.declareRestore();
+    write(FIRST, OWNER, START_MS, "kept");
+    write(FIRST, OWNER, START_MS, "discarded");
+
+    fork(FIRST, SECOND, shard.nowMs, 1, 1);
+    String continuation = write(SECOND, OWNER, shard.nowMs, "again");
+
+    assertThat(shard.readStream(SECOND, PAGE_BYTES)).containsExactly("before");
+    assertThat(shard.describeStream(SECOND).endReason()).isEqualTo("data-lost");
+    assertThat(shard.describeStream(SECOND).next()).isEqualTo(continuation);
+    assertThat(shard.readStream(NAME, PAGE_BYTES)).containsExactly("kept", "again");
+    assertThat(readConversation()).containsExactly("before", "data-lost", "kept", "again");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkDiscardsRecordsFromBeforeTheLoss(boolean writesContinuation) {
+    write(FIRST, OWNER, START_MS, "kept");
+    write(FIRST, OWNER, START_MS, "discarded");
+    shard.declareRestore();
+    if (writesContinuation) {
+      write(FIRST, OWNER, START_MS, "discarded too");
+    }
+
+    fork(FIRST, SECOND, shard.nowMs, 1);
+    write(SECOND, OWNER, shard.nowMs, "again");
+
+    assertThat(readConversation()).containsExactly("kept", "data-lost", "again");
+  }
+
+  @Test
+  void forkFromBeforeTheLossHasAGapAlthoughTheAliasIsNewer() {
+    write(FIRST, OWNER, START_MS, "before");
+    shard.declareRestore();
+    write(FIRST, "child/1/a", START_MS, "child");
+
+    fork(FIRST, SECOND, START_MS + 1, 1);
+
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(SECOND);
+    assertThat(shard.describeStream(SECOND).endReason()).isEqualTo("data-lost");
+    assertThat(shard.readStream(SECOND, PAGE_BYTES)).containsExactly("before");
+  }
+
+  @Test
+  void forkOfAStreamThatHadEndedHasNoGap() {
+    write(FIRST, OWNER, START_MS, "before");
+    shard.execute(new Command.Close(FIRST, 0, "completed"));
+    shard.declareRestore();
+
+    fork(FIRST, SECOND, shard.nowMs, 1);
+
+    assertThat(write(SECOND, OWNER, shard.nowMs, "again")).isEqualTo(SECOND);
+    assertThat(shard.readStream(NAME, PAGE_BYTES)).containsExactly("before", "again");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void preparedAttemptBlocksItsSuccessorInTheContinuation(boolean isPlain, boolean isChild) {
+    String stream = isPlain ? NAME : FIRST;
+    TestAttempt first = stageRecord(new TestAttempt(stream, 1, 1), START_MS, "first");
+    shard.execute(first.prepare(1));
+    shard.declareRestore();
+    write(stream, "unordered", START_MS, "other");
+    shard.declareRestore();
+    TestAttempt second =
+        stageRecord(new TestAttempt(stream, isChild ? "child" : OWNER, 2, 1), START_MS, "second");
+    Command prepare = new Command.Prepare(second.id(), 1, false, /* ordered= */ isChild);
+
+    assertThat(((Response.Opened) shard.call(createOpen(second, START_MS))).prepared())
+        .extracting(AttemptInfo::id)
+        .containsExactly(first.id());
+    assertThat(shard.getErrorCode(prepare)).isEqualTo(ErrorCode.IN_DOUBT);
+    assertThat(((Response.Refused) shard.call(prepare)).prepared())
+        .extracting(AttemptInfo::id)
+        .containsExactly(first.id());
+    shard.execute(first.commit(), prepare, second.commit());
+  }
+
+  @Test
+  void preparedAttemptBlocksNeitherItsRetryNorALowerTask() {
+    shard.execute(
+        new Command.Open(
+            new TestAttempt(FIRST, 2, 1).id(), START_MS, List.of(1L), 0, TestAttempt.CONTENT_TYPE, ""),
+        new TestAttempt(FIRST, 2, 1).prepare(0));
+    shard.declareRestore();
+
+    shard.execute(stageRecord(new TestAttempt(FIRST, 1, 1), START_MS, "lower").prepare(1));
+    TestAttempt lower = new TestAttempt(shard.describeStream(FIRST).next(), 1, 1);
+    shard.execute(lower.commit());
+    shard.execute(stageRecord(new TestAttempt(FIRST, 2, 2), START_MS, "retry").prepare(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nameThatWasCreatedInAdvanceYieldsToAGeneration(boolean isReadFirst) {
+    Expiry expiry = new Expiry(60_000, Expiry.UNSET);
+    shard.execute(
+        new Command.Create(NAME, TestAttempt.CONTENT_TYPE, expiry, RecordBatch.EMPTY, false));
+    long incarnation = shard.describeStream(NAME).incarnation();
+    shard.declareRestore();
+    if (isReadFirst) {
+      assertThat(shard.describeStream(NAME).endReason()).isEqualTo("data-lost");
+    }
+
+    write(FIRST, OWNER, shard.nowMs, "after");
+
+    assertThat(shard.readStream(NAME, PAGE_BYTES)).containsExactly("after");
+    assertThat(shard.describeStream(NAME).expiry()).isEqualTo(expiry);
+    assertThat(shard.getErrorCode(new Query.Read(NAME, incarnation, 1, 1)))
+        .isEqualTo(ErrorCode.STREAM_REPLACED);
+  }
+
+  @Test
+  void nameThatWasCreatedInAdvanceShowsTheGapOfItsOwnWriters() {
+    shard.execute(
+        new Command.Create(NAME, TestAttempt.CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, false));
+    shard.declareRestore();
+
+    write(NAME, OWNER, 0, "after");
+
+    assertThat(shard.describeStream(NAME).endReason()).isEqualTo("data-lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closeEndsTheContinuation(boolean writesContinuation) {
+    write(FIRST, OWNER, START_MS, "before");
+    shard.declareRestore();
+    String alias = writesContinuation ? write(FIRST, OWNER, START_MS, "after") : FIRST;
+
+    shard.execute(new Command.Close(FIRST, 0, "completed"));
+
+    assertThat(shard.describeStream(FIRST).endReason()).isEqualTo("data-lost");
+    assertThat(shard.describeStream(shard.describeStream(FIRST).next()).endReason())
+        .isEqualTo("completed");
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(alias);
+  }
+
+  @Test
+  void absentContinuationOfAnEarlierLossEndsWithoutTheChainsStartTime() {
+    write(FIRST, OWNER, 0, "before");
+    shard.declareRestore();
+    String absent = shard.describeStream(FIRST).next();
+    shard.declareRestore();
+
+    assertThat(write(FIRST, OWNER, 0, "after")).isNotEqualTo(absent);
+    assertThat(shard.describeStream(absent).endReason()).isEqualTo("data-lost");
+  }
+
+  /** Supersedes {@code base} and its continuations, and copies the first commits of each. */
+  private void fork(String base, String stream, long startedAtMs, long... commitCounts) {
+    List<SeedRange> ranges = new ArrayList<>();
+    for (String source = base; !source.equals(stream); ) {
+      var superseded = (Response.Superseded) shard.call(new Command.Supersede(source, stream));
+      if (ranges.size() < commitCounts.length) {
+        long incarnation = superseded.stream().incarnation();
+        ranges.add(new SeedRange(source, incarnation, 0, commitCounts[ranges.size()]));
+      }
+      source = superseded.next();
+    }
+    shard.execute(
+        new Command.Seed(
+            stream, base, ranges, List.of(), TestAttempt.CONTENT_TYPE, "", startedAtMs));
+  }
+
+  /** Opens {@code attempt} where the shard sends it, and stages {@code record}. */
+  private TestAttempt stageRecord(TestAttempt attempt, long chainStartedAtMs, String record) {
+    TestAttempt current = attempt;
+    while (shard.call(createOpen(current, chainStartedAtMs)) instanceof Response.Refused refusal) {
+      assertThat(refusal.code()).isEqualTo(ErrorCode.SUPERSEDED);
+      current = new TestAttempt(refusal.next());
+    }
+    shard.execute(current.append(0, record));
+    return current;
   }
 
   /** Commits {@code record} as a writer does, and returns the stream that got it. */
   @CanIgnoreReturnValue
   private String write(String stream, String producer, long chainStartedAtMs, String record) {
-    TestAttempt attempt = new TestAttempt(stream, producer, ++task, 1);
-    while (shard.call(createOpen(attempt, chainStartedAtMs)) instanceof Response.Refused refusal) {
-      assertThat(refusal.code()).isEqualTo(ErrorCode.SUPERSEDED);
-      attempt = new TestAttempt(refusal.next());
-    }
-    shard.execute(attempt.append(0, record), attempt.prepare(1), attempt.commit());
+    TestAttempt attempt =
+        stageRecord(new TestAttempt(stream, producer, ++task, 1), chainStartedAtMs, record);
+    shard.execute(attempt.prepare(1), attempt.commit());
     return attempt.id().stream();
   }
 
@@ -198,12 +380,19 @@ class GenerationLossTest {
   private List<String> readConversation() {
     var page =
         (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, PAGE_BYTES));
-    return page.entries().stream()
-        .map(
-            entry ->
-                entry instanceof ConversationEntry.DataLost
-                    ? "data-lost"
-                    : TestAttempt.toStrings(((ConversationEntry.Records) entry).records()).get(0))
-        .toList();
+    Map<Long, String> texts = new TreeMap<>();
+    for (ConversationEntry entry : page.entries()) {
+      if (entry instanceof ConversationEntry.Fork fork) {
+        for (OffsetRange range : fork.discarded()) {
+          LongStream.range(range.fromOffset(), range.toOffset()).forEach(texts::remove);
+        }
+      } else if (entry instanceof ConversationEntry.Records records) {
+        texts.put(entry.offset(), TestAttempt.toStrings(records.records()).get(0));
+      } else {
+        assertThat(entry).isInstanceOf(ConversationEntry.DataLost.class);
+        texts.put(entry.offset(), "data-lost");
+      }
+    }
+    return List.copyOf(texts.values());
   }
 }

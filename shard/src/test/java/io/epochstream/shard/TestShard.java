@@ -34,6 +34,7 @@ final class TestShard {
   final List<TestReplica> nodes = new ArrayList<>();
   private final ReplicaSettings settings;
   private final ShardRoute route;
+  private long restoreId;
   long nowMs = START_MS;
   int leaderIndex;
   boolean commitsStalled;
@@ -84,6 +85,18 @@ final class TestShard {
     if (index == leaderIndex) {
       electLeader(index);
     }
+  }
+
+  /** Restarts the shard as if its current state were a backup that has been restored. */
+  void declareRestore() {
+    runFor(1_000);
+    writeCheckpoints();
+    crashNode(leaderIndex);
+    restoreId++;
+    nodes.forEach(node -> node.context.setRestoreId(restoreId));
+    electLeader(leaderIndex);
+    runUntilIdle();
+    advanceClocks(1);
   }
 
   void commitProposal() {

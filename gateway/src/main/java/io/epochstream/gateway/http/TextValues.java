@@ -77,7 +77,7 @@ final class TextValues {
       throw RefusalException.invalidRequest(
           "the stream name ends with U+001F, expected a generation after it");
     }
-    int size = Utf8.encodedLength(name);
+    int size = Utf8.encodedLength(StreamNames.removeSuffixes(name));
     if (size > limits.maxNameBytes()) {
       throw RefusalException.limitExceeded(
           "the stream name has %d bytes, the limit is %d", size, limits.maxNameBytes());

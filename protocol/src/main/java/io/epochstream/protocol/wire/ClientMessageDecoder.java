@@ -13,6 +13,8 @@ import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.VersionRange;
 import io.netty.buffer.ByteBuf;
+import io.epochstream.protocol.StreamNames;
+import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
 /** Decodes what a client sends on one connection. Not thread-safe. */
@@ -78,7 +80,7 @@ public final class ClientMessageDecoder {
    */
   public ClientMessageDecoder(Handler handler, Limits limits) {
     this.handler = handler;
-    this.maxNameLength = limits.maxNameBytes();
+    this.maxNameLength = Ints.saturatedCast((long) limits.maxNameBytes() + StreamNames.MAX_SUFFIX_BYTES);
     this.maxTaskCount = limits.maxConcurrentTasks();
   }
 

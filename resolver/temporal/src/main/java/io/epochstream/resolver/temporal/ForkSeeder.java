@@ -1,6 +1,7 @@
 package io.epochstream.resolver.temporal;
 
 import static io.epochstream.resolver.temporal.Cluster.awaitResult;
+import static java.util.Objects.requireNonNull;
 
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
@@ -39,7 +40,12 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
       long createdAtMs,
       Survivors survivors,
       ToLongFunction<String> forkTimes,
-      Consumer<String> successorSeeder) {}
+      Consumer<String> successorSeeder) {
+    /** After a data loss, the base run writes to a continuation of {@link #baseStream}. */
+    boolean isBaseStream(String name) {
+      return StreamNames.getOriginal(name).equals(baseStream);
+    }
+  }
 
   void seedFork(Fork fork) {
     List<String> chain = new ArrayList<>();
@@ -61,21 +67,31 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
         current = awaitResult(cluster.admin().supersedeStream(current, fork.stream())).next();
       }
     }
-    String last = chain.get(chain.size() - 1);
-    String side = StreamNames.getSideGeneration(last);
     // Only a seeded generation has discarded producers.
-    if (StreamNames.isGeneration(last)) {
-      awaitResult(cluster.admin().supersedeStream(side, fork.stream()));
-      requireEnded(side);
+    String last = StreamNames.getOriginal(chain.get(chain.size() - 1));
+    for (String name : chain) {
+      if (StreamNames.isGeneration(name) && StreamNames.getOriginal(name).equals(last)) {
+        supersedeWithContinuations(StreamNames.getSideGeneration(name), fork.stream());
+      }
     }
     chain.forEach(this::requireEnded);
-    sendSeed(fork, chain, last, fork.createdAtMs());
+    sendSeed(fork, chain, fork.createdAtMs());
   }
 
   private void seedDiscardedFork(Fork fork, List<String> chain) {
-    requireEnded(fork.baseStream());
-    sendSeed(fork, chain, /* predecessor= */ "", /* startedAtMs= */ 0);
-    awaitResult(cluster.admin().supersedeStream(fork.stream(), chain.get(chain.size() - 1)));
+    chain.stream().filter(fork::isBaseStream).forEach(this::requireEnded);
+    sendSeed(fork, chain, /* startedAtMs= */ 0);
+    supersedeWithContinuations(
+        fork.stream(), StreamNames.getOriginal(chain.get(chain.size() - 1)));
+  }
+
+  /** A stream that a data loss has ended keeps its continuation, so that is superseded instead. */
+  private void supersedeWithContinuations(String stream, String successor) {
+    String next = awaitResult(cluster.admin().supersedeStream(stream, successor)).next();
+    requireEnded(stream);
+    if (StreamNames.isContinuationOf(next, stream)) {
+      supersedeWithContinuations(next, successor);
+    }
   }
 
   /** A closed stream ends, and has all of its commits, once its prepared attempts are decided. */
@@ -92,21 +108,26 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
     return cluster.findStoredStream(name).map(StreamInfo::hasEnded).orElse(true);
   }
 
-  private void sendSeed(Fork fork, List<String> chain, String predecessor, long startedAtMs) {
+  private void addSideGenerations(String name, List<StreamInfo> streams) {
+    StreamInfo side = cluster.findStream(name).orElse(null);
+    if (side == null || streams.stream().anyMatch(stream -> stream.name().equals(name))) {
+      return;
+    }
+    streams.add(side);
+    if (side.hasContinuation()) {
+      addSideGenerations(requireNonNull(side.next()), streams);
+    }
+  }
+
+  private void sendSeed(Fork fork, List<String> chain, long startedAtMs) {
     List<StreamInfo> baseStreams = new ArrayList<>();
     List<StreamInfo> laterStreams = new ArrayList<>();
-    List<StreamInfo> streams = baseStreams;
     for (String name : chain) {
-      StreamInfo stream = cluster.findStoredStream(name).orElse(null);
-      if (stream != null) {
-        streams.add(stream);
-      }
-      // After a loss of data, the same runs continue in the next generation.
-      if (stream == null || !StreamInfo.REASON_DATA_LOST.equals(stream.endReason())) {
-        streams = laterStreams;
-      }
+      cluster
+          .findStoredStream(name)
+          .ifPresent(fork.isBaseStream(name) ? baseStreams::add : laterStreams::add);
       if (StreamNames.isGeneration(name)) {
-        cluster.findStream(StreamNames.getSideGeneration(name)).ifPresent(laterStreams::add);
+        addSideGenerations(StreamNames.getSideGeneration(name), laterStreams);
       }
     }
     Survivors survivors = fork.survivors();
@@ -116,7 +137,7 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
             .seedStream(
                 new Command.Seed(
                     fork.stream(),
-                    predecessor,
+                    fork.baseStream(),
                     // A fork of a deleted stream must not bring back its records from other copies.
                     baseStreams.isEmpty()
                         ? List.of()

@@ -150,7 +150,12 @@ final class Generations {
 
   private void seedSuccessor(String stream, String workflowId) {
     Run firstRun = new Run(workflowId, getFirstRunId(stream));
-    if (!firstRun.runId().isEmpty() && cluster.describeName(stream).isUnused()) {
+    boolean isUnused = cluster.describeName(stream).isUnused();
+    if (isUnused && StreamNames.isContinuation(stream)) {
+      // Its first open creates it.
+      return;
+    }
+    if (isUnused && !firstRun.runId().isEmpty()) {
       locateGeneration(firstRun, /* separateChildStreams= */ false);
     }
     // This also lets the writers continue if the fork's history has expired.
@@ -249,7 +254,7 @@ final class Generations {
                 () -> {
                   Run firstRun = origin.run().withRunId(origin.firstRunId());
                   Location first = locateGeneration(firstRun, separateChildStreams);
-                  return new Location(findLastGeneration(first.stream()), first.redirection());
+                  return new Location(StreamNames.getOriginal(findLastGeneration(first.stream())), first.redirection());
                 });
     return Optional.of(location)
         .filter(Location::isOwner)

@@ -88,7 +88,7 @@ final class StreamEnds {
       return reason;
     }
     Location location = generations.locateRun(origin);
-    if (location.stream().equals(stream) || !location.isOwner()) {
+    if (location.stream().equals(StreamNames.getOriginal(stream)) || !location.isOwner()) {
       return reason;
     }
     reason.ifPresent(found -> closeStream(location.stream(), found));
@@ -111,10 +111,15 @@ final class StreamEnds {
         && cluster.findStream(last.stream()).filter(found -> found.next() == null).isPresent();
   }
 
+  /** The cluster passes a close on to a continuation. */
+  private static boolean acceptsClose(StreamInfo stream) {
+    return !stream.closed() || stream.hasContinuation();
+  }
+
   private void closeStream(String name, String reason) {
     cluster
         .findStoredStream(name)
-        .filter(stream -> !stream.closed())
+        .filter(StreamEnds::acceptsClose)
         .ifPresent(
             stream -> awaitResult(cluster.admin().closeStream(name, stream.incarnation(), reason)));
   }
@@ -213,13 +218,13 @@ final class StreamEnds {
    */
   void closeIfEnded(String name, Run run, String namespaceId) {
     StreamInfo stream = cluster.findStoredStream(name).orElse(null);
-    if (stream == null || stream.closed()) {
+    if (stream == null || !acceptsClose(stream)) {
       return;
     }
     findEndReason(name, run, namespaceId)
         .map(
             reason ->
-                stream.nextOffset() == 0 && stream.undecidedAttemptCount() == 0
+                !stream.closed() && stream.nextOffset() == 0 && stream.undecidedAttemptCount() == 0
                     ? findReasonForMissingOutput(name, run).orElse(reason)
                     : reason)
         .ifPresent(reason -> closeStream(name, reason));

@@ -272,7 +272,9 @@ public final class TemporalResolverSource implements MigratingSource {
 
   /** Also seeds the generation of a running fork, for the readers of its predecessor. */
   @Override
-  public boolean createStreamIfEnded(String stream) {
+  public boolean createStreamIfEnded(String awaitedStream) {
+    // The close of a stream creates its continuation.
+    String stream = StreamNames.getOriginal(awaitedStream);
     String runId = Generations.getFirstRunId(stream);
     names
         .findWorkflowId(StreamNames.getPlainName(stream))

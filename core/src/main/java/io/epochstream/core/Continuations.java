@@ -1,0 +1,83 @@
+package io.epochstream.core;
+
+import static io.epochstream.protocol.Response.Opened.MAX_LISTED_ATTEMPTS;
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Relates a continuation to its <em>predecessors</em>: the streams that its writers used before
+ * each {@link DataLoss}. Their prepared attempts can still commit, so they order the continuation's
+ * attempts as its own do.
+ */
+public final class Continuations {
+  private Continuations() {}
+
+  /**
+   * Returns the predecessors of the stream {@code name}, oldest first, or null while one loads. The
+   * list is empty unless the stream is a continuation.
+   */
+  public static @Nullable List<StreamState> findPredecessors(String name, StreamLookup streams) {
+    List<StreamState> predecessors = new ArrayList<>();
+    String current = StreamNames.getOriginal(name);
+    while (!current.equals(name)) {
+      StreamState stream = streams.findStream(current);
+      if (stream == null) {
+        return null;
+      }
+      if (!stream.hasContinuation()) {
+        break;
+      }
+      predecessors.add(stream);
+      current = requireNonNull(stream.getNext());
+    }
+    return predecessors;
+  }
+
+  /** Returns the loaded predecessors of {@code stream}. */
+  public static List<StreamState> getPredecessors(StreamState stream, StreamLookup streams) {
+    return requireNonNull(findPredecessors(stream.getName(), streams));
+  }
+
+  /** Adds the prepared attempts of the predecessors to the reply to an open of {@code stream}. */
+  static Response.Opened extendOpenReply(
+      Response.Opened reply, StreamState stream, StreamLookup streams, long nowMs) {
+    return new Response.Opened(
+        Stream.concat(listPreparedAttempts(stream, streams, nowMs), reply.prepared().stream())
+            .limit(MAX_LISTED_ATTEMPTS)
+            .toList());
+  }
+
+  /** Refuses the prepare of {@code id} while a task that it has superseded is in doubt. */
+  static Response.@Nullable Refused checkPrepare(
+      AttemptId id, StreamState stream, StreamLookup streams, long nowMs) {
+    Attempt attempt = stream.findAttempt(id);
+    if (attempt == null || attempt.isPrepared()) {
+      return null;
+    }
+    TaskFences fences = stream.getProducer(attempt).getFences();
+    List<AttemptInfo> inDoubt =
+        listPreparedAttempts(stream, streams, nowMs)
+            .filter(other -> other.id().producer().equals(id.producer()))
+            .filter(other -> !fences.isTaskWritable(other.id().epoch()))
+            .filter(other -> !fences.isAboveFence(other.id().epoch()))
+            .toList();
+    return inDoubt.isEmpty() ? null : Refusals.refuseInDoubt(id, inDoubt);
+  }
+
+  private static Stream<AttemptInfo> listPreparedAttempts(
+      StreamState continuation, StreamLookup streams, long nowMs) {
+    return getPredecessors(continuation, streams).stream()
+        .flatMap(
+            stream ->
+                stream.listPreparedAttempts().stream()
+                    .map(attempt -> attempt.getInfo(stream.getName(), nowMs)));
+  }
+}
