@@ -90,7 +90,8 @@ public final class AsyncAttemptWriter {
     this.ordered = spec.ordered();
     this.predecessorsSettled = spec.singleProducer() || ordered;
     this.openStartNanos = client.getLoop().nanoTime();
-    this.deferredCommands = open.seed() == SeedPolicy.NONE ? null : new ArrayList<>();
+    boolean mayBeRedirected = open.seed() != SeedPolicy.NONE || open.chainStartedAtMs() != 0;
+    this.deferredCommands = mayBeRedirected ? new ArrayList<>() : null;
     this.listener = listener;
   }
 

@@ -465,6 +465,7 @@ final class ScriptedWorkflow {
                 : scope.getActivityProducer(position))
         .reference(formatReference(runId))
         .seed(scope.getSeedPolicy(TestSystem.NAMER))
+        .chainStartedAtMs(scope.startedAtMs())
         .ordered(true)
         .build();
   }

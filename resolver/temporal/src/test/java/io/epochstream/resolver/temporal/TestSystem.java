@@ -25,6 +25,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
+import java.nio.file.Files;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import com.google.common.collect.Iterables;
+import io.epochstream.server.node.RestoreRequest;
+import io.epochstream.controller.metadata.RestorePlan;
 import java.util.function.UnaryOperator;
 
 /** A one-node cluster, the clients of it and of a Temporal server, and any number of resolvers. */
@@ -39,16 +52,18 @@ final class TestSystem implements AutoCloseable {
   static final ResolverOptions WITHOUT_SCANS =
       new ResolverOptions(Duration.ofDays(1), Duration.ofDays(1), Duration.ofDays(1), 0);
 
-  final EpochStreamClient client;
+  EpochStreamClient client;
   final WorkflowServiceStubs service;
   final String namespaceId;
 
   private final String temporalTarget;
   private final EmbeddedCluster cluster;
+  private final Path directory;
   private final List<WorkflowServiceStubs> resolverServices = new ArrayList<>();
 
   TestSystem(Path directory, String temporalTarget, String... serverOptions) throws IOException {
     this.temporalTarget = temporalTarget;
+    this.directory = directory;
     cluster = EmbeddedCluster.start(directory, 1, serverOptions);
     client = EpochStreamClient.builder().url(cluster.getUrls().get(0)).build();
     service = createService();
@@ -74,6 +89,34 @@ final class TestSystem implements AutoCloseable {
     resolverServices.add(resolverService);
     return Resolver.start(
         client, options, new TemporalResolverSource(client, resolverService, "default", namer));
+  }
+
+  void takeBackup() throws IOException {
+    cluster.stopNode(0);
+    Path node = directory.resolve("node-1");
+    try (Stream<Path> paths = Files.walk(node)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, directory.resolve("backup").resolve(node.relativize(path)));
+      }
+    }
+    restartNode();
+  }
+
+  /** Replaces {@link #client}, so no resolver may be running. */
+  void restoreBackup() throws IOException {
+    client.close();
+    cluster.stopNode(0);
+    Path node = directory.resolve("node-1");
+    Files.move(node, directory.resolve("lost"));
+    Files.move(directory.resolve("backup"), node);
+    RestoreRequest.markDirectory(node, RestorePlan.Kind.BACKUP, List.of(), List.of());
+    restartNode();
+    client = EpochStreamClient.builder().url(cluster.getUrls().get(0)).build();
+  }
+
+  private void restartNode() throws IOException {
+    cluster.startNode(0);
+    cluster.waitUntilReady();
   }
 
   ScriptedWorkflow createWorkflow() {
@@ -107,6 +150,25 @@ final class TestSystem implements AutoCloseable {
     return client.readRecords(stream, TailPosition.START, 1000).records().toList().stream()
         .map(TestSystem::decodeText)
         .toList();
+  }
+
+  /** Returns the texts that no fork has discarded, and {@code data-lost} for each gap. */
+  List<String> readConversation(String name) {
+    Query read = new Query.Read(StreamNames.getConversation(name), 0, 0, 1 << 20);
+    Map<Long, String> texts = new TreeMap<>();
+    for (ConversationEntry entry :
+        client.getAdmin().sendRequest(read, Response.ConversationPage.class).join().entries()) {
+      if (entry instanceof ConversationEntry.Records records) {
+        texts.put(entry.offset(), decodeText(Iterables.getOnlyElement(records.records().toList())));
+      } else if (entry instanceof ConversationEntry.Fork fork) {
+        for (OffsetRange range : fork.discarded()) {
+          LongStream.range(range.fromOffset(), range.toOffset()).forEach(texts::remove);
+        }
+      } else if (entry instanceof ConversationEntry.DataLost) {
+        texts.put(entry.offset(), StreamInfo.REASON_DATA_LOST);
+      }
+    }
+    return List.copyOf(texts.values());
   }
 
   /** Follows forks, and returns the texts of the last generation and then its end reason. */
