@@ -47,6 +47,7 @@ that a later one has replaced in whole or in part.
 | [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
 | [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign without a transfer |
 | [feature-levels](feature-levels.md) | A committed level gates formats, so that upgrades roll and can be rolled back |
+| [continuations](continuations.md) | A stream and its continuations act as one for fences, order, closes and forks. A fork copies each side of a gap into its own generation |
 | [restore](restore.md) | A restore founds a new cluster id, and ends the streams that may lack commits |
 | [log-witness](log-witness.md) | A position outside the volume could detect a return to a snapshot. The first implementation was withdrawn |
 | [founding](founding.md) | Create a cluster only when every seed answers that it has none |

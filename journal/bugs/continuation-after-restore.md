@@ -1,13 +1,15 @@
 # Forks, fences and end markers after a restore
 
-An independent model-run test found these on real processes, with Temporal and the HTTP writer API.
+An independent model-run test found these on real processes, with Temporal and the HTTP writer API. [Continuations](../continuations.md) has the design that fixed them.
 
-| Symptom | Cause | State |
-| --- | --- | --- |
-| A task that the backup had committed commits again in the continuation | A stream dropped its fences at its end, and the continuation has none | Fixed for generations, which now keep them. `GenerationLossTest` has the case. Open for plain names |
-| A reset or retry yields a generation that lacks lost records, but ends with `completed` | `ForkSeeder` sends the fork's time instead of the chain's, and `SeedPlanner` can raise it | Open |
-| After a reset or retry, the conversation repeats records from before the backup, or never discards them | `SeedPlanner` lists the commits of only the last generation, which is the continuation | Open |
-| A workflow that writes nothing after the restore leaves a reader of its continuation waiting | Not examined | Open |
-| A name that was only created in advance ends with `data-lost`, and hides its later generations | By the code, a stream that may lack commits is not adopted | Open |
-| Two sequential activities appear in reverse order in the conversation | The old generation's prepared attempt does not block the continuation | Open |
-| A name within about 16 bytes of the limit gets 413 | The limit applies to the continuation's longer name | Open |
+| Symptom | Cause |
+| --- | --- |
+| A task that the backup had committed commits again in the continuation | A stream dropped its fences at its end, and the continuation has none |
+| A reset or retry yields a generation that lacks lost records, but ends with `completed` | Only the fork's start time was compared with the loss, after `SeedPlanner` had raised it to the alias's |
+| After a reset or retry, the conversation repeats records from before the backup, or never discards them | `SeedPlanner` listed the commits of only the last generation, which is the continuation |
+| A workflow that writes nothing after the restore leaves a reader of its continuation waiting | Workers and the resolver closed only the old stream, which had ended |
+| A name that was only created in advance ends with `data-lost`, and hides its later generations | A stream that may lack commits was not adopted |
+| Two sequential activities appear in reverse order in the conversation | The old generation's prepared attempt did not block the continuation |
+| A name within about 16 bytes of the limit gets 413 | The limit applied to the continuation's longer name |
+
+**Tests.** `GenerationLossTest`, `RandomizedLossTest`, `ContinuationNameTest`, and the resolver's `RestoreTest`.
