@@ -138,7 +138,10 @@ public record AttemptSpec(
       return this;
     }
 
-    /** Sets the start time of the generation's first run, according to the engine. The writer then follows a continuation after a restore, and so sends its records only after the open's reply. */
+    /**
+     * Sets the start time of the generation's first run, according to the engine. The writer then
+     * follows a continuation after a restore, and so sends its records only after the open's reply.
+     */
     public Builder chainStartedAtMs(long chainStartedAtMs) {
       this.chainStartedAtMs = chainStartedAtMs;
       return this;

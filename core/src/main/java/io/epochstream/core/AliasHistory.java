@@ -54,7 +54,7 @@ public record AliasHistory(
     Target alias = findAlias();
     boolean continuesExecution =
         lineage.origin() == Lineage.Origin.SEED
- || isContinuation
+            || isContinuation
             || (alias != null && alias.generation().equals(target.generation()));
     int dropCount = targets.size() < MAX_TARGET_COUNT ? 0 : 1;
     return new AliasHistory(

@@ -300,7 +300,11 @@ final class AttemptWrites {
         producer.selectAttempts(
             other -> other.isPrepared() && !producer.getFences().isTaskWritable(other.getEpoch()));
     if (!inDoubt.isEmpty()) {
-      return Refusals.refuseInDoubt(id, inDoubt.stream().map(other -> other.getInfo(stream.getName(), shard.getTimeMs())).toList());
+      return Refusals.refuseInDoubt(
+          id,
+          inDoubt.stream()
+              .map(other -> other.getInfo(stream.getName(), shard.getTimeMs()))
+              .toList());
     }
     // An unprepared attempt is the highest of its task, so all the others are prepared.
     int maxPrepared = shard.getSettings().limits().maxPreparedAttemptsPerTask();

@@ -95,7 +95,8 @@ final class DirectoryEdit {
       aliases =
           aliases.withCandidate(
               new AliasHistory.Target(getGeneration(), stream.getStorageIncarnation()),
-              stream.header.lineage, stream.isContinuation());
+              stream.header.lineage,
+              stream.isContinuation());
     }
   }
 

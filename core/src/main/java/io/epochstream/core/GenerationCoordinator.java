@@ -242,7 +242,8 @@ public final class GenerationCoordinator {
    * Returns the plain stream if a create has only configured it in advance, for the absent {@code
    * generation}. A data loss does not change that, except for the plain stream's own continuation.
    */
-  private static @Nullable StreamState findAdoptableStream(StreamState generation, StreamLookup streams) {
+  private static @Nullable StreamState findAdoptableStream(
+      StreamState generation, StreamLookup streams) {
     StreamState plain = streams.getStream(StreamNames.getPlainName(generation.getName()));
     return plain.exists()
             && plain.header.writeMode == StreamHeader.WriteMode.PLAIN
@@ -312,7 +313,10 @@ public final class GenerationCoordinator {
     if (adopted != null) {
       edit.setExpiry(adopted.header.expiry);
     }
-    edit.finish(command instanceof Command.Open && stream.hasContinuation() ? ForkNotice.DATA_LOST : notice);
+    edit.finish(
+        command instanceof Command.Open && stream.hasContinuation()
+            ? ForkNotice.DATA_LOST
+            : notice);
     // No command reads a link, so the replicas can apply it first, and store the commit's
     // conversation offset.
     edit.listLinks()
@@ -329,7 +333,8 @@ public final class GenerationCoordinator {
   }
 
   /** Returns the conversation's notice for the step of a seed that is about to run, or null. */
-  private static @Nullable ForkNotice findSeedNotice(@Nullable Command command, StreamState stream) {
+  private static @Nullable ForkNotice findSeedNotice(
+      @Nullable Command command, StreamState stream) {
     if (command instanceof StreamUpdate.BeginSeed seed) {
       return seed.notice();
     }

@@ -10,7 +10,6 @@ import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.Redirection;
-import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.wire.ValueCodec;
 import io.netty.buffer.ByteBuf;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.epochstream.core;
 
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import java.util.List;
-import io.epochstream.protocol.AttemptInfo;
-import io.epochstream.protocol.Response;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the refusals that several commands share. */

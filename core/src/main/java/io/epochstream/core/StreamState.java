@@ -200,10 +200,11 @@ public final class StreamState {
    */
   public boolean keepsFences() {
     StreamHeader.Closure closure = header.closure;
-    return hasContinuation() || (isGeneration
-        && (closure == null
-            || closure.reason().equals(StreamStateMachine.REASON_EXPIRED)
-            || closure.reason().equals(StreamInfo.REASON_SUPERSEDED)));
+    return hasContinuation()
+        || (isGeneration
+            && (closure == null
+                || closure.reason().equals(StreamStateMachine.REASON_EXPIRED)
+                || closure.reason().equals(StreamInfo.REASON_SUPERSEDED)));
   }
 
   /** Returns whether all attempts go to {@link #getNext}, because of a {@link DataLoss}. */

@@ -1,8 +1,8 @@
 package io.epochstream.protocol;
 
 import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Composes and splits the names of generations. A generation is the stream {@code NAME} + U+001F +

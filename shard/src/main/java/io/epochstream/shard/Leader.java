@@ -9,6 +9,7 @@ import io.epochstream.core.RequestValidator;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
+import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.Command;
@@ -24,7 +25,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import io.epochstream.core.StreamLookup;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -442,9 +442,7 @@ final class Leader {
       return false;
     }
     proposeGroup(
-        requireNonNull(coordinator)
-            .execute(null, speculative, streamLookup, nowMs)
-            .steps(),
+        requireNonNull(coordinator).execute(null, speculative, streamLookup, nowMs).steps(),
         null,
         null);
     return true;
@@ -586,8 +584,7 @@ final class Leader {
     Response response;
     if (GenerationCoordinator.isInvolved(command, speculative)) {
       GenerationCoordinator.Result result =
-          requireNonNull(coordinator)
-              .execute(command, speculative, streamLookup, nowMs);
+          requireNonNull(coordinator).execute(command, speculative, streamLookup, nowMs);
       response = result.response();
       group.addAll(result.steps());
     } else {

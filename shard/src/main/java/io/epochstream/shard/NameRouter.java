@@ -15,9 +15,9 @@ import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.StreamId;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.List;
 import java.util.function.Predicate;
 
 /**

@@ -1,6 +1,9 @@
 package io.epochstream.shard;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.core.Attempt;
+import io.epochstream.core.Continuations;
+import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
@@ -13,9 +16,6 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import java.util.List;
 import java.util.function.LongSupplier;
-import io.epochstream.core.Continuations;
-import io.epochstream.core.StreamLookup;
-import com.google.common.collect.Iterables;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the writers that have to wait for a resolver, and queues what they wait for. */
@@ -38,7 +38,8 @@ final class ResolverGate {
    * completed before this one opened. Such an attempt was prepared before the open, and no resolver
    * has found it running since.
    */
-  @Nullable Refused checkOrder(Command command, StreamState stream, StreamLookup streams, long nowMs) {
+  @Nullable Refused checkOrder(
+      Command command, StreamState stream, StreamLookup streams, long nowMs) {
     if (!(command instanceof Command.Prepare prepare)
         || !prepare.ordered()
         || (stream.getActiveProducerCount() < 2 && !stream.isContinuation())) {

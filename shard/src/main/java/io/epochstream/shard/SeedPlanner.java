@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import io.epochstream.core.DataLoss;
 import io.epochstream.core.ForkNotice;
 import io.epochstream.core.SeedPlan;
 import io.epochstream.core.StreamLookup;
@@ -21,15 +22,12 @@ import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.Iterator;
-import io.epochstream.core.DataLoss;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,7 +126,9 @@ final class SeedPlanner {
       }
     }
     listReplacedCommits(
-        chain.listReplacedStreams().stream().filter(member -> member.incarnation() != 0).iterator());
+        chain.listReplacedStreams().stream()
+            .filter(member -> member.incarnation() != 0)
+            .iterator());
     return true;
   }
 
@@ -230,7 +230,8 @@ final class SeedPlanner {
     return StreamNames.getLossId(source.name()) > StreamNames.getLossId(target.stream);
   }
 
-  private static void addPart(List<SeedPlan.Part> parts, SeedRange range, CommitInfo commit, boolean isInConversation) {
+  private static void addPart(
+      List<SeedPlan.Part> parts, SeedRange range, CommitInfo commit, boolean isInConversation) {
     long fromOffset = commit.offset();
     SeedPlan.Part last = parts.isEmpty() ? null : parts.get(parts.size() - 1);
     if (last != null
@@ -348,7 +349,10 @@ final class SeedPlanner {
                 .flatMap(target -> target.parts.stream())
                 .allMatch(SeedPlan.Part::isInConversation);
     for (int index = 1; index < targets.size(); index++) {
-      targets.get(index - 1).parts.add(SeedPlan.Part.ofGap(targets.get(index).stream, isInConversation));
+      targets
+          .get(index - 1)
+          .parts
+          .add(SeedPlan.Part.ofGap(targets.get(index).stream, isInConversation));
     }
     Target last = targets.get(targets.size() - 1);
     String continuation = loss.getContinuation(last.stream);

@@ -5,27 +5,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.Response;
-import io.epochstream.protocol.SeedPolicy;
-import io.epochstream.protocol.StreamNames;
-import io.epochstream.storage.Table;
-import java.util.List;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamNames;
+import io.epochstream.storage.Table;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -251,7 +251,12 @@ class GenerationLossTest {
   void preparedAttemptBlocksNeitherItsRetryNorALowerTask() {
     shard.execute(
         new Command.Open(
-            new TestAttempt(FIRST, 2, 1).id(), START_MS, List.of(1L), 0, TestAttempt.CONTENT_TYPE, ""),
+            new TestAttempt(FIRST, 2, 1).id(),
+            START_MS,
+            List.of(1L),
+            0,
+            TestAttempt.CONTENT_TYPE,
+            ""),
         new TestAttempt(FIRST, 2, 1).prepare(0));
     shard.declareRestore();
 

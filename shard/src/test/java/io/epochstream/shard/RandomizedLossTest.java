@@ -256,8 +256,7 @@ class RandomizedLossTest {
 
   private void checkTasks(String source, List<Long> actual) {
     List<Long> expected = getRun().tasks;
-    String description =
-        "%s: %s of %s without %s".formatted(source, actual, expected, lostTasks);
+    String description = "%s: %s of %s without %s".formatted(source, actual, expected, lostTasks);
     assertThat(actual.stream().filter(task -> task != MARKER))
         .as(description)
         .containsExactlyElementsOf(

@@ -2,7 +2,6 @@ package io.epochstream.gateway.http;
 
 import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Limits;
-import io.epochstream.protocol.StreamNames;
 import java.time.Duration;
 
 /**
@@ -34,7 +33,7 @@ public record HttpSettings(
 
   /** Returns a size that fits the most streams with the longest names, fully percent-encoded. */
   int getMaxRequestLineBytes() {
-    long parameterBytes = Ints.saturatedCast(3L * limits.maxNameBytes() + 3 * StreamNames.MAX_SUFFIX_BYTES + 8);
+    long parameterBytes = Ints.saturatedCast(3L * limits.maxNameBytes() + 8);
     return Ints.saturatedCast(8192 + limits.maxStreamsPerEventsConnection() * parameterBytes);
   }
 

@@ -5,16 +5,16 @@ import static io.epochstream.protocol.Fields.readString;
 import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardTerm;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.VersionRange;
 import io.netty.buffer.ByteBuf;
-import io.epochstream.protocol.StreamNames;
-import com.google.common.primitives.Ints;
 import java.util.Arrays;
 
 /** Decodes what a client sends on one connection. Not thread-safe. */
@@ -80,7 +80,8 @@ public final class ClientMessageDecoder {
    */
   public ClientMessageDecoder(Handler handler, Limits limits) {
     this.handler = handler;
-    this.maxNameLength = Ints.saturatedCast((long) limits.maxNameBytes() + StreamNames.MAX_SUFFIX_BYTES);
+    this.maxNameLength =
+        Ints.saturatedCast((long) limits.maxNameBytes() + StreamNames.MAX_SUFFIX_BYTES);
     this.maxTaskCount = limits.maxConcurrentTasks();
   }
 

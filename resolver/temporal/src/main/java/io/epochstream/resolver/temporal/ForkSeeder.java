@@ -81,8 +81,7 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
   private void seedDiscardedFork(Fork fork, List<String> chain) {
     chain.stream().filter(fork::isBaseStream).forEach(this::requireEnded);
     sendSeed(fork, chain, /* startedAtMs= */ 0);
-    supersedeWithContinuations(
-        fork.stream(), StreamNames.getOriginal(chain.get(chain.size() - 1)));
+    supersedeWithContinuations(fork.stream(), StreamNames.getOriginal(chain.get(chain.size() - 1)));
   }
 
   /** A stream that a data loss has ended keeps its continuation, so that is superseded instead. */

@@ -254,7 +254,9 @@ final class Generations {
                 () -> {
                   Run firstRun = origin.run().withRunId(origin.firstRunId());
                   Location first = locateGeneration(firstRun, separateChildStreams);
-                  return new Location(StreamNames.getOriginal(findLastGeneration(first.stream())), first.redirection());
+                  return new Location(
+                      StreamNames.getOriginal(findLastGeneration(first.stream())),
+                      first.redirection());
                 });
     return Optional.of(location)
         .filter(Location::isOwner)
