@@ -94,7 +94,9 @@ final class ForkRetention {
     return alias != null
         && alias.exists()
         && (alias.getNext() != null
-            || (!alias.isClosed() && (alias.header.lineage.origin() == Lineage.Origin.SEED || alias.isContinuation())));
+            || (!alias.isClosed()
+                && (alias.header.lineage.origin() == Lineage.Origin.SEED
+                    || alias.isContinuation())));
   }
 
   private static boolean hasRelatedSuccessor(StreamState stream) {

@@ -65,9 +65,7 @@ final class RestoreWorkload {
     stopRequested = true;
     cluster.awaitCondition("the workflows", () -> runningCount == 0);
     for (AttemptInfo prepared : listPreparedAttempts()) {
-      AttemptId id = prepared.id();
-      Response response =
-          call(checker.isCompleted(id) ? new Command.Commit(id) : new Command.Abort(id, 0));
+      Response response = call(createOutcome(prepared.id()));
       checkState(
           !(response instanceof Response.Refused), "violation: %s got %s", prepared, response);
       cluster.trace.countEvent("restore: a prepared attempt was kept", 1);
@@ -78,6 +76,10 @@ final class RestoreWorkload {
       boolean isGone = checker.checkResume(token, call(read));
       cluster.trace.countEvent("restore: a token got " + (isGone ? "410" : "its records"), 1);
     }
+  }
+
+  private Command createOutcome(AttemptId id) {
+    return checker.isCompleted(id) ? new Command.Commit(id) : new Command.Abort(id, 0);
   }
 
   private void checkStream(String stream) {
@@ -202,6 +204,8 @@ final class RestoreWorkload {
           commands,
           refusal -> {
             cluster.trace.countEvent("restore: a write got " + refusal.code(), 1);
+            // A restore has undone the outcomes of these attempts, which block their successors.
+            refusal.prepared().forEach(other -> send(createOutcome(other.id()), response -> {}));
             AttemptId next = refusal.next();
             runLater(
                 () ->
