@@ -23,7 +23,7 @@ The cost is that the status shows ranges only for the 64 nodes that it pings.
 ## Testing without an older release
 
 No released binary has levels. The old release of `RollingUpgradeTest` is therefore this one with `--max-feature-level 1`, which halts at an entry or a shard row of level 2.
-That tests the mechanism and the gated formats. It cannot find a format change that nobody gated, so the next release should run the test with the binary of 0.4.0.
+That tests the mechanism and the gated formats: the level in the log and the shard row, and the rollback of a savepoint. It cannot find a format change that nobody gated, so the next release should run the test with the binary of 0.4.0.
 
 ## What the test found
 

@@ -27,6 +27,11 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class RollingUpgradeTest {
   private static final String OLD_RELEASE_OPTION = "--max-feature-level=1";
+  private static final String STREAM = "savepoint";
+
+  /** Withdraws the second of two records, with a command and rows that level 1 lacks. */
+  private static final Map<String, Object> ROLLBACK_FIELDS =
+      Map.of("sequence", 2, "sequences", List.of(1, 2));
 
   @Test
   void upgradesRollsBackAndFinalizesWithoutAFailedRequest(@TempDir Path directory)
@@ -41,6 +46,10 @@ class RollingUpgradeTest {
       assertThat(runCommand(cluster, 0, "status"))
           .contains("Feature level: 1; once all nodes are upgraded")
           .containsPattern("(?m)^3 .* 1-2$");
+
+      AttemptClient attempt = cluster.createAttempt(STREAM, 1, 1).stageRecords("kept", "withdrawn");
+      assertThat(attempt.send("rollback", ROLLBACK_FIELDS).body())
+          .contains("SAVEPOINTS requires feature level 2, but the cluster is at level 1");
 
       for (NodeProcess node : nodes) {
         restartNode(node, node.getCommand(), load);
@@ -58,6 +67,9 @@ class RollingUpgradeTest {
       for (int count = 0; count < 2; count++) {
         assertThat(runCommand(cluster, 0, "upgrade", "finalize")).contains("at feature level 2");
       }
+      attempt.send("rollback", ROLLBACK_FIELDS).requireSuccess();
+      attempt.prepare(3).requireSuccess();
+      attempt.commit().requireSuccess();
       assertThat(runCommand(cluster, 0, "status")).containsPattern("(?m)^Feature level: 2$");
       load.awaitProgress();
 
@@ -69,6 +81,7 @@ class RollingUpgradeTest {
       assertOldReleaseIsRefused(lastNode);
       upgradeNode(lastNode, load);
 
+      assertThat(cluster.getApi().readRecords(STREAM)).containsExactly("kept");
       load.stopAndVerify();
       checkedLoad.stopAndVerify();
     }

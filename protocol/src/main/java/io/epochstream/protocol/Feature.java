@@ -1,5 +1,7 @@
 package io.epochstream.protocol;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A format, command or rule that a node of the previous feature level cannot handle. No node may
  * use it before the cluster has reached its level. See CONTRIBUTING.md.
@@ -7,7 +9,10 @@ package io.epochstream.protocol;
 @InternalApi
 public enum Feature {
   /** The shard log entry that raises a shard's level, and the shard row that stores it. */
-  STORED_LEVEL(2);
+  STORED_LEVEL(2),
+
+  /** {@link Command.Rollback}, and the rows and messages of an attempt that has one. */
+  SAVEPOINTS(2);
 
   /** The levels at which this release can run: its own, and the previous one. */
   public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 2);
@@ -16,6 +21,11 @@ public enum Feature {
 
   Feature(int level) {
     this.level = level;
+  }
+
+  /** Returns the feature without which a leader refuses {@code command}, or null. */
+  public static @Nullable Feature findRequiredBy(Command command) {
+    return command instanceof Command.Rollback ? SAVEPOINTS : null;
   }
 
   public int getLevel() {

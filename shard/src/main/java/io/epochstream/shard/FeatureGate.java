@@ -1,8 +1,15 @@
 package io.epochstream.shard;
 
 import io.epochstream.core.ShardState;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.Response;
+import org.jspecify.annotations.Nullable;
 
-/** Logs the cluster's feature level, for one term of leadership. */
+/**
+ * Logs the cluster's feature level, and refuses the commands above it, for one term of leadership.
+ */
 final class FeatureGate {
   private final ShardContext context;
   private final Proposer proposer;
@@ -12,6 +19,22 @@ final class FeatureGate {
     this.context = context;
     this.proposer = proposer;
     this.speculativeShard = speculativeShard;
+  }
+
+  /** Returns the refusal of a command that some replica may be unable to apply, or null. */
+  @Nullable Response checkCommand(Command command) {
+    Feature feature = Feature.findRequiredBy(command);
+    if (feature == null) {
+      return null;
+    }
+    followClusterLevel();
+    int level = speculativeShard.getFeatureLevel();
+    return feature.isEnabledAt(level)
+        ? null
+        : new Response.Refused(
+            ErrorCode.INVALID_REQUEST,
+            "the feature %s requires feature level %d, but the cluster is at level %d; run 'epochstream cluster upgrade finalize'"
+                .formatted(feature, feature.getLevel(), level));
   }
 
   /** Lets an idle shard reach the cluster's level too. */

@@ -569,7 +569,10 @@ final class Leader {
       Command command, StreamState speculative, List<GenerationCoordinator.Step> group) {
     ResolverGate gate = requireNonNull(resolverGate);
     long nowMs = proposer.getOperationTimeMs();
-    Response refusal = RecordValidator.validate(command, speculative);
+    Response refusal = requireNonNull(featureGate).checkCommand(command);
+    if (refusal == null) {
+      refusal = RecordValidator.validate(command, speculative);
+    }
     if (refusal == null && context.isNameLimitLowered()) {
       refusal =
           new RequestValidator(context.settings.shardSettings().limits())
