@@ -113,7 +113,7 @@ async def _astream_graph(
         try:
             await items.aclose()
         finally:
-            await handler.finish_saves(run.end_graph(error))
+            await asyncio.shield(handler.end_graph(asyncio.current_task(), error))
 
 
 def _astream_events(astream_events: Callable[..., Any], output: Any, *arguments: Any) -> Any:
@@ -260,6 +260,7 @@ class _AsyncHandler(_Handler):
     def __init__(self, run: GraphRun) -> None:
         super().__init__(run)
         self._saves: set[asyncio.Task[None]] = set()
+        self._runners: dict[UUID, asyncio.Task[Any] | None] = {}
 
     async def on_resume(self, event: GraphResumeEvent) -> None:
         run = self._run
@@ -270,6 +271,7 @@ class _AsyncHandler(_Handler):
 
     async def on_chain_start(self, *_args: Any, run_id: UUID, **fields: Any) -> None:
         if self._is_task(fields):
+            self._runners[run_id] = asyncio.current_task()
             await self._run.log.asave(self._run.start_task(run_id, fields["metadata"]))
 
     async def on_chain_end(self, *_args: Any, run_id: UUID, **_fields: Any) -> None:
@@ -284,11 +286,19 @@ class _AsyncHandler(_Handler):
             if changes := self._run.end_task(run_id, error):
                 await self._start_save(changes)
 
-    async def finish_saves(self, changes: list[Change]) -> None:
-        """LangGraph does not wait for the callbacks of a task that it cancels."""
-        if changes:
-            self._start_save(changes)
-        await asyncio.shield(asyncio.gather(*self._saves))
+    async def end_graph(
+        self, caller: asyncio.Task[Any] | None, error: BaseException | None
+    ) -> None:
+        """A canceled graph may leave tasks running, and LangGraph would keep their results."""
+        runners = [
+            runner
+            for run_id, runner in self._runners.items()
+            if runner is not None and runner is not caller and self._run.has_task(run_id)
+        ]
+        for runner in runners:
+            runner.cancel()
+        await asyncio.gather(*runners, return_exceptions=True)
+        await asyncio.gather(self._run.log.asave(self._run.end_graph(error)), *self._saves)
 
     def _start_save(self, changes: list[Change]) -> asyncio.Task[None]:
         task = asyncio.create_task(self._run.log.asave(changes))
