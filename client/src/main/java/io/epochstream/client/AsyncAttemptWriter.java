@@ -156,11 +156,7 @@ public final class AsyncAttemptWriter {
    */
   public void rollBack(SequenceRanges sequences) {
     checkWritable("rollback");
-    checkArgument(
-        !sequences.isEmpty() && sequences.getEndSequence() <= nextSequence,
-        "sequences is %s, expected at least one, and all below %s",
-        sequences,
-        nextSequence);
+    checkRollback(sequences, nextSequence);
     long sequence = nextSequence++;
     Runnable send =
         () -> {
@@ -173,6 +169,14 @@ public final class AsyncAttemptWriter {
     } else {
       deferredCommands.add(send);
     }
+  }
+
+  static void checkRollback(SequenceRanges sequences, long nextSequence) {
+    checkArgument(
+        !sequences.isEmpty() && sequences.getEndSequence() <= nextSequence,
+        "sequences is %s, expected at least one, and all below %s",
+        sequences,
+        nextSequence);
   }
 
   private void checkWritable(String operation) {

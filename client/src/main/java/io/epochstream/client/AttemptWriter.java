@@ -99,13 +99,19 @@ public final class AttemptWriter {
 
           @Override
           public void withdrawRecords(SequenceRanges sequences) {
-            synchronized (lock) {
-              checkWritable("rollback");
-              queuedRollbacks.add(sequences);
-              long unusedSequence = queueBatch(ROLLBACK_MARKER);
-            }
+            rollBack(sequences);
           }
         });
+  }
+
+  /** Like {@link AsyncAttemptWriter#rollBack}, for a caller that counts the sequences itself. */
+  public void rollBack(SequenceRanges sequences) {
+    synchronized (lock) {
+      checkWritable("rollback");
+      AsyncAttemptWriter.checkRollback(sequences, nextSequence);
+      queuedRollbacks.add(sequences);
+      long unusedSequence = queueBatch(ROLLBACK_MARKER);
+    }
   }
 
   private long appendRecords(RecordBatch records) {

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.protobuf.ByteString;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.StreamClosedException;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.resolver.temporal.format.RunScope;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.activity.ActivityExecutionContext;
@@ -21,7 +23,6 @@ import io.temporal.failure.ApplicationFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   private final OutputRegistry outputs;
   private final PreparedActivities activities;
   private final Function<Object, byte[]> serializer;
+  private final ObjectMapper objectMapper;
   private @Nullable ActivityExecutionContext context;
 
   /** The header of a local activity, before other interceptors have changed it. */
@@ -51,12 +53,14 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       WorkflowStreams streams,
       OutputRegistry outputs,
       PreparedActivities activities,
-      Function<Object, byte[]> serializer) {
+      Function<Object, byte[]> serializer,
+      ObjectMapper objectMapper) {
     super(next);
     this.streams = streams;
     this.outputs = outputs;
     this.activities = activities;
     this.serializer = serializer;
+    this.objectMapper = objectMapper;
   }
 
   @Override
@@ -74,14 +78,13 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       // Displaces the output of a timed-out attempt, even if this attempt throws.
       outputs.addLocalAttempt(getRunId(info), header, info, new RecordBuffer());
       RecordBuffer buffer = new RecordBuffer();
-      ActivityOutput output = executeWithSink(input, buffer::addRecord);
+      ActivityOutput output = executeWithSink(input, buffer);
       outputs.addLocalAttempt(getRunId(info), header, info, buffer);
       return output;
     }
     streams.prefetchNamespaceId(info);
     try {
-      ActivityOutput output =
-          executeWithSink(input, record -> getOrOpenWriter(info, header).append(record));
+      ActivityOutput output = executeWithSink(input, createClusterSink(info, header));
       prepareOutput(info);
       return output;
     } catch (RuntimeException | Error e) {
@@ -91,10 +94,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     }
   }
 
-  private ActivityOutput executeWithSink(ActivityInput input, Consumer<byte[]> sink) {
+  private ActivityOutput executeWithSink(ActivityInput input, ActivityRecords.Sink sink) {
     try {
-      return EpochStream.callWithWriter(
-          record -> writeRecord(sink, serializer.apply(record)), () -> super.execute(input));
+      return new ActivityRecords(sink, serializer, objectMapper)
+          .callActivity(() -> super.execute(input));
     } finally {
       synchronized (this) {
         returned.complete(null);
@@ -102,10 +105,23 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     }
   }
 
-  private synchronized void writeRecord(Consumer<byte[]> sink, byte[] record) {
-    checkState(!returned.isDone(), "write after the activity method returned");
+  private ActivityRecords.Sink createClusterSink(ActivityInfo info, Map<String, Payload> header) {
+    return new ActivityRecords.Sink() {
+      @Override
+      public void addRecord(byte[] record) {
+        runWrite(() -> getOrOpenWriter(info, header).append(record));
+      }
+
+      @Override
+      public void rollBack(SequenceRanges sequences) {
+        runWrite(() -> getOrOpenWriter(info, header).rollBack(sequences));
+      }
+    };
+  }
+
+  private synchronized void runWrite(Runnable write) {
     try {
-      sink.accept(record);
+      write.run();
     } catch (RuntimeException e) {
       writeFailure = e;
       throw e;

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.temporal.workflow.WorkflowLocal;
 import io.temporal.workflow.unsafe.WorkflowUnsafe;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Writes to the current workflow's stream, on a worker that has the {@link EpochStreamPlugin}. */
 public final class EpochStream {
@@ -36,6 +38,59 @@ public final class EpochStream {
     return WorkflowUnsafe.isWorkflowThread() ? EpochStream::write : writer;
   }
 
+  /**
+   * Runs {@code body} in an activity, and withdraws only its records if it throws. Those include
+   * the records of nested savepoints and of the writers that {@code body} gets, but not of other
+   * threads. A savepoint that is still running when the activity returns is rolled back.
+   */
+  public static void runInSavepoint(Runnable body) {
+    var unused =
+        callInSavepoint(
+            () -> {
+              body.run();
+              return body;
+            });
+  }
+
+  /** Like {@link #runInSavepoint}, and returns the result of {@code body}. */
+  public static <T> T callInSavepoint(Supplier<T> body) {
+    return getActivityScope("a savepoint").callInSavepoint(body);
+  }
+
+  /**
+   * Writes the records of an earlier attempt's last checkpoint again, and returns its progress.
+   * Call it in an activity, before the first write.
+   */
+  public static <T> Optional<T> restoreCheckpoint(Class<T> progressType) {
+    ActivityRecords.Scope scope = getActivityScope("restoreCheckpoint");
+    return scope.getCheckpoints().restoreCheckpoint(scope, progressType);
+  }
+
+  /**
+   * Sends a heartbeat with {@code progress}, as JSON, and with the attempt's records so far.
+   *
+   * @throws IllegalStateException without an earlier {@link #restoreCheckpoint}, in a savepoint, or
+   *     if the records exceed 1 MiB
+   */
+  public static void saveCheckpoint(Object progress) {
+    ActivityRecords.Scope scope = getActivityScope("saveCheckpoint");
+    scope.getCheckpoints().saveCheckpoint(scope, progress);
+  }
+
+  static ActivityRecords.@Nullable Scope findActivityScope() {
+    return THREAD_WRITER.get() instanceof ActivityRecords.Scope scope ? scope : null;
+  }
+
+  private static ActivityRecords.Scope getActivityScope(String operation) {
+    ActivityRecords.Scope scope = findActivityScope();
+    if (scope == null) {
+      throw new IllegalStateException(
+          operation
+              + " requires an activity thread of a worker with EpochStreamPlugin. In a test, use InMemoryOutput");
+    }
+    return scope;
+  }
+
   private static Consumer<Object> getCurrentWriter() {
     Consumer<Object> writer = THREAD_WRITER.get();
     if (writer == null && WorkflowUnsafe.isWorkflowThread()) {
@@ -64,11 +119,12 @@ public final class EpochStream {
 
   /** Runs {@code body} with the calling thread's writes directed to {@code writer}. */
   static <T> T callWithWriter(Consumer<Object> writer, Supplier<T> body) {
+    Consumer<Object> previous = THREAD_WRITER.get();
     THREAD_WRITER.set(writer);
     try {
       return body.get();
     } finally {
-      THREAD_WRITER.remove();
+      THREAD_WRITER.set(previous);
     }
   }
 }

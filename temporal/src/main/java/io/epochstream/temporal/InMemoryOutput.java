@@ -1,6 +1,5 @@
 package io.epochstream.temporal;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -46,7 +45,10 @@ public final class InMemoryOutput extends WorkerInterceptorBase {
     return parseRecords(committedRecords, type);
   }
 
-  /** Returns the records of the attempts that threw, parsed from their JSON as {@code type}. */
+  /**
+   * Returns the records of the savepoints and attempts that threw, parsed from their JSON as {@code
+   * type}.
+   */
   public <T> List<T> getWithdrawnRecords(Class<T> type) {
     return parseRecords(withdrawnRecords, type);
   }
@@ -63,14 +65,18 @@ public final class InMemoryOutput extends WorkerInterceptorBase {
 
   /** Like {@link #runAttempt}, and returns the result of {@code body}. */
   public <T> T callAttempt(Supplier<T> body) {
-    Attempt attempt = new Attempt();
+    RecordBuffer buffer = new RecordBuffer();
     List<byte[]> destination = withdrawnRecords;
     try {
-      T result = EpochStream.callWithWriter(attempt::addRecord, body);
+      T result =
+          new ActivityRecords(
+                  buffer, record -> EpochStream.serializeRecord(objectMapper, record), objectMapper)
+              .callActivity(body);
       destination = committedRecords;
       return result;
     } finally {
-      destination.addAll(attempt.seal());
+      withdrawnRecords.addAll(buffer.getWithdrawnRecords());
+      destination.addAll(buffer.getRecords());
     }
   }
 
@@ -112,20 +118,5 @@ public final class InMemoryOutput extends WorkerInterceptorBase {
       }
     }
     return values;
-  }
-
-  private final class Attempt {
-    private final List<byte[]> records = new ArrayList<>();
-    private boolean isSealed;
-
-    synchronized void addRecord(Object record) {
-      checkState(!isSealed, "write after the activity method returned");
-      records.add(EpochStream.serializeRecord(objectMapper, record));
-    }
-
-    synchronized List<byte[]> seal() {
-      isSealed = true;
-      return records;
-    }
   }
 }

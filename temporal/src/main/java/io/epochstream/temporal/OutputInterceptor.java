@@ -45,7 +45,8 @@ final class OutputInterceptor extends WorkerInterceptorBase {
 
   @Override
   public ActivityInboundCallsInterceptor interceptActivity(ActivityInboundCallsInterceptor next) {
-    return new ActivityInterceptor(next, streams, outputs, activities, this::serializeRecord);
+    return new ActivityInterceptor(
+        next, streams, outputs, activities, this::serializeRecord, objectMapper);
   }
 
   private byte[] serializeRecord(Object record) {

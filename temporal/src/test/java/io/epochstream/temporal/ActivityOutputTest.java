@@ -65,6 +65,31 @@ class ActivityOutputTest extends TemporalTestBase {
   }
 
   @Test
+  void retryContinuesFromACheckpointWithoutRolledBackRecords() {
+    Runnable failingBlock =
+        () -> {
+          EpochStream.write("rolled back");
+          throw new IllegalStateException("injected failure");
+        };
+    worker.addScript(
+        "model",
+        () -> {
+          for (int index = EpochStream.restoreCheckpoint(Integer.class).orElse(0);
+              index < 4;
+              index++) {
+            assertThatThrownBy(() -> EpochStream.runInSavepoint(failingBlock))
+                .hasMessage("injected failure");
+            EpochStream.write(index + " in " + getActivityAttempt());
+            checkState(index != 2 || getActivityAttempt() > 1, "injected failure");
+            EpochStream.saveCheckpoint(index + 1);
+          }
+        });
+    startWorkflow(() -> runActivity("model"));
+    assertThat(readStream())
+        .containsExactly("0 in 1", "1 in 1", "2 in 2", "3 in 2", "end:completed");
+  }
+
+  @Test
   void parallelActivitiesSurviveEachOtherAndAWorkflowTask() {
     CountDownLatch lateStart = new CountDownLatch(1);
     worker.addScript(

@@ -52,6 +52,35 @@ class InMemoryOutputTest {
   }
 
   @Test
+  void savepointWithdrawsOnlyItsOwnRecords() {
+    output.runAttempt(
+        () -> {
+          Consumer<Object> outerWriter = EpochStream.getWriter();
+          Runnable failingBlock =
+              () -> {
+                outerWriter.accept("x");
+                Consumer<Object> innerWriter = EpochStream.getWriter();
+                CompletableFuture.runAsync(() -> outerWriter.accept("parallel")).join();
+                CompletableFuture.runAsync(() -> innerWriter.accept("y")).join();
+                EpochStream.runInSavepoint(() -> EpochStream.write("z"));
+                throw new IllegalStateException("injected failure");
+              };
+          assertThatThrownBy(() -> EpochStream.runInSavepoint(failingBlock))
+              .hasMessage("injected failure");
+          EpochStream.runInSavepoint(() -> EpochStream.write("kept"));
+          assertThatThrownBy(() -> EpochStream.saveCheckpoint(1))
+              .hasMessageContaining("needs an earlier restoreCheckpoint");
+          assertThatThrownBy(() -> EpochStream.restoreCheckpoint(Integer.class))
+              .hasMessageContaining("before any write");
+        });
+
+    assertThat(output.getRecords(String.class)).containsExactly("parallel", "kept");
+    assertThat(output.getWithdrawnRecords(String.class)).containsExactly("x", "y", "z");
+    assertThatThrownBy(() -> EpochStream.runInSavepoint(() -> {}))
+        .hasMessageContaining("requires an activity thread");
+  }
+
+  @Test
   void valueThatIsNotJsonThrowsAndStoresNothing() {
     output.runAttempt(
         () -> {
