@@ -32,3 +32,5 @@ We expected graceful stops to lose requests, but a transfer already waits until 
 
 The test still failed on a very busy host. We blamed a timeout of that resignation, but `HandoverTest` with a slow disk failed identically without it. The cause was in the client:
 a plain append on a deposed leader gets 500 ms for its response, and kept that shortened deadline when it was resent to the successor.
+
+We also let a stopping leader wait for its commits instead of aborting a late transfer. Without that, 30 seeds with a disk latency of 800 ms failed no request either, so it was removed.

@@ -71,7 +71,6 @@ final class Leadership {
   private boolean flushScheduled;
   private boolean confirmationScheduled;
   private boolean isTransferUrgent;
-  private boolean retired;
   private boolean ended;
 
   Leadership(NodeContext node, ReplicaLog log, LeaderLease predecessorLease, Listener listener) {
@@ -277,21 +276,11 @@ final class Leadership {
       listener.onResignation(isTransferUrgent ? transferTargetId : 0);
     } else if (transferTargetId != 0) {
       if (!isTransferUrgent && node.loop().nanoTime() - transferDeadlineNanos > 0) {
-        if (retired) {
-          scheduleResignation(transferTargetId);
-        } else {
-          abortTransfer();
-        }
+        abortTransfer();
       }
     } else if (!eligible) {
       transferToAny(log.getMembership());
     }
-  }
-
-  /** Hands over before a stop. A transfer that times out then becomes a resignation. */
-  void retire() {
-    retired = true;
-    runTick(/* eligible= */ false);
   }
 
   private void updateOptionalFollowers() {

@@ -118,7 +118,7 @@ final class RaftConsensus implements Leadership.Listener {
   void retire() {
     retired = true;
     if (leadership != null) {
-      leadership.retire();
+      leadership.runTick(false);
     }
   }
 

@@ -60,7 +60,7 @@ class HandoverTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void stopFailsNoRequestIfCommitsOutlastATransfer(long seed) {
+  void stopWithASlowDiskFailsNoRequest(long seed) {
     startLoad(seed, SLOW_DISK_LATENCY);
     SimulatedNode node = cluster.getNode(1);
 
