@@ -20,8 +20,7 @@ of `RecoveryModel`. The model finds counterexamples for two simpler rules: trust
 
 **Undeclared restores.** Restore ids also detected some restores of volume snapshots. Without them, equal terms let Raft merge two histories. The first campaign after a start without a leader
 now skips up to 4,095 terms at random, so the ordinary consistency check sees the conflict. Skipping during the recovery instead deposed a leader that faster voters had just elected. The check misses with a probability of about 1 in 4,096 per pair of terms.
-It also misses if the later voters have released the common entries, and not all restored voters run: a snapshot may then replace a restored replica that a restore id
-would have stopped. Holding every such replica would block an ordinary lagging voter whose peers were replaced. `cluster restore` excludes the case.
+It also missed once the later voters had released the common entries, which the [commit history](commit-history.md) has since fixed.
 
 **What the simulation found.** A replaced replica without any log record was never deleted, so the controller was rebuilt in every round. And a leader whose followers
 had just been erased still reported itself, so the command returned too early. A leader now counts only beside a majority that is in Raft.

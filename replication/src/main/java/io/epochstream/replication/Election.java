@@ -21,7 +21,7 @@ final class Election {
   /** The order is then ignored, because the first voter may be unable to reach a quorum. */
   private static final int ORDERED_ROUND_COUNT = 2;
 
-  private static final int MAX_SKIPPED_TERM_COUNT = 1 << 12;
+  private static final int MAX_SKIPPED_TERM_COUNT = 1 << 14;
 
   private int skippedTermCount;
   private final NodeContext node;
@@ -99,6 +99,7 @@ final class Election {
   /** Requests votes while the fsync of its own runs. That one counts only once it is durable. */
   void startCampaign() {
     long term = log.getCurrentTerm() + 1 + skippedTermCount;
+    cancelSkip();
     campaignTerm = term;
     votes.clear();
     castVote(term, node.nodeId());
@@ -108,10 +109,10 @@ final class Election {
 
   /**
    * Makes the next campaign skip a random number of terms. After an undeclared restore of all
-   * voters, Raft's consistency check can then tell the new entries from those of the lost history.
+   * voters, the new entries then differ from those of the lost history; see {@link CommitHistory}.
    */
   void skipTerms() {
-    skippedTermCount = node.loop().getRandom().nextInt(MAX_SKIPPED_TERM_COUNT);
+    skippedTermCount = node.loop().getRandom().nextInt(CommitHistory.MIN_TERM_JUMP, MAX_SKIPPED_TERM_COUNT);
   }
 
   void cancelSkip() {

@@ -13,8 +13,7 @@ import io.netty.buffer.Unpooled;
  * @param split the group's latest split entry, or the origin if there is none
  * @param divergedNodeId if not 0, the replica waits for an operator; see {@link
  *     Recovery#recordDivergence}
- * @param restoredGeneration the generation in which a majority of the voters lacked a committed
- *     change, or {@link #NOT_RESTORED}
+ * @param termJumps the positions on both sides of the latest term jumps through the marker
  * @param sealed whether the group has ended. This outlasts the deletion of the replica
  */
 record GroupMetadata(
@@ -23,10 +22,8 @@ record GroupMetadata(
     long commitIndex,
     LogPosition split,
     int divergedNodeId,
-    long restoredGeneration,
+    CommitHistory termJumps,
     boolean sealed) {
-  static final long NOT_RESTORED = -1;
-
   private static final int FORMAT_VERSION = 6;
   private static final int VERSION_WITHOUT_PLAN = 5;
   private static final int VERSION_WITHOUT_GENERATION = 4;
@@ -42,7 +39,7 @@ record GroupMetadata(
   }
 
   GroupMetadata(State state, Configuration configuration, long commitIndex, LogPosition split) {
-    this(state, configuration, commitIndex, split, 0, NOT_RESTORED, false);
+    this(state, configuration, commitIndex, split, 0, CommitHistory.EMPTY, false);
   }
 
   byte[] encode() {
@@ -53,7 +50,7 @@ record GroupMetadata(
     Fields.writeVarLong(output, split.term());
     Fields.writeVarLong(output, split.index());
     Fields.writeVarLong(output, divergedNodeId);
-    Fields.writeVarLong(output, restoredGeneration + 1);
+    termJumps.write(output);
     output.writeBoolean(sealed);
     return ByteBufUtil.getBytes(output);
   }
@@ -77,7 +74,7 @@ record GroupMetadata(
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
         version >= VERSION_WITHOUT_PLAN ? Fields.readVarInt(input) : 0,
-        version == FORMAT_VERSION ? Fields.readVarLong(input) - 1 : NOT_RESTORED,
+        version == FORMAT_VERSION ? CommitHistory.read(input) : CommitHistory.EMPTY,
         version == FORMAT_VERSION && input.readBoolean());
   }
 }

@@ -178,6 +178,7 @@ final class MessageCodec {
           header.marker().term(),
           header.marker().index());
       header.configuration().write(output);
+      header.history().write(output);
     } else if (message instanceof FetchPage fetch) {
       writeNumbers(output, FETCH_PAGE, fetch.nonce(), fetch.pageIndex());
     } else if (message instanceof CloseSnapshot close) {
@@ -269,7 +270,8 @@ final class MessageCodec {
               readHashRange(input),
               readPosition(input),
               readPosition(input),
-              Configuration.read(input));
+              Configuration.read(input),
+              CommitHistory.read(input));
       case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));
       case CLOSE_SNAPSHOT -> new CloseSnapshot(readVarLong(input));
       case SNAPSHOT_PAGE ->

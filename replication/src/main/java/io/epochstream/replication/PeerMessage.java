@@ -176,7 +176,8 @@ sealed interface PeerMessage {
       Range<Long> hashRange,
       LogPosition split,
       LogPosition marker,
-      Configuration configuration)
+      Configuration configuration,
+      CommitHistory history)
       implements TransferReply {}
 
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */

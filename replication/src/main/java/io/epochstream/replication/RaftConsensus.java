@@ -407,6 +407,7 @@ final class RaftConsensus implements Leadership.Listener {
       log.reset(
           new LogPosition(log.getCurrentTerm(), driver.getAppliedIndex()),
           log.getConfiguration(),
+          log.getCommitHistory(),
           GroupMetadata.State.COMPLETE);
     }
     election.reset();

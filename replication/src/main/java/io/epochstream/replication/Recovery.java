@@ -62,13 +62,6 @@ final class Recovery {
   private boolean lossReported;
   private long nonce;
 
-  /**
-   * Whether a majority of the local log's voters has answered without a committed change, and none
-   * with it. At least one was then restored, so equal terms do not prove equal entries. Set only
-   * after this replica has run, so that one restored voter recovers beside a lagging one.
-   */
-  private boolean isMajoritySuperseded;
-
   /** A generation that had committed before this round of probes began. */
   private long roundGeneration;
 
@@ -175,7 +168,6 @@ final class Recovery {
    * @param nodeId the peer that has lost commits of this replica, or this node if it was restored
    */
   void recordDivergence(int nodeId) {
-    isMajoritySuperseded = false;
     if (log.getDivergedNodeId() == 0) {
       log.saveDivergedNodeId(nodeId);
       logDivergence(nodeId);
@@ -205,13 +197,7 @@ final class Recovery {
   /** Returns whether the replica has diverged, or has yet to rule out that it was restored. */
   boolean mayHoldLastCopy() {
     return log.getDivergedNodeId() != 0
-        || awaitsRestoredVoters(getReplies())
         || (transfer == null && isRestoreSuspected(getReplies()) && !isRoundTimedOut());
-  }
-
-  /** Returns whether only a silent voter can show that the later log continues the restored one. */
-  private boolean awaitsRestoredVoters(ProbeReplies received) {
-    return isMajoritySuperseded || (log.isRestored() && isRestoreSuspected(received));
   }
 
   private boolean isRestoreSuspected(ProbeReplies received) {
@@ -255,14 +241,7 @@ final class Recovery {
   }
 
   List<Integer> getAwaitedNodeIds() {
-    ProbeReplies received = getReplies();
-    Set<Integer> nodeIds = new TreeSet<>(received.listAwaitedIds(seedNodeIds));
-    if (awaitsRestoredVoters(received)) {
-      log.getMembership().voters().stream()
-          .filter(id -> !received.hasAnswered(id))
-          .forEach(nodeIds::add);
-    }
-    return List.copyOf(nodeIds);
+    return getReplies().listAwaitedIds(seedNodeIds);
   }
 
   /** Returns the nodes whose lost logs make this replica wait for an operator. */
@@ -329,13 +308,6 @@ final class Recovery {
       }
       return;
     }
-    if (log.isRestored()
-        && driver.hasState()
-        && getReplies().isSuperseded(getReplies().localReply())
-        && hasCurrentSource()) {
-      // A copy of only the suffix could append the later log to entries from after the restore.
-      discardReplica();
-    }
     ProbeReplies received = getReplies();
     int bestId = received.findBestNodeId();
     LogPosition target = received.getReply(bestId).last();
@@ -379,33 +351,11 @@ final class Recovery {
           return true;
         }
         recordDivergence(node.nodeId());
-      } else if (!mayHaveLostState
-          && log.getDivergedNodeId() == 0
-          && log.getMembership().hasQuorum(received::hasAnswered)) {
-        isMajoritySuperseded |= !restartOutdatedRound();
-        if (isMajoritySuperseded) {
-          log.recordRestore();
-        }
-        return true;
-      } else if (log.isRestored() || !isRoundTimedOut()) {
+      } else if (!isRoundTimedOut()) {
         return true;
       }
     }
-    isMajoritySuperseded =
-        isMajoritySuperseded
-            && received.isSuperseded(received.localReply())
-            && !hasCurrentVoter(received);
-    return isMajoritySuperseded || log.getDivergedNodeId() != 0;
-  }
-
-  /** Returns whether a voter of the local log has the later log. */
-  private boolean hasCurrentVoter(ProbeReplies received) {
-    return log.getMembership().voters().stream()
-        .map(received::getReply)
-        .anyMatch(
-            reply ->
-                reply.hasState()
-                    && reply.latest().generation() > log.getConfiguration().generation());
+    return log.getDivergedNodeId() != 0;
   }
 
   /**
@@ -432,12 +382,6 @@ final class Recovery {
     return received.isSuperseded(received.localReply())
         && !received.isSuperseded(best)
         && log.getLastPosition().isAtLeast(best.last());
-  }
-
-  private boolean hasCurrentSource() {
-    ProbeReplies received = getReplies();
-    return replies.values().stream()
-        .anyMatch(reply -> reply.hasState() && !received.isSuperseded(reply));
   }
 
   private void reportLoss() {
@@ -517,11 +461,15 @@ final class Recovery {
   }
 
   /**
-   * A source whose log ends in an earlier term may itself be stale, so the recovery starts again.
+   * A source whose log ends in an earlier term may itself be stale, so the recovery starts again,
+   * unless its generation supersedes the local log.
    */
   private void handleDivergence(int sourceId) {
+    ProbeReplies received = getReplies();
+    ProbeReply source = received.getReply(sourceId);
     long peerTerm = replies.values().stream().mapToLong(ProbeReply::term).max().orElseThrow();
-    if (getReplies().getReply(sourceId).last().term() == peerTerm) {
+    if (source.last().term() == peerTerm
+        || (received.isSuperseded(received.localReply()) && !received.isSuperseded(source))) {
       recordDivergence(sourceId);
     }
   }

@@ -60,6 +60,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     this.membershipListener = membershipListener;
     this.node = node;
     this.log = log;
+    log.commitProvenTermJump();
     this.stateMachine = stateMachine;
     this.leaderListener = leaderListener;
     driver =
@@ -301,10 +302,7 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
         || node.getLatestVoters(log.getGroupId()).supersedes(append.generation())) {
       return;
     }
-    if (log.isRestored() && node.isSuperseded(log)) {
-      // Raft's consistency check cannot tell this log from one of before the restore.
-      onTransferRequired(peerId);
-    } else if (getLeadership() != null
+    if (getLeadership() != null
         && append.term() == log.getCurrentTerm()
         && append.generation() != log.getConfiguration().generation()) {
       if (append.generation() > log.getConfiguration().generation()) {

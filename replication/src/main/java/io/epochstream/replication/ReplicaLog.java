@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,9 @@ final class ReplicaLog {
 
   private LogPosition splitPosition;
   private int divergedNodeId;
-  private long restoredGeneration;
+
+  /** The term jumps through the marker. The entries show the later ones. */
+  private CommitHistory termJumps;
 
   private boolean sealed;
 
@@ -62,7 +65,7 @@ final class ReplicaLog {
     state = metadata.state();
     splitPosition = metadata.split();
     divergedNodeId = metadata.divergedNodeId();
-    restoredGeneration = metadata.restoredGeneration();
+    termJumps = metadata.termJumps();
     sealed = metadata.sealed();
     releasedPosition = new LogPosition(marker.term(), marker.index());
     commitIndex = Math.max(marker.index(), metadata.commitIndex());
@@ -291,6 +294,7 @@ final class ReplicaLog {
   /** Moves the marker to the committed {@code index}, and keeps all entries. */
   void saveMarker(long index, State newState) {
     Configuration configuration = getConfigurationAt(index);
+    termJumps = termJumps.append(listTermJumps(index)).truncate(index);
     state = newState;
     writePosition =
         wal.saveSnapshotMarker(groupId, createMarker(getPosition(index), configuration));
@@ -314,20 +318,47 @@ final class ReplicaLog {
     saveCommitIndex();
   }
 
-  /**
-   * Returns whether a majority of the current voters was restored. A log of a later generation may
-   * then be from before the restore, with other entries at equal positions.
-   */
-  boolean isRestored() {
-    return restoredGeneration == getConfiguration().generation();
+  /** Returns the committed term jumps, the marker and the last commit. */
+  CommitHistory getCommitHistory() {
+    return termJumps
+        .append(List.of(getPosition(getMarkerIndex())))
+        .append(listTermJumps(commitIndex))
+        .append(List.of(getPosition(commitIndex)));
   }
 
-  /** Makes {@link #isRestored} true until the voters change, also across restarts. */
-  void recordRestore() {
-    if (!isRestored()) {
-      restoredGeneration = getConfiguration().generation();
-      saveCommitIndex();
+  /**
+   * Commits the last term jump that a second entry of its term follows, because a leader appends
+   * that one only after its first has committed. The stored commit index may be older.
+   */
+  void commitProvenTermJump() {
+    List<LogPosition> jumps = listTermJumps(getLastIndex());
+    for (int i = 1; i < jumps.size(); i += 2) {
+      LogPosition first = jumps.get(i);
+      if (contains(new LogPosition(first.term(), first.index() + 1))) {
+        advanceCommitIndex(first.index());
+      }
     }
+  }
+
+  /** Returns both sides of each term jump between the marker and {@code lastIndex}. */
+  private List<LogPosition> listTermJumps(long lastIndex) {
+    return listTermStartIndexes(lastIndex).stream()
+        .filter(index -> getTerm(index) - getTerm(index - 1) >= CommitHistory.MIN_TERM_JUMP)
+        .flatMap(index -> Stream.of(getPosition(index - 1), getPosition(index)))
+        .toList();
+  }
+
+  /** Returns the indexes above the marker, through {@code lastIndex}, at which the term changes. */
+  private TreeSet<Long> listTermStartIndexes(long lastIndex) {
+    long markerIndex = getMarkerIndex();
+    TreeSet<Long> indexes = new TreeSet<>();
+    long termEndIndex = lastIndex;
+    while (termEndIndex > markerIndex && getTerm(termEndIndex) > getTerm(markerIndex)) {
+      LogPosition bound = new LogPosition(getTerm(termEndIndex) - 1, termEndIndex);
+      termEndIndex = requireNonNull(findPossibleMatch(bound)).index();
+      indexes.add(termEndIndex + 1);
+    }
+    return indexes;
   }
 
   boolean isSealed() {
@@ -357,6 +388,13 @@ final class ReplicaLog {
 
   /** Drops all entries, and continues after the committed {@code position}. Keeps term and vote. */
   void reset(LogPosition position, Configuration configuration, State newState) {
+    reset(position, configuration, CommitHistory.EMPTY, newState);
+  }
+
+  /** Like the other overload, and keeps the part of {@code history} through {@code position}. */
+  void reset(
+      LogPosition position, Configuration configuration, CommitHistory history, State newState) {
+    termJumps = history.truncate(position.index());
     state = newState;
     divergedNodeId = 0;
     commitIndex = position.index();
@@ -369,15 +407,8 @@ final class ReplicaLog {
 
   /** Returns the {@link AppliedHistory} from the marker through the committed {@code lastIndex}. */
   List<SnapshotMarker> listHistory(long lastIndex) {
-    long markerIndex = getMarkerIndex();
-    TreeSet<Long> indexes = new TreeSet<>(configurations.headMap(lastIndex, true).keySet());
-    long termEndIndex = lastIndex;
-    while (termEndIndex > markerIndex) {
-      LogPosition earlier =
-          findPossibleMatch(new LogPosition(getTerm(termEndIndex) - 1, termEndIndex));
-      termEndIndex = earlier == null ? markerIndex : Math.max(markerIndex, earlier.index());
-      indexes.add(termEndIndex + 1);
-    }
+    TreeSet<Long> indexes = listTermStartIndexes(lastIndex);
+    indexes.addAll(configurations.headMap(lastIndex, true).keySet());
     return indexes.stream()
         .map(
             index ->
@@ -401,7 +432,7 @@ final class ReplicaLog {
                 commitIndex,
                 splitPosition,
                 divergedNodeId,
-                restoredGeneration,
+                termJumps,
                 sealed)
             .encode());
   }

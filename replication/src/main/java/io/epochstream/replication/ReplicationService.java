@@ -270,9 +270,6 @@ public final class ReplicationService {
                   .withGeneration(inherited.generation()),
               State.COMPLETE);
       child.getLog().saveTerm(term, node.nodeId());
-      if (parent.getLog().isRestored()) {
-        child.getLog().recordRestore();
-      }
     }
     if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
       node.loop().execute(() -> child.start(membership.voters()));
@@ -461,16 +458,22 @@ public final class ReplicationService {
         : replica.getLog().getPosition(replica.getLog().getCommitIndex());
   }
 
+  /** Returns the commits in the local log of {@code shardId}, which are none without a replica. */
+  public CommitHistory getCommitHistory(int shardId) {
+    Replica replica = replicas.get(shardId);
+    return replica == null ? CommitHistory.EMPTY : replica.getLog().getCommitHistory();
+  }
+
   /**
-   * On a confirmed leader, returns whether the log contradicts {@code committed} or is below {@code
+   * On a confirmed leader, returns whether the log contradicts {@code history} or is below {@code
    * minGeneration}.
    */
-  public boolean hasLostCommit(int shardId, LogPosition committed, long minGeneration) {
+  public boolean hasLostCommit(int shardId, CommitHistory history, long minGeneration) {
     ReplicaLog log = getStartedLog(shardId);
+    LogPosition last = history.getLastPosition();
     boolean contradicts =
-        committed.index() >= log.getBaseIndex()
-            ? !log.contains(committed)
-            : committed.term() > log.getTerm(log.getBaseIndex());
+        (last.index() >= log.getBaseIndex() && !log.contains(last))
+            || log.getCommitHistory().contradicts(history);
     return contradicts || log.getConfiguration().generation() < minGeneration;
   }
 

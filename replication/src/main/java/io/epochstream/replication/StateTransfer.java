@@ -279,11 +279,7 @@ final class StateTransfer {
   }
 
   private void startInstallation(SnapshotHeader received) {
-    LogPosition marker = received.marker();
-    LogPosition committed = log.getPosition(log.getCommitIndex());
-    // Terms never fall along one log.
-    if ((marker.index() <= committed.index() && marker.term() > committed.term())
-        || (marker.index() >= committed.index() && marker.term() < committed.term())) {
+    if (log.getCommitHistory().contradicts(received.history())) {
       finish(Result.DIVERGED);
       return;
     }
@@ -341,7 +337,7 @@ final class StateTransfer {
       // The entries above the marker may have been acknowledged, so they must stay.
       log.saveMarker(Math.max(marker.index(), log.getMarkerIndex()), State.COMPLETE);
     } else {
-      log.reset(marker, installed.configuration(), State.COMPLETE);
+      log.reset(marker, installed.configuration(), installed.history(), State.COMPLETE);
       adoptLastTerm();
     }
     driver.start();

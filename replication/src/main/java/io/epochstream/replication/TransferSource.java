@@ -204,7 +204,8 @@ final class TransferSource {
                     driver.getHashRange(),
                     log.getSplitPosition(),
                     marker,
-                    configuration)));
+                    configuration,
+ log.getCommitHistory())));
   }
 
   private void send(int peerId, PeerMessage message) {

@@ -78,7 +78,8 @@ class PeerInputTest {
               Range.closedOpen(7L, 1L << 32),
               new LogPosition(2, 301),
               POSITION,
-              CONFIGURATION),
+              CONFIGURATION,
+              new CommitHistory(List.of(new LogPosition(1, 7), POSITION))),
           new FetchPage(-1, 7),
           new PeerMessage.CloseSnapshot(-1),
           new SnapshotPage(-1, 7, 70_000, new byte[] {4, 5}));

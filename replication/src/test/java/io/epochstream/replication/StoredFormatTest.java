@@ -74,7 +74,7 @@ class StoredFormatTest {
                 9,
                 new LogPosition(2, 7),
                 2,
-                GroupMetadata.NOT_RESTORED,
+                CommitHistory.EMPTY,
                 /* sealed= */ false));
   }
 }

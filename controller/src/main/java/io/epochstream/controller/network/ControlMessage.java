@@ -19,7 +19,7 @@ import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.LogPosition;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.IncompatibleFrameException;
 import io.epochstream.runtime.Service;
@@ -158,11 +158,11 @@ public sealed interface ControlMessage {
   /**
    * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member.
    *
-   * @param committed the last commit of the replica that would be deleted
+   * @param history the commits of the replica that would be deleted
    * @param minGeneration the generation that the group has reached if it removed the node after
-   *     that commit
+   *     those commits
    */
-  record ConfirmRemoval(int groupId, int nodeId, LogPosition committed, long minGeneration)
+  record ConfirmRemoval(int groupId, int nodeId, CommitHistory history, long minGeneration)
       implements ControlMessage {}
 
   /** Answers a {@link ConfirmRemoval} whose commit the group has lost. */

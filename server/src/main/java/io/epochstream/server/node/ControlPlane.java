@@ -503,7 +503,7 @@ public final class ControlPlane {
     }
     return context
             .replication()
-            .hasLostCommit(request.groupId(), request.committed(), request.minGeneration())
+            .hasLostCommit(request.groupId(), request.history(), request.minGeneration())
         ? new ControlMessage.Diverged(context.nodeId())
         : new Accepted();
   }

@@ -254,7 +254,7 @@ final class ReplicaReconciler {
             new ControlMessage.ConfirmRemoval(
                 groupId,
                 context.nodeId(),
-                context.replication().getCommittedPosition(groupId),
+                context.replication().getCommitHistory(groupId),
                 context.replication().getMinRemovalGeneration(groupId)),
             reply -> {
               if (!closed) {

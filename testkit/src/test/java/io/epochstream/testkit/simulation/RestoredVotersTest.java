@@ -207,7 +207,7 @@ class RestoredVotersTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 9})
-  void restoredReplicaBesideTwoDeadVotersMergesNoLogs(int restartCount) {
+  void restoredReplicaKeepsItsLogBesideTwoDeadVoters(int restartCount) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -232,6 +232,7 @@ class RestoredVotersTest {
 
       // A merged log would apply record 2 twice, which stops the node.
       assertThat(cluster.getNode(1).getProcess().isAlive()).isTrue();
+      assertThat(hasRestoredLog(cluster.getNode(1))).as(cluster.describeReplicas()).isTrue();
       assertOneHistoryRemains(cluster, client, 2);
     }
   }
@@ -239,7 +240,7 @@ class RestoredVotersTest {
   /** Both histories split the shard after the backup, so their children have the same id. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void childOfARestoredReplicaBesideTwoDeadVotersMergesNoLogs(boolean isPlannedInBackup) {
+  void childOfARestoredReplicaKeepsItsLogBesideTwoDeadVoters(boolean isPlannedInBackup) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
@@ -262,6 +263,9 @@ class RestoredVotersTest {
       laterNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
+      GroupStatus child = cluster.getNode(1).findStatus(CHILD_SHARD_ID).orElseThrow();
+      assertThat(child.membership().voters()).containsExactlyInAnyOrder(1, 2, 3);
+      assertThat(child.lostNodeIds()).isNotEmpty();
       assertOneHistoryRemains(cluster, client, 1);
     }
   }
@@ -291,10 +295,46 @@ class RestoredVotersTest {
     }
   }
 
+  /**
+   * The restored nodes lose power before they store a commit index. Node 1 is a later voter, or the
+   * later leader confirms its removal.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 8", "1, 40", "2, 0", "2, 8"})
+  void restoredReplicaKeepsItsLogAfterLaterColdStarts(int laterVoterId, int coldStartCount) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.createStream(ScriptedClient.STREAM, Expiry.UNSET);
+      List<NodeStorage> backups = takeBackup(cluster);
+      List<SimulatedNode> laterNodes = addNodes(cluster, 2);
+      ClusterFixture.moveGroup(cluster, SHARD_ID, List.of(laterVoterId, 4, 5));
+      for (int i = 0; i < coldStartCount; i++) {
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+      }
+      IntStream.range(0, 30).forEach(index -> client.createStream("later" + index, Expiry.UNSET));
+      shutDownNodes(cluster, cluster.nodes);
+      List<SimulatedNode> restoredNodes = cluster.nodes.subList(0, 3);
+      restoredNodes.forEach(node -> node.replaceStorage(backups.get(node.getId() - 1)));
+      restoredNodes.forEach(SimulatedNode::start);
+      client.commitRecord(1);
+      restoredNodes.forEach(SimulatedNode::cutPower);
+
+      cluster.getNode(1).start();
+      cluster.getNode(laterVoterId).start();
+      laterNodes.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(hasRestoredLog(cluster.getNode(1))).as(cluster.describeReplicas()).isTrue();
+      assertThat(cluster.getNode(1).findStatus(SHARD_ID).orElseThrow().lostNodeIds()).isNotEmpty();
+    }
+  }
+
   /** Node 1 copies the later log if it is a later voter, and otherwise deletes its replica. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void restoredVotersBesideOneThatMissedTheirWritesMergeNoLogs(int laterVoterId) {
+  void restoredWritesSurviveAVoterThatMissedThem(int laterVoterId) {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.createStream(ScriptedClient.STREAM, Expiry.UNSET);
@@ -319,6 +359,7 @@ class RestoredVotersTest {
       writingNodes.forEach(SimulatedNode::start);
       cluster.runFor(Duration.ofSeconds(15));
 
+      assertThat(writingNodes).allMatch(RestoredVotersTest::hasRestoredLog);
       assertOneHistoryRemains(cluster, client, 0);
     }
   }
@@ -444,16 +485,15 @@ class RestoredVotersTest {
         .isPresent();
   }
 
-  /**
-   * Without all its voters, a restored replica stops only if the later log or its terms contradict
-   * it. Otherwise a snapshot replaces it. Either way, all replicas must end with the later data.
-   */
+  /** Once an operator has discarded the stopped replicas, all must have the later data. */
   private static void assertOneHistoryRemains(
       SimulatedCluster cluster, ScriptedClient client, long tailOffset) {
     cluster.nodes.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(15));
     ClusterFixture.discardStoppedReplicas(cluster, cluster.getNode(4));
     assertThat(client.readTailOffset()).isEqualTo(tailOffset);
+    cluster.pollCondition(
+        "the readiness", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
     cluster.observeRunningMaps();
     assertThatCode(new ReplicaAudit(cluster)::checkReplicas)
         .as(cluster::describeReplicas)
