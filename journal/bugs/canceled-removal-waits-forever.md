@@ -6,7 +6,6 @@
 
 **Cause.** The polling loop ended only on completion.
 
-**Fix.** The command exits with 1 once a settled status lists one of its nodes as active. Such a status has the controller's current map.
-By the code, a `remove` still waits if a later `drain` replaces it.
+**Fix.** The command exits with 1 once a settled status lists one of its nodes as active, or for `remove` as draining. Such a status has the controller's current map.
 
 **Test.** `RemovalProgressTest.canceledChangeEndsTheWait`.

@@ -10,7 +10,9 @@ import io.epochstream.controller.placement.DiskState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -144,6 +146,7 @@ final class ClusterCommand {
       waitForNodes(
           options,
           nodeIds,
+          EnumSet.of(NodeRecord.State.ACTIVE),
           node ->
               node.state() == NodeRecord.State.DRAINING
                   && node.replicaCount() + node.plannedReplicaCount() == 0);
@@ -161,7 +164,7 @@ final class ClusterCommand {
       throws IOException, InterruptedException {
     requestChange(options, "remove", nodeIds);
     if (!noWait) {
-      waitForNodes(options, nodeIds, node -> false);
+      waitForNodes(options, nodeIds, EnumSet.of(NodeRecord.State.ACTIVE, NodeRecord.State.DRAINING), node -> false);
     }
   }
 
@@ -210,9 +213,11 @@ final class ClusterCommand {
   /**
    * Prints the progress until each of {@code nodeIds} has left the cluster or meets {@code
    * isComplete}.
+   *
+   * @param cancelingStates the states from which a node never completes the change
    */
   private static void waitForNodes(
-      ClientOptions options, List<Integer> nodeIds, Predicate<NodeStatus> isComplete)
+      ClientOptions options, List<Integer> nodeIds, Set<NodeRecord.State> cancelingStates, Predicate<NodeStatus> isComplete)
       throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
     Progress printed = null;
@@ -227,8 +232,8 @@ final class ClusterCommand {
       }
       for (NodeStatus node : nodes) {
         // A settled status has the controller's map, which includes the accepted change.
-        if (status.settled() && !status.mapStale() && node.state() == NodeRecord.State.ACTIVE) {
-          throw new IOException("the change was canceled: node " + node.id() + " is ACTIVE");
+        if (status.settled() && !status.mapStale() && cancelingStates.contains(node.state())) {
+          throw new IOException("the change was canceled: node " + node.id() + " is " + node.state());
         }
       }
       Progress progress =

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code cluster remove} against a server with scripted statuses. */
@@ -74,13 +75,13 @@ final class RemovalProgressTest {
     assertThat(statuses).isEmpty();
   }
 
-  /**
-   * After {@code drain --cancel}, each status shows node 4 as active. A final 400 ends the command.
-   */
+  /** Each status shows node 4 in the state of a later command. A final 400 ends the command. */
   @ParameterizedTest
-  @ValueSource(strings = {"remove", "drain"})
+  @CsvSource({"remove, ACTIVE", "drain, ACTIVE", "remove, DRAINING"})
   @Timeout(60)
-  void canceledChangeEndsTheWait(String command) throws Exception {
+  void canceledChangeEndsTheWait(String command, String laterState) throws Exception {
+    ObjectNode status = OutputOptions.MAPPER.valueToTree(createStatus(4, 4));
+    status.put("settled", true).withObject("/nodes/3").put("state", laterState);
     int maxRequestCount = 10;
     AtomicInteger requestCount = new AtomicInteger();
     HttpServer server =
@@ -91,10 +92,8 @@ final class RemovalProgressTest {
           byte[] body =
               OutputOptions.MAPPER.writeValueAsBytes(
                   exchange.getRequestURI().getPath().equals("/v1/cluster")
-                      ? OutputOptions.MAPPER
-                          .<ObjectNode>valueToTree(createStatus(4, 4))
-                          .put("settled", true)
-                      : Map.of(
+                      ? status
+: Map.of(
                           "nodeId", 4, "state", command.equals("drain") ? "DRAINING" : "REMOVING"));
           exchange.sendResponseHeaders(
               requestCount.incrementAndGet() < maxRequestCount ? 200 : 400, body.length);
@@ -114,6 +113,7 @@ final class RemovalProgressTest {
       server.stop(0);
     }
 
+    assertThat(output.toString()).contains("canceled: node 4 is " + laterState);
     assertThat(requestCount).hasValueLessThan(maxRequestCount);
   }
 
