@@ -24,7 +24,7 @@ An independent model-run test on real processes found these faults.
 | Fault | Cause |
 | --- | --- |
 | An upgrade, the documented downgrade and a second upgrade stop every shard | The stale witness marks all current logs as copies |
-| Two snapshots from while their nodes were drained lose writes despite the detection. Archives, which need no witness, do too | `ControlPlane` ends the loss by the snapshot's old map. That is an open bug |
+| Two snapshots from while their nodes were drained lose writes despite the detection. Archives, which need no witness, do too | `ControlPlane` ends the loss by the snapshot's old map. That is [fixed](bugs/copies-from-a-drain.md) |
 | A second return to a snapshot passes | The detection lowers the witness |
 | A snapshot from before a restore, or of a new node's empty log, passes | The witness has another cluster id, or is ignored |
 

@@ -12,9 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -164,7 +164,11 @@ final class ClusterCommand {
       throws IOException, InterruptedException {
     requestChange(options, "remove", nodeIds);
     if (!noWait) {
-      waitForNodes(options, nodeIds, EnumSet.of(NodeRecord.State.ACTIVE, NodeRecord.State.DRAINING), node -> false);
+      waitForNodes(
+          options,
+          nodeIds,
+          EnumSet.of(NodeRecord.State.ACTIVE, NodeRecord.State.DRAINING),
+          node -> false);
     }
   }
 
@@ -217,7 +221,10 @@ final class ClusterCommand {
    * @param cancelingStates the states from which a node never completes the change
    */
   private static void waitForNodes(
-      ClientOptions options, List<Integer> nodeIds, Set<NodeRecord.State> cancelingStates, Predicate<NodeStatus> isComplete)
+      ClientOptions options,
+      List<Integer> nodeIds,
+      Set<NodeRecord.State> cancelingStates,
+      Predicate<NodeStatus> isComplete)
       throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
     Progress printed = null;
@@ -233,7 +240,8 @@ final class ClusterCommand {
       for (NodeStatus node : nodes) {
         // A settled status has the controller's map, which includes the accepted change.
         if (status.settled() && !status.mapStale() && cancelingStates.contains(node.state())) {
-          throw new IOException("the change was canceled: node " + node.id() + " is " + node.state());
+          throw new IOException(
+              "the change was canceled: node " + node.id() + " is " + node.state());
         }
       }
       Progress progress =

@@ -93,7 +93,7 @@ final class RemovalProgressTest {
               OutputOptions.MAPPER.writeValueAsBytes(
                   exchange.getRequestURI().getPath().equals("/v1/cluster")
                       ? status
-: Map.of(
+                      : Map.of(
                           "nodeId", 4, "state", command.equals("drain") ? "DRAINING" : "REMOVING"));
           exchange.sendResponseHeaders(
               requestCount.incrementAndGet() < maxRequestCount ? 200 : 400, body.length);

@@ -4,6 +4,7 @@ import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The content of a membership entry. Only this module sees suspensions: for placement and routing,
@@ -12,6 +13,8 @@ import java.util.Set;
  * @param suspendedIds the voters that count in no {@link Quorum}
  * @param promotableIds the learners that the next entry may make voters. No other learner can
  *     campaign, so {@link ProbeReplies} awaits only these
+ * @param promotedIds the voters that were learners of this group. Each has therefore had a log that
+ *     names it, unlike a voter that has yet to apply the split that created the group
  * @param generation rises with each change of the set of voters; see {@link CommittedVoters}
  * @param planVersion the plan that later changes of {@code membership} follow
  */
@@ -19,6 +22,7 @@ record Configuration(
     Membership membership,
     List<Integer> suspendedIds,
     List<Integer> promotableIds,
+    List<Integer> promotedIds,
     long generation,
     PlanVersion planVersion) {
   static final Configuration NONE = new Configuration(Membership.NONE);
@@ -27,11 +31,12 @@ record Configuration(
   Configuration {
     suspendedIds = membership.voters().stream().filter(suspendedIds::contains).toList();
     promotableIds = membership.learners().stream().filter(promotableIds::contains).toList();
+    promotedIds = membership.voters().stream().filter(promotedIds::contains).toList();
   }
 
   /** Creates a configuration of generation 0, in which every learner is promotable. */
   Configuration(Membership membership, List<Integer> suspendedIds) {
-    this(membership, suspendedIds, membership.learners(), 0, PlanVersion.INITIAL);
+    this(membership, suspendedIds, membership.learners(), List.of(), 0, PlanVersion.INITIAL);
   }
 
   Configuration(Membership membership) {
@@ -45,20 +50,24 @@ record Configuration(
         next,
         nextSuspendedIds,
         promotableIds,
+        Stream.concat(promotedIds.stream(), membership.learners().stream()).toList(),
         sameVoters ? generation : generation + 1,
         planVersion);
   }
 
   Configuration withPromotableIds(List<Integer> nodeIds) {
-    return new Configuration(membership, suspendedIds, nodeIds, generation, planVersion);
+    return new Configuration(
+        membership, suspendedIds, nodeIds, promotedIds, generation, planVersion);
   }
 
   Configuration withPlanVersion(PlanVersion version) {
-    return new Configuration(membership, suspendedIds, promotableIds, generation, version);
+    return new Configuration(
+        membership, suspendedIds, promotableIds, promotedIds, generation, version);
   }
 
   Configuration withGeneration(long value) {
-    return new Configuration(membership, suspendedIds, promotableIds, value, planVersion);
+    return new Configuration(
+        membership, suspendedIds, promotableIds, promotedIds, value, planVersion);
   }
 
   boolean isSuspended(int nodeId) {
@@ -69,6 +78,7 @@ record Configuration(
     membership.write(output);
     Membership.writeNodeIds(output, suspendedIds);
     Membership.writeNodeIds(output, promotableIds);
+    Membership.writeNodeIds(output, promotedIds);
     Fields.writeVarLong(output, generation);
     Fields.writeVarLong(output, planVersion.term());
     Fields.writeVarLong(output, planVersion.sequence());
@@ -77,6 +87,7 @@ record Configuration(
   static Configuration read(ByteBuf input) {
     return new Configuration(
         Membership.read(input),
+        Membership.readNodeIds(input),
         Membership.readNodeIds(input),
         Membership.readNodeIds(input),
         Fields.readVarLong(input),

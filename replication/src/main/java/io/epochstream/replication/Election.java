@@ -112,7 +112,8 @@ final class Election {
    * voters, the new entries then differ from those of the lost history; see {@link CommitHistory}.
    */
   void skipTerms() {
-    skippedTermCount = node.loop().getRandom().nextInt(CommitHistory.MIN_TERM_JUMP, MAX_SKIPPED_TERM_COUNT);
+    skippedTermCount =
+        node.loop().getRandom().nextInt(CommitHistory.MIN_TERM_JUMP, MAX_SKIPPED_TERM_COUNT);
   }
 
   void cancelSkip() {

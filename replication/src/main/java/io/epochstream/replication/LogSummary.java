@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
  *
  * @param latest the last membership in the log, which is {@code committed} or its successor
  * @param suspendedIds the voters with a committed suspension that the log does not end
+ * @param promotedIds the voters of {@code latest} that joined as learners
  * @param generation that of {@code latest}
  */
 public record LogSummary(
@@ -16,6 +17,7 @@ public record LogSummary(
     Membership latest,
     Membership committed,
     List<Integer> suspendedIds,
+    List<Integer> promotedIds,
     long generation,
     long committedGeneration) {
   static LogSummary create(LogPosition last, Quorum quorum) {
@@ -24,8 +26,21 @@ public record LogSummary(
         quorum.latest().membership(),
         quorum.committed().membership(),
         quorum.committed().suspendedIds().stream().filter(quorum::hasCommittedSuspension).toList(),
+        quorum.latest().promotedIds(),
         quorum.latest().generation(),
         quorum.committed().generation());
+  }
+
+  /**
+   * Returns whether this log proves that the voter {@code nodeId} has lost entries. A learner is
+   * promoted only once its log names it, so an earlier log that does not is from an old disk.
+   *
+   * @param voterLog the log of that voter
+   */
+  public boolean provesLossOf(int nodeId, LogSummary voterLog) {
+    return promotedIds.contains(nodeId)
+        && !voterLog.latest().contains(nodeId)
+        && !voterLog.last().isAtLeast(last);
   }
 
   /**

@@ -149,6 +149,10 @@ sealed interface PeerMessage {
     Quorum getQuorum() {
       return new Quorum(committed, latest);
     }
+
+    LogSummary summarizeLog() {
+      return LogSummary.create(last, getQuorum());
+    }
   }
 
   /** Asks for the entries after {@code previous}, and if {@code diskFull} for their total size. */

@@ -200,6 +200,7 @@ record ProbeReplies(
         .filter(
             id ->
                 isEmptyOrDamaged(id)
+                    || isProvenOldDisk(id)
                     || (isUnsuspendedCopy(id)
                         && (countsUpgrades || getLoss(id).cause() == LogLoss.Cause.COPIED)))
         .toList();
@@ -213,6 +214,12 @@ record ProbeReplies(
     return getLoss(nodeId).cause().mayBeCopy()
         && getLoss(nodeId).cause() != LogLoss.Cause.RESTORED
         && !findBestReply().getQuorum().hasCommittedSuspension(nodeId);
+  }
+
+  /** The directories of a declared restore may differ in age, and its shards log their own loss. */
+  private boolean isProvenOldDisk(int nodeId) {
+    return getLoss(nodeId).cause() != LogLoss.Cause.RESTORED
+        && findBestReply().summarizeLog().provesLossOf(nodeId, getReply(nodeId).summarizeLog());
   }
 
   private boolean isEmptyOrDamaged(int nodeId) {

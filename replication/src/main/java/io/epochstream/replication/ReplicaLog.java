@@ -427,13 +427,7 @@ final class ReplicaLog {
         position.index(),
         position.term(),
         new GroupMetadata(
-                state,
-                configuration,
-                commitIndex,
-                splitPosition,
-                divergedNodeId,
-                termJumps,
-                sealed)
+                state, configuration, commitIndex, splitPosition, divergedNodeId, termJumps, sealed)
             .encode());
   }
 

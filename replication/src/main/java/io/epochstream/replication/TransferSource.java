@@ -205,7 +205,7 @@ final class TransferSource {
                     log.getSplitPosition(),
                     marker,
                     configuration,
- log.getCommitHistory())));
+                    log.getCommitHistory())));
   }
 
   private void send(int peerId, PeerMessage message) {

@@ -22,7 +22,12 @@ class StoredFormatTest {
     assertThat(MembershipEntry.decode(HexFormat.of().parseHex("05030301020104010206")))
         .isEqualTo(
             new Configuration(
-                CONFIGURATION.membership(), List.of(2), List.of(4), 0, PlanVersion.INITIAL));
+                CONFIGURATION.membership(),
+                List.of(2),
+                List.of(4),
+                List.of(),
+                0,
+                PlanVersion.INITIAL));
   }
 
   @Test
@@ -36,7 +41,7 @@ class StoredFormatTest {
     byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
     Configuration expected =
         new Configuration(
-            CONFIGURATION.membership(), List.of(2), List.of(4), 0, PlanVersion.INITIAL);
+            CONFIGURATION.membership(), List.of(2), List.of(4), List.of(), 0, PlanVersion.INITIAL);
 
     assertThat(GroupMetadata.decode(encoded))
         .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));

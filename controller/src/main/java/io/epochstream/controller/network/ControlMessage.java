@@ -48,6 +48,7 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
   @JsonSubTypes.Type(ControlMessage.StoreNode.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
+  @JsonSubTypes.Type(ControlMessage.ConfirmAbsence.class),
   @JsonSubTypes.Type(ControlMessage.StartReplica.class),
   @JsonSubTypes.Type(ControlMessage.Diverged.class),
   @JsonSubTypes.Type(ControlMessage.SurveyNode.class),
@@ -164,6 +165,12 @@ public sealed interface ControlMessage {
    */
   record ConfirmRemoval(int groupId, int nodeId, CommitHistory history, long minGeneration)
       implements ControlMessage {}
+
+  /**
+   * Accepted only by the group's confirmed leader, and only if {@code nodeId} is not a member and
+   * the group has not split since {@code rangeIndex}.
+   */
+  record ConfirmAbsence(int groupId, int nodeId, long rangeIndex) implements ControlMessage {}
 
   /** Answers a {@link ConfirmRemoval} whose commit the group has lost. */
   record Diverged(int leaderId) implements ControlMessage {}

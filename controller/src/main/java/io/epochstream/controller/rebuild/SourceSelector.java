@@ -152,6 +152,9 @@ final class SourceSelector {
           .filter(host -> host.replica().loss() == LogLoss.Cause.UPGRADED)
           .forEach(host -> intactLogEnds.remove(host.nodeId()));
     }
+    hosts.stream()
+        .filter(host -> source.log().provesLossOf(host.nodeId(), host.replica().log()))
+        .forEach(host -> intactLogEnds.remove(host.nodeId()));
     return source.log().hasAllCommits(intactLogEnds, survey.map.getReplicationFactor());
   }
 

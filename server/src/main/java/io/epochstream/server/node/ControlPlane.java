@@ -41,6 +41,7 @@ import io.epochstream.server.salvage.LogServer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.ShardReplica;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -391,7 +392,9 @@ public final class ControlPlane {
     } else if (request instanceof ControlMessage.ReadLogFile read) {
       logServer.readFile(read, callback);
     } else if (request instanceof ControlMessage.ConfirmRemoval removal) {
-      confirmRemoval(removal, callback);
+      answerAsConfirmedLeader(removal.groupId(), () -> answerRemoval(removal), callback);
+    } else if (request instanceof ControlMessage.ConfirmAbsence absence) {
+      answerAsConfirmedLeader(absence.groupId(), () -> answerAbsence(absence), callback);
     } else if (request instanceof ControlMessage.StartReplica start) {
       reconciler.startRequestedReplica(start.group());
       callback.accept(new Accepted());
@@ -481,24 +484,35 @@ public final class ControlPlane {
             });
   }
 
-  private void confirmRemoval(
-      ControlMessage.ConfirmRemoval request, Consumer<ControlMessage> callback) {
-    GroupStatus status = context.replication().getGroupStatus(request.groupId());
+  private void answerAsConfirmedLeader(
+      int groupId, Supplier<ControlMessage> answer, Consumer<ControlMessage> callback) {
+    GroupStatus status = context.replication().getGroupStatus(groupId);
     if (status == null || status.leaderId() != context.nodeId()) {
       callback.accept(
-          new Unavailable(
-              "node " + context.nodeId() + " does not lead shard " + request.groupId()));
+          new Unavailable("node " + context.nodeId() + " does not lead shard " + groupId));
       return;
     }
-    requireNonNull(replicas.findGroup(request.groupId()))
-        .confirmLeadership(() -> callback.accept(answerRemoval(request)));
+    requireNonNull(replicas.findGroup(groupId))
+        .confirmLeadership(() -> callback.accept(answer.get()));
+  }
+
+  private boolean isMember(int groupId, int nodeId) {
+    return context.replication().getLatestMembership(groupId).contains(nodeId)
+        || requireNonNull(context.replication().getGroupStatus(groupId))
+            .membership()
+            .contains(nodeId);
+  }
+
+  private ControlMessage answerAbsence(ControlMessage.ConfirmAbsence request) {
+    ShardReplica shard = replicas.findShard(request.groupId());
+    return isMember(request.groupId(), request.nodeId())
+            || (shard != null && shard.getRangeIndex() != request.rangeIndex())
+        ? new Refused("the map of node " + request.nodeId() + " is outdated")
+        : new Accepted();
   }
 
   private ControlMessage answerRemoval(ControlMessage.ConfirmRemoval request) {
-    if (context.replication().getLatestMembership(request.groupId()).contains(request.nodeId())
-        || requireNonNull(context.replication().getGroupStatus(request.groupId()))
-            .membership()
-            .contains(request.nodeId())) {
+    if (isMember(request.groupId(), request.nodeId())) {
       return new Refused("node " + request.nodeId() + " is a member");
     }
     return context

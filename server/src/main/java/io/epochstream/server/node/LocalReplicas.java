@@ -232,19 +232,22 @@ final class LocalReplicas {
   }
 
   /**
-   * Returns whether {@code groupIds} has every group that names this node in the map. It is false
-   * while the map lacks the child of a split that a local replica has skipped by a snapshot.
+   * Returns whether {@code lostLog} affects no group that may have this node as a member. It is
+   * false while the map lacks the child of a split that a local replica has skipped by a snapshot.
    */
-  boolean includesAllGroups(Set<Integer> groupIds) {
+  boolean hasRecoveredFrom(LostLogFile lostLog) {
     Set<Long> boundaryHashes = new HashSet<>(Set.of(StreamHash.END));
     for (ShardDescriptor shard : context.map().getShards()) {
-      if (shard.membership().contains(context.nodeId()) && !groupIds.contains(shard.id())) {
+      if ((lostLog.isCopy() || shard.membership().contains(context.nodeId()))
+          && lostLog.affectsGroup(shard.id())) {
         return false;
       }
       boundaryHashes.add(shard.startHash());
     }
     return shards.values().stream()
-        .allMatch(shard -> boundaryHashes.contains(shard.getRoute().endHash()));
+            .allMatch(shard -> boundaryHashes.contains(shard.getRoute().endHash()))
+        && context.map().getShards().stream()
+            .allMatch(shard -> boundaryHashes.contains(shard.endHash()));
   }
 
   /** True if an identity file from the founding was restored beside a later store. */

@@ -20,14 +20,16 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers across restarts that this node has lost its log. The file exists until the node has
  * recovered all its groups. Until then the loss also applies to groups that the node does not know
- * yet, such as the child of a split just before the loss. Owned by the shard loop.
+ * yet, such as the child of a split just before the loss. The map of a copy may name none of them,
+ * so that loss lasts until each group has recovered or has denied the node's membership. Owned by
+ * the shard loop.
  */
 final class LostLogFile implements LostLog {
   static final String FILE_NAME = "wal.lost";
@@ -57,7 +59,10 @@ final class LostLogFile implements LostLog {
   /** The groups from this id on were created after the loss, or 0 if none is known to be. */
   private int firstUnaffectedId;
 
-  private Predicate<Set<Integer>> completenessCheck = groupIds -> false;
+  /** Whether the files were copied during the loss, whatever its {@link #cause} is. */
+  private boolean isCopy;
+
+  private BooleanSupplier completenessCheck = () -> false;
 
   private record Contents(
       LogLoss.Cause cause,
@@ -65,7 +70,8 @@ final class LostLogFile implements LostLog {
       List<Integer> recoveredGroupIds,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogLoss.Cause> copyCausesByGroupId,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogPosition> intactEnds,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) int firstUnaffectedId) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int firstUnaffectedId,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isCopy) {}
 
   /** Reads the file, if any. Blocks. Later writes use {@code executor}, which must be serial. */
   LostLogFile(Disk disk, BlockingExecutor executor) {
@@ -80,6 +86,7 @@ final class LostLogFile implements LostLog {
       cause = contents.cause();
       intactEnds.putAll(contents.intactEnds());
       firstUnaffectedId = contents.firstUnaffectedId();
+      isCopy = contents.isCopy() || cause == LogLoss.Cause.COPIED;
       provenCommits.putAll(contents.provenCommits());
       recoveredGroupIds.addAll(contents.recoveredGroupIds());
       copyCausesByGroupId.putAll(contents.copyCausesByGroupId());
@@ -108,6 +115,7 @@ final class LostLogFile implements LostLog {
   }
 
   void recordCopy(LogLoss.Cause copyCause) {
+    isCopy = copyCause == LogLoss.Cause.COPIED;
     if (cause == LogLoss.Cause.NONE || cause.mayBeCopy()) {
       recordLoss(copyCause);
       return;
@@ -133,14 +141,24 @@ final class LostLogFile implements LostLog {
     recordLoss(LogLoss.Cause.DAMAGED);
   }
 
-  /** Sets the check of whether a set of group ids includes all of this node's groups. */
-  void setCompletenessCheck(Predicate<Set<Integer>> check) {
+  /** Returns whether the cluster map may be arbitrarily old, because the files are copies. */
+  boolean isCopy() {
+    return isCopy;
+  }
+
+  /** Returns whether the node may have lost entries of {@code groupId}. */
+  boolean affectsGroup(int groupId) {
+    return getLoss(groupId).cause() != LogLoss.Cause.NONE;
+  }
+
+  /** Sets the check of whether the loss {@linkplain #affectsGroup affects} none of the groups. */
+  void setCompletenessCheck(BooleanSupplier check) {
     completenessCheck = check;
   }
 
   /** Ends the loss if the groups that have not recovered no longer name this node. */
   void deleteIfComplete() {
-    if (cause != LogLoss.Cause.NONE && completenessCheck.test(recoveredGroupIds)) {
+    if (cause != LogLoss.Cause.NONE && completenessCheck.getAsBoolean()) {
       endLoss(() -> {});
     }
   }
@@ -178,7 +196,7 @@ final class LostLogFile implements LostLog {
   public void recordRecovery(int groupId, Runnable callback) {
     if (cause == LogLoss.Cause.NONE || !recoveredGroupIds.add(groupId)) {
       callback.run();
-    } else if (completenessCheck.test(recoveredGroupIds)) {
+    } else if (completenessCheck.getAsBoolean()) {
       endLoss(callback);
     } else {
       byte[] encoded = encodeContents();
@@ -196,6 +214,7 @@ final class LostLogFile implements LostLog {
 
   private void endLoss(Runnable callback) {
     cause = LogLoss.Cause.NONE;
+    isCopy = false;
     runBlocking(() -> deleteFrom(disk), callback);
   }
 
@@ -207,7 +226,8 @@ final class LostLogFile implements LostLog {
             List.copyOf(recoveredGroupIds),
             copyCausesByGroupId,
             intactEnds,
-            firstUnaffectedId));
+            firstUnaffectedId,
+            isCopy));
   }
 
   private void runBlocking(Runnable operation, Runnable callback) {

@@ -101,7 +101,7 @@ public final class Node {
             replication,
             settings.controller());
     LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
-    lostLog.setCompletenessCheck(replicas::includesAllGroups);
+    lostLog.setCompletenessCheck(() -> replicas.hasRecoveredFrom(lostLog));
     if (StoppedHistoryFile.existsOn(environment.disk())) {
       LOG.error("No replica starts, because {}", StoppedHistoryFile.PROBLEM);
     } else {

@@ -47,6 +47,9 @@ final class ReplicaReconciler {
   private final Map<Integer, Long> copyStartNanos = new HashMap<>();
   private final Set<Integer> confirmingGroupIds = new HashSet<>();
 
+  /** The groups with an unanswered {@link ControlMessage.ConfirmAbsence}. */
+  private final Set<Integer> absentGroupIds = new HashSet<>();
+
   private Cancellable timer = () -> {};
   private boolean passRequested;
   private boolean closed;
@@ -167,6 +170,9 @@ final class ReplicaReconciler {
     boolean busy = rebuilds.runPass();
     replicas.publishMissingDescriptors();
     lostLog.deleteIfComplete();
+    if (lostLog.isCopy()) {
+      context.map().getShards().forEach(this::confirmAbsence);
+    }
     busy |= startMissingReplicas();
     for (int groupId : context.replication().getStoredGroupIds()) {
       deleteIfRemoved(groupId);
@@ -215,6 +221,28 @@ final class ReplicaReconciler {
       }
     }
     return missing;
+  }
+
+  /** Ends the loss of a copy for a group whose confirmed leader does not have this node. */
+  private void confirmAbsence(ShardDescriptor group) {
+    int groupId = group.id();
+    if (!lostLog.affectsGroup(groupId)
+        || replicas.findGroup(groupId) != null
+        || !absentGroupIds.add(groupId)) {
+      return;
+    }
+    context
+        .client()
+        .sendToLeader(
+            context.map(),
+            groupId,
+            new ControlMessage.ConfirmAbsence(groupId, context.nodeId(), group.rangeIndex()),
+            reply -> {
+              absentGroupIds.remove(groupId);
+              if (!closed && reply instanceof ControlMessage.Accepted) {
+                lostLog.recordRecovery(groupId, () -> {});
+              }
+            });
   }
 
   /**

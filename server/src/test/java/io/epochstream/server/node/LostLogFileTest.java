@@ -25,6 +25,7 @@ class LostLogFileTest {
 
     assertThat(openFile().getLoss(1).cause()).isEqualTo(LogLoss.Cause.COPIED);
     assertThat(openFile().getLoss(2).cause()).isEqualTo(LogLoss.Cause.ERASED);
+    assertThat(openFile().isCopy()).isTrue();
 
     openFile().recordErasure();
     assertThat(openFile().getLoss(1).cause()).isEqualTo(LogLoss.Cause.ERASED);

@@ -5,18 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
+import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** Starts the simulated clusters of scripted tests, and partitions them. The caller closes them. */
 final class ClusterFixture {
@@ -113,6 +116,19 @@ final class ClusterFixture {
     RebuildReport report = new SimulatedOperator(cluster).runRebuild(node, request);
     assertThat(report.state()).as(report.detail()).isEqualTo(RebuildReport.State.COMPLETE);
     return report;
+  }
+
+  /** Writes the file with which a real node records that it was extracted from an archive. */
+  static void recordCopy(NodeStorage backup) {
+    Map<String, Object> contents =
+        Map.of(
+            "cause",
+            LogLoss.Cause.COPIED,
+            "provenCommits",
+            Map.of(),
+            "recoveredGroupIds",
+            List.of());
+    backup.disk().replaceFile("wal.lost", MetadataCodec.encodeValue(contents));
   }
 
   static void setIsolated(SimulatedCluster cluster, SimulatedNode node, boolean isolated) {

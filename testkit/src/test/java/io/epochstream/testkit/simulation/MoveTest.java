@@ -7,8 +7,8 @@ import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.ChangeResult;
-import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ShardReplica;
@@ -118,7 +118,8 @@ class MoveTest {
             new ControlClient(sender.loop, sender.network, SimulatedCluster.CLUSTER_ID)
                 .sendRequest(
                     cluster.placement.map.findAddress(nodeA.getId()),
-                    new ControlMessage.ConfirmRemoval(SHARD_ID, NEW_NODE_ID, new CommitHistory(List.of(committed)), 0),
+                    new ControlMessage.ConfirmRemoval(
+                        SHARD_ID, NEW_NODE_ID, new CommitHistory(List.of(committed)), 0),
                     callback));
   }
 }

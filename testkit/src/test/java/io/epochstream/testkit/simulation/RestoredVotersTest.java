@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
-import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.ShardPlan;
@@ -15,14 +14,12 @@ import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ReplicaSettings;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -392,7 +389,7 @@ class RestoredVotersTest {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
       List<NodeStorage> backups = takeBackup(cluster);
-      backups.forEach(RestoredVotersTest::recordCopy);
+      backups.forEach(ClusterFixture::recordCopy);
       restoreBackup(cluster, backups);
 
       assertThat(client.readTailOffset()).isEqualTo(-1);
@@ -523,19 +520,6 @@ class RestoredVotersTest {
     cluster.pollCondition(
         "the split", () -> cluster.getNode(1).findStatus(CHILD_SHARD_ID).isPresent());
     cluster.runFor(Duration.ofSeconds(3));
-  }
-
-  /** Writes the file with which a real node records that it was extracted from an archive. */
-  private static void recordCopy(NodeStorage backup) {
-    Map<String, Object> contents =
-        Map.of(
-            "cause",
-            LogLoss.Cause.COPIED,
-            "provenCommits",
-            Map.of(),
-            "recoveredGroupIds",
-            List.of());
-    backup.disk().replaceFile("wal.lost", MetadataCodec.encodeValue(contents));
   }
 
   private static boolean hasRestoredLog(SimulatedNode node) {
