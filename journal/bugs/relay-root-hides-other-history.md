@@ -11,5 +11,10 @@ stops one history. The eight live nodes with the lowest ids contact the removed 
 
 **Cost.** A node makes one connection attempt in 5 s to each unreachable peer, and at most eight in total. Those eight nodes each make one to a removed node.
 
-**Test.** `HistoryContactTest.laterNodesStopIfOnlyTheirRelayRootCannotReachTheForcedNodes` and
-`LostMembershipTest.lostHistoryThatRemovedTheForcedNodesStopsWithoutItsRelayRoot`.
+**Regression.** The [rebuild](../rebuild.md) removed that link together with the test. Old groups then led beside their successors, because only the
+relay spreads a rebuild. Every 5 s a node now links to one voter that takes no part in one of its groups. Linking to any member
+in turn was simpler, but failed `IdleClusterTest`.
+The ported test also showed a rebuild that never ended: the survey counted a voter that could not start its replica, because it retained a replaced one in that range.
+
+**Test.** `HistoryContactTest` and
+`LostMembershipTest.lostHistoryThatRemovedTheRebuiltNodesStopsWithoutItsRelayRoot`.

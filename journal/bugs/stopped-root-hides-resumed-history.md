@@ -11,4 +11,4 @@ removed node. It keeps the upstream, because a stopped node still relays records
 
 **Cost.** Up to four short connections per such node in 5 s, and one new control message.
 
-**Test.** `HistoryContactTest.oneHistoryStopsIfResumedNodesHaveAStoppedRelayRoot`.
+**Test.** `HistoryContactTest.oneHistoryRunsIfNodesRebuildAgainBesideAStoppedRelayRoot`.

@@ -45,4 +45,11 @@ public record GroupStatus(
   public boolean takesPartInRaft() {
     return role != Role.RECOVERING && role != Role.SEALED;
   }
+
+  /** Returns all voters if no leader is known, and on the leader those without any match. */
+  public List<Integer> listAbsentVoterIds() {
+    return membership.voters().stream()
+        .filter(nodeId -> leaderId == 0 || followerLag.getOrDefault(nodeId, -1L) == lastIndex)
+        .toList();
+  }
 }

@@ -10,10 +10,14 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +53,11 @@ public final class MetadataRelay {
   private @Nullable Upstream upstream;
   private @Nullable Upstream attempt;
   private @Nullable RelayLink mergingLink;
-  private @Nullable RelayLink removedNodeLink;
 
+  /** The links outside the tree, which last until the next upstream search. */
+  private final List<RelayLink> temporaryLinks = new ArrayList<>();
+
+  private Supplier<Stream<Integer>> absentVoterSource = Stream::empty;
   private long nextFlushNanos;
   private int tickCount;
   private boolean flushScheduled;
@@ -77,6 +84,14 @@ public final class MetadataRelay {
     nextFlushNanos = loop.nanoTime();
     map.addListener(this::forwardRecord);
     loop.execute(this::runTick);
+  }
+
+  /**
+   * Sets the source of the nodes that take no part in a local group of which they are voters. If
+   * only the root cannot reach them, they form a second tree, whose map may replace that group.
+   */
+  public void setAbsentVoterSource(Supplier<Stream<Integer>> source) {
+    absentVoterSource = source;
   }
 
   public void close() {
@@ -147,7 +162,7 @@ public final class MetadataRelay {
     loop.schedule(TICK_NANOS, this::runTick);
     List.copyOf(links).forEach(RelayLink::runTick);
     if (tickCount % TICKS_PER_UPSTREAM_SEARCH == 0) {
-      connectToRemovedNode();
+      replaceTemporaryLinks();
     }
 
     if (tickCount++ % TICKS_PER_UPSTREAM_SEARCH == 0 || upstream == null) {
@@ -155,26 +170,27 @@ public final class MetadataRelay {
     }
   }
 
-  /**
-   * Lets the root, and the next members in case it is cut off, send the map to one removed node
-   * after another. If they were restored from a backup, they know no current member, and would
-   * otherwise keep serving their old replicas.
-   */
-  private void connectToRemovedNode() {
-    if (removedNodeLink != null) {
-      removedNodeLink.onClose();
-      removedNodeLink = null;
+  private void replaceTemporaryLinks() {
+    temporaryLinks.forEach(RelayLink::onClose);
+    temporaryLinks.clear();
+    if (tickCount > 0) {
+      connectInTurn(absentVoterSource.get().map(map::findNode).filter(Objects::nonNull).toList());
     }
-    if (findLiveAddress(localNode.id()) == null || !(isRoot() || isAmongFirstMembers())) {
-      return;
+    // Removed nodes that run on old disks know no current member, and would keep serving. The root
+    // contacts them, and so do the next members in case it is cut off.
+    if (findLiveAddress(localNode.id()) != null && (isRoot() || isAmongFirstMembers())) {
+      connectInTurn(
+          map.getNodes().stream()
+              .filter(node -> node.state() == NodeRecord.State.REMOVED)
+              .toList());
     }
-    List<NodeRecord> removedNodes =
-        map.getNodes().stream().filter(node -> node.state() == NodeRecord.State.REMOVED).toList();
-    if (!removedNodes.isEmpty()) {
-      NodeRecord node =
-          removedNodes.get(tickCount / TICKS_PER_UPSTREAM_SEARCH % removedNodes.size());
+  }
+
+  private void connectInTurn(List<NodeRecord> nodes) {
+    if (!nodes.isEmpty()) {
+      NodeRecord node = nodes.get(tickCount / TICKS_PER_UPSTREAM_SEARCH % nodes.size());
       RelayLink link = new RelayLink(this);
-      removedNodeLink = link;
+      temporaryLinks.add(link);
       links.add(link);
       link.start(network.connect(node.info().address(), Service.CONTROL, link));
     }

@@ -199,13 +199,24 @@ final class ClusterSurvey {
         || !latest
             .latest()
             .hasQuorum(
-                nodeId -> nodes.containsKey(nodeId) && !latest.suspendedIds().contains(nodeId))
+                nodeId -> canHostGroup(nodeId, group) && !latest.suspendedIds().contains(nodeId))
         || replicas.stream()
             .anyMatch(
                 replica ->
                     replica.condition() == NodeSurvey.Condition.BLOCKED
                         || hasLostOnlyState(replica, latest)
                         || !nodes.keySet().containsAll(replica.awaitedNodeIds()));
+  }
+
+  /** A retained replica keeps every other group out of its range on that node. */
+  private boolean canHostGroup(int nodeId, ShardDescriptor group) {
+    NodeSurvey node = nodes.get(nodeId);
+    return node != null
+        && node.replicas().stream()
+            .noneMatch(
+                replica ->
+                    replica.retained()
+                        && overlaps(replica.route(), group.startHash(), group.endHash()));
   }
 
   /**

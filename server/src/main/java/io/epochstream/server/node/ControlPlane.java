@@ -132,6 +132,12 @@ public final class ControlPlane {
             salvageEnvironment.files(),
             environment.bulkReadExecutor());
     reconciler = new ReplicaReconciler(context, replicas, mapFile, lostLog, rebuilds);
+    relay.setAbsentVoterSource(
+        () ->
+            context.replication().getGroupStatuses().stream()
+                .flatMap(status -> status.listAbsentVoterIds().stream())
+                .filter(nodeId -> nodeId != context.nodeId())
+                .distinct());
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
     diskMonitor = new DiskSpaceMonitor(context, replicas, shardContext);
