@@ -33,4 +33,7 @@ By arithmetic, the check misses a fork if both histories draw the same of 16,320
 It can also miss one after 64 more cold starts of the later history, against 8 in release 0.3.0. A wider skip would use up the 2^30 terms that a map version allows.
 Each skip adds about 6 bytes to a marker.
 
+A rebuild records only the end of its source's log. A replica that returns afterwards is kept if its last commit lies beyond that end. If old disks that nobody
+could detect have first written a longer log, the replica is deleted.
+
 **Tests.** `RestoredVotersTest` and `CommitHistoryTest`.

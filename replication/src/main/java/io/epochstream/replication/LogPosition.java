@@ -12,4 +12,9 @@ public record LogPosition(long term, long index) implements Comparable<LogPositi
   public boolean isAtLeast(LogPosition other) {
     return compareTo(other) >= 0;
   }
+
+  /** Returns whether a log that ends here can contain {@code other}. */
+  public boolean mayFollow(LogPosition other) {
+    return term >= other.term && index >= other.index;
+  }
 }

@@ -121,6 +121,8 @@ final class RebuildExecutor {
       return false;
     }
     LogPosition last = replacer.summarizeLog(groupId).last();
+    // A rebuild from undetected old disks can lack these commits although it reports no loss.
+    LogPosition committed = context.replication().getCommittedPosition(groupId);
     for (Rebuild rebuild : map.getRebuilds()) {
       for (Rebuild.Group group : rebuild.groups()) {
         if (group.id() > groupId
@@ -128,6 +130,7 @@ final class RebuildExecutor {
           boolean isCovered =
               group.source().groupId() == groupId
                   && !replacer.hasDiverged(groupId)
+                  && group.source().last().mayFollow(committed)
                   && (group.lossless() || group.source().last().isAtLeast(last));
           return !isCovered
               && last.index() > 0

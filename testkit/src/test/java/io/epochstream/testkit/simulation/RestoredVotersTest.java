@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
@@ -383,6 +384,29 @@ class RestoredVotersTest {
     }
   }
 
+  /** The rebuild cannot tell that nodes 1 and 2 run on snapshots, and reports no loss. */
+  @Test
+  void replicaWithCommitsBeyondALosslessRebuildKeepsItsFiles() {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.commitRecord(1);
+      List<NodeStorage> backups = takeBackup(cluster);
+      client.commitRecord(2);
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.nodes.forEach(SimulatedNode::cutPower);
+      restoreBackup(cluster, backups.subList(0, 2));
+      assertThat(ClusterFixture.rebuildCluster(cluster, cluster.getNode(1), 3).ranges())
+          .allMatch(RebuildReport.RangeReport::lossless);
+
+      cluster.getNode(3).start();
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(hasRestoredLog(cluster.getNode(3))).as(cluster.describeReplicas()).isTrue();
+      assertThat(cluster.getNode(3).isReady()).isFalse();
+      assertOneHistoryRemains(cluster, client, 1);
+    }
+  }
+
   @Test
   void copiedMajorityWaitsForADeclaredRestore() {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
@@ -487,7 +511,7 @@ class RestoredVotersTest {
       SimulatedCluster cluster, ScriptedClient client, long tailOffset) {
     cluster.nodes.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(15));
-    ClusterFixture.discardStoppedReplicas(cluster, cluster.getNode(4));
+    ClusterFixture.discardStoppedReplicas(cluster, Iterables.getLast(cluster.nodes));
     assertThat(client.readTailOffset()).isEqualTo(tailOffset);
     cluster.pollCondition(
         "the readiness", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
