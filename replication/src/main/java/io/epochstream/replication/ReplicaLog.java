@@ -10,6 +10,7 @@ import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -349,7 +350,7 @@ final class ReplicaLog {
   }
 
   /** Returns the indexes above the marker, through {@code lastIndex}, at which the term changes. */
-  private TreeSet<Long> listTermStartIndexes(long lastIndex) {
+  private NavigableSet<Long> listTermStartIndexes(long lastIndex) {
     long markerIndex = getMarkerIndex();
     TreeSet<Long> indexes = new TreeSet<>();
     long termEndIndex = lastIndex;
@@ -407,7 +408,7 @@ final class ReplicaLog {
 
   /** Returns the {@link AppliedHistory} from the marker through the committed {@code lastIndex}. */
   List<SnapshotMarker> listHistory(long lastIndex) {
-    TreeSet<Long> indexes = listTermStartIndexes(lastIndex);
+    NavigableSet<Long> indexes = listTermStartIndexes(lastIndex);
     indexes.addAll(configurations.headMap(lastIndex, true).keySet());
     return indexes.stream()
         .map(
