@@ -109,19 +109,23 @@ final class Generations {
               Optional<RunOrigin> origin = histories.findOrigin(firstRun);
               Optional<Location> location =
                   origin.flatMap(found -> findContinuedLocation(found, separateChildStreams));
-              String name = getName(firstRun);
               if (location.isEmpty()) {
-                seedEmpty(name, firstRun, origin.map(histories::getCreatedAtMs).orElse(1L));
-              } else if (!location.get().stream().equals(name)) {
-                awaitResult(
-                    cluster
-                        .admin()
-                        .redirectStream(
-                            name, location.get().stream(), location.get().redirection()));
+                long startedAtMs = origin.map(histories::getCreatedAtMs).orElse(1L);
+                seedEmpty(getName(firstRun), firstRun, startedAtMs);
+              } else {
+                redirectGeneration(firstRun, location.get());
               }
               // Another resolver may have decided first.
               return findLocation(firstRun).orElseThrow();
             });
+  }
+
+  /** Has no effect if {@code location} is the generation of {@code firstRun} itself. */
+  private void redirectGeneration(Run firstRun, Location location) {
+    String name = getName(firstRun);
+    if (!location.stream().equals(name)) {
+      awaitResult(cluster.admin().redirectStream(name, location.stream(), location.redirection()));
+    }
   }
 
   /** Has no effect on an existing generation, except that it finishes an interrupted seed. */
@@ -193,7 +197,7 @@ final class Generations {
     return switch (origin.kind()) {
       case FIRST -> Optional.empty();
       case SUCCESSOR -> continuePredecessor(origin, separateChildStreams);
-      case RETRY, RESET -> forkBaseRun(origin, separateChildStreams);
+      case RETRY, RESET -> forkBaseRun(origin, origin.run(), separateChildStreams);
     };
   }
 
@@ -301,16 +305,45 @@ final class Generations {
         .orElse(run);
   }
 
-  /** Returns empty if the base run wrote to the stream of another workflow. */
-  private Optional<Location> forkBaseRun(RunOrigin origin, boolean separateChildStreams) {
+  /**
+   * Returns the run whose generation has the output before {@code point}. If the base run has
+   * neither a history nor a generation, that is the run that wrote the last events before that
+   * point.
+   */
+  private Run findBaseOfReset(RunOrigin origin, ResetPoint point, boolean separateChildStreams) {
+    Run baseRun = origin.run().withRunId(point.getBaseRunId());
+    if (baseRun.runId().isEmpty() || hasHistoryOrGeneration(baseRun)) {
+      return baseRun;
+    }
+    if (point.getEarlierResetRunId().isEmpty()) {
+      return baseRun.withRunId(origin.start().originalRunId());
+    }
+    Run resetRun = baseRun.withRunId(point.getEarlierResetRunId());
+    if (!hasHistoryOrGeneration(resetRun)) {
+      forkBaseRun(origin, resetRun, separateChildStreams)
+          .ifPresent(location -> redirectGeneration(resetRun, location));
+    }
+    return resetRun;
+  }
+
+  private boolean hasHistoryOrGeneration(Run run) {
+    return histories.findOrigin(run).isPresent() || findLocation(run).isPresent();
+  }
+
+  /**
+   * Returns empty if the base run wrote to the stream of another workflow.
+   *
+   * @param fork the run of {@code origin}, or a deleted run whose reset point is in its history
+   */
+  private Optional<Location> forkBaseRun(RunOrigin origin, Run fork, boolean separateChildStreams) {
     ResetPoint resetPoint =
         origin.kind() == RunOrigin.Kind.RESET
-            ? histories.findResetPoint(origin.run()).orElseThrow()
+            ? histories.findResetPoint(fork, origin.run()).orElseThrow()
             : null;
     Run baseRun =
         resetPoint == null
             ? findRetriedRun(origin)
-            : origin.run().withRunId(resetPoint.getBaseRunId());
+            : findBaseOfReset(origin, resetPoint, separateChildStreams);
     Run baseFirstRun = findFirstRunOfGeneration(baseRun, origin);
     if (baseRun.runId().isEmpty() || !baseFirstRun.workflowId().equals(origin.run().workflowId())) {
       return Optional.empty();
@@ -322,20 +355,19 @@ final class Generations {
             && cluster.findStoredStream(base.stream()).isEmpty())) {
       return Optional.empty();
     }
-    String name = getName(origin.run());
+    String name = getName(fork);
     String stream =
         base.stream().equals(getName(baseFirstRun))
             ? name
             : StreamNames.pinGeneration(
-                StreamNames.getPlainName(base.stream()),
-                origin.run().runId() + REDIRECTED_FORK_SUFFIX);
+                StreamNames.getPlainName(base.stream()), fork.runId() + REDIRECTED_FORK_SUFFIX);
     String workflowId = origin.run().workflowId();
     forkSeeder.seedFork(
         new ForkSeeder.Fork(
             stream,
             base.stream(),
-            references.apply(origin.run()),
-            histories.getCreatedAtMs(origin),
+            references.apply(fork),
+            resetPoint == null ? origin.start().startedAtMs() : resetPoint.getResetAtMs(),
             new Survivors(
                 histories,
                 origin.run(),

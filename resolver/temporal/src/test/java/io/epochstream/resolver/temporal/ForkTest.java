@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -199,6 +201,35 @@ class ForkTest extends ResolverTestBase {
 
     assertThat(system.readTexts(workflow.getPlainName()))
         .containsExactly("run 0", "child", "kept", "next run");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false"})
+  void resetKeepsItsRecordsAfterUnseededResetRunsAreDeleted(boolean isCron, boolean resetsEarlier) {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow =
+        system
+            .createWorkflow()
+            .start(options -> options.setCronSchedule(isCron ? "@every 1s" : ""));
+    workflow.write("run 0");
+    if (isCron) {
+      workflow.complete();
+    }
+    Point beforeB = workflow.write("a", "b");
+    Point beforeC = workflow.write("c");
+    String firstResetRunId = workflow.reset(beforeC);
+    // This activity has the number of the one that wrote "c".
+    workflow.startActivity().complete();
+    String secondResetRunId = workflow.reset(workflow.markPoint());
+    Point last = workflow.markPoint();
+    workflow.reset(resetsEarlier ? new Point(last.runId(), beforeB.eventId()) : last);
+    List.of(beforeC.runId(), firstResetRunId, secondResetRunId).forEach(workflow::deleteHistory);
+
+    workflow.write("last");
+
+    assertThat(system.readTexts(workflow.getPlainName()))
+        .isEqualTo(
+            resetsEarlier ? List.of("run 0", "a", "last") : List.of("run 0", "a", "b", "last"));
   }
 
   @Test

@@ -100,7 +100,8 @@ final class ScriptedWorkflow {
           RespondActivityTaskCompletedRequest.newBuilder()
               .setNamespace(NAMESPACE)
               .setTaskToken(task.getTaskToken())
-              .setIdentity(CompletionStamp.stampIdentity("worker", getId()))
+              .setIdentity(
+                  writer == null ? "worker" : CompletionStamp.stampIdentity("worker", getId()))
               .build());
       return this;
     }

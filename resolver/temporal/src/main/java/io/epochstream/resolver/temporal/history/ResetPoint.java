@@ -22,6 +22,7 @@ public final class ResetPoint {
   private final Map<Long, Child> childrenByInitiatedId = new HashMap<>();
   private long lastWorkflowTaskStartedId;
   private String baseRunId = "";
+  private String earlierResetRunId = "";
   private long resetAtMs;
   private long taskId;
   private long eventId;
@@ -62,6 +63,9 @@ public final class ResetPoint {
           eventId = event.getEventId();
           taskKeysByScheduledId.clear();
           return false;
+        }
+        if (!failed.getNewRunId().isEmpty()) {
+          earlierResetRunId = failed.getNewRunId();
         }
       }
       default -> addChildEvent(event);
@@ -134,6 +138,11 @@ public final class ResetPoint {
   /** Returns an empty id if the history has no reset point. */
   public String getBaseRunId() {
     return baseRunId;
+  }
+
+  /** Returns the run that the last reset before this point started, or an empty id. */
+  public String getEarlierResetRunId() {
+    return earlierResetRunId;
   }
 
   public long getResetAtMs() {

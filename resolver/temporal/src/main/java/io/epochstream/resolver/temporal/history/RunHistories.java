@@ -39,11 +39,13 @@ public final class RunHistories {
   /** One thread uses it at a time. */
   private static final class ResetPointRead {
     final ResetPoint point;
+    final Run source;
     ByteString pageToken = ByteString.EMPTY;
     int pageCount;
     int failureCount;
 
-    ResetPointRead(Run run) {
+    ResetPointRead(Run run, Run source) {
+      this.source = source;
       point = new ResetPoint(run.runId());
     }
   }
@@ -82,19 +84,24 @@ public final class RunHistories {
 
   /** Returns empty if Temporal no longer retains the reset run {@code run}. */
   public Optional<ResetPoint> findResetPoint(Run run) {
+    return findResetPoint(run, run);
+  }
+
+  /** Reads the reset point of {@code run} from {@code source}, whose history must include it. */
+  public Optional<ResetPoint> findResetPoint(Run run, Run source) {
     ResetPoint cached = resetPoints.getIfPresent(run);
     return cached != null
         ? Optional.of(cached)
-        : TemporalNamespace.findRetained(() -> readResetPoint(run));
+        : TemporalNamespace.findRetained(() -> readResetPoint(run, source));
   }
 
-  private ResetPoint readResetPoint(Run run) {
+  private ResetPoint readResetPoint(Run run, Run source) {
     ResetPointRead read = interruptedReads.asMap().remove(run);
-    if (read == null || read.failureCount >= MAX_PAGE_FAILURES) {
-      read = new ResetPointRead(run);
+    if (read == null || read.failureCount >= MAX_PAGE_FAILURES || !read.source.equals(source)) {
+      read = new ResetPointRead(run, source);
     }
     try {
-      continueRead(run, read);
+      continueRead(read);
     } catch (RuntimeException e) {
       read.failureCount++;
       // A concurrent call has started from the first event.
@@ -107,9 +114,9 @@ public final class RunHistories {
     return read.point;
   }
 
-  private void continueRead(Run run, ResetPointRead read) {
+  private void continueRead(ResetPointRead read) {
     do {
-      var page = temporal.readPage(run, TemporalNamespace.MAX_PAGE_SIZE, read.pageToken);
+      var page = temporal.readPage(read.source, TemporalNamespace.MAX_PAGE_SIZE, read.pageToken);
       for (HistoryEvent event : page.events()) {
         if (!read.point.addEvent(event)) {
           return;

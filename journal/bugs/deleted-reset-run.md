@@ -1,0 +1,16 @@
+# A reset lost its records if its base run was a deleted reset run
+
+An independent model-run test found it on real processes.
+
+**Symptom.** A workflow was reset twice, and the first two histories were deleted before a resolver had seen the second run. The last fork started empty, and ended as `completed`.
+
+**Cause.** A fork copies from its base run's generation. Without a history, the resolver seeded that generation empty, although the first run's stream still had the records.
+
+**Fix.** A reset run's history has a copy of every event before its reset point, including the earlier resets. If the base run has neither a history nor a generation,
+the resolver forks from the run that wrote the last of those events. If that run has neither too, it seeds its generation from the copied reset point.
+
+**Rejected.** Forking from the original run with the last reset point. A task that completed in the deleted run without a write has the number of a discarded task, whose records would return.
+
+**Remaining.** A request that names the deleted run's own generation, such as a write of its child, has no history to read. If it comes first, it still seeds that generation empty.
+
+**Test.** `ForkTest.resetKeepsItsRecordsAfterUnseededResetRunsAreDeleted`.
