@@ -1,14 +1,18 @@
 import type { TextStreamPart, ToolSet, UIMessage, UIMessageChunk, UIMessageStreamOptions } from "ai";
+import { type ChunkSavepoint, PartWriter, type StepContent } from "./stream-retries.js";
 import { STOPPED_TOOL_TEXT } from "./tool-parts.js";
 
 /** The result of `streamText`, or of an agent's `stream`. */
 export interface ModelResult<Message extends UIMessage> {
   toUIMessageStream(options: UIMessageStreamOptions<Message>): ReadableStream<UIMessageChunk>;
+  readonly steps?: PromiseLike<readonly { content: StepContent }[]>;
 }
 
 export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessageStreamOptions<Message> {
   /** Asked once the model call is aborted. If the user requested that, the partial answer is kept. */
   isStopRequested?: () => boolean | undefined;
+  /** Lets `streamRetries` keep the attempt. Without it, a retried step rejects. */
+  createSavepoint?: () => ChunkSavepoint;
 }
 
 /**
@@ -19,7 +23,7 @@ export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessage
 export async function writeAnswer<Message extends UIMessage = UIMessage>(
   modelResult: ModelResult<NoInfer<Message>>,
   write: (chunk: UIMessageChunk) => unknown,
-  { isStopRequested, ...options }: WriteAnswerOptions<Message> = {},
+  { isStopRequested, createSavepoint, ...options }: WriteAnswerOptions<Message> = {},
 ): Promise<{ isStopped: boolean }> {
   const reader = modelResult
     .toUIMessageStream({
@@ -33,6 +37,7 @@ export async function writeAnswer<Message extends UIMessage = UIMessage>(
     .getReader();
   const closingChunks = createApprovalClosingChunks(options.originalMessages?.at(-1));
   const callIdsByApproval = new Map<string, string>();
+  const partWriter = new PartWriter(write, createSavepoint);
   let isStopped = false;
   try {
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
@@ -40,9 +45,14 @@ export async function writeAnswer<Message extends UIMessage = UIMessage>(
       trackOpenParts(chunk, closingChunks, callIdsByApproval);
       isStopped ||= chunk.type === "abort";
       for (const record of chunk.type === "abort" ? [...closingChunks.values(), chunk] : [chunk]) {
-        await write(record);
+        await partWriter.writeChunk(record);
       }
     }
+    // A call that is stopped in its first step has no results.
+    const results = await modelResult.steps?.then(undefined, (error) =>
+      isStopped ? [] : Promise.reject(error as Error),
+    );
+    await partWriter.withdrawFailedTries(results ?? []);
   } catch (error) {
     reader.cancel(error).catch(() => {});
     throw error;
@@ -104,6 +114,11 @@ function trackOpenParts(
     case "text-end":
     case "reasoning-end":
       closingChunks.delete(`${chunk.type}/${chunk.id}`);
+      break;
+    case "reset-step":
+      [...closingChunks.keys()]
+        .filter((key) => !key.startsWith("tool/"))
+        .forEach((key) => closingChunks.delete(key));
       break;
     // Providers refuse a conversation in which a tool call has no result.
     case "tool-input-start":

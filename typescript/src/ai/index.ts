@@ -5,3 +5,4 @@ export { EpochStreamChatTransport } from "./chat-transport.js";
 export { isPreviewPart } from "./chunks.js";
 export { closeInterruptedToolCalls } from "./conversation.js";
 export type { PageTool } from "./page-tools.js";
+export { createRetryTransform } from "./stream-retries.js";

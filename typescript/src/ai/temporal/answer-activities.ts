@@ -1,7 +1,8 @@
 import { Context } from "@temporalio/activity";
 import { createUIMessageStream, type UIMessage, type UIMessageStreamOptions } from "ai";
 import { parseJson, stringifyJson } from "../../json.js";
-import { write } from "../../temporal/index.js";
+import { getOutput, write } from "../../temporal/activity-output.js";
+import { Savepoint } from "../../savepoint.js";
 import { type ModelResult, writeAnswer } from "../answer-writer.js";
 import { type Chunk, mergeDeltas, parseNumber } from "../chunks.js";
 import { closeInterruptedToolCalls } from "../conversation.js";
@@ -36,18 +37,29 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
 ): AnswerActivities {
   async function runModelCall(input: ModelCallInput, activity: Context): Promise<ModelCallResult> {
     const { chatId, answerId, context, message } = input;
-    const chunks: Chunk[] = [];
-    const writeChunk = (chunk: Chunk) => {
+    const output = getOutput("epochstreamCallModel");
+    let written: { chunk: Chunk; savepoint?: Savepoint }[] = [];
+    const writeChunk = (chunk: Chunk, savepoint?: Savepoint) => {
       // The copy has the values that a page reads.
-      chunks.push(parseJson(stringifyJson(chunk)!, parseNumber) as Chunk);
-      return write(chunk);
+      written.push({ chunk: parseJson(stringifyJson(chunk)!, parseNumber) as Chunk, savepoint });
+      return output.writeRecord(chunk, savepoint);
+    };
+    const createSavepoint = () => {
+      const savepoint = new Savepoint(output);
+      return {
+        append: (chunk: Chunk) => writeChunk(chunk, savepoint),
+        rollBack() {
+          written = written.filter((entry) => entry.savepoint !== savepoint);
+          return savepoint.rollBack();
+        },
+      };
     };
     const conversation = closeInterruptedToolCalls([...input.messages, message]) as Message[];
     const modelResult = await callModel({
       ...{ chatId, answerId, context: context as AnswerContext },
       messages: message.parts.length > 0 ? conversation : conversation.slice(0, -1),
       abortSignal: activity.cancellationSignal,
-      write: writeChunk,
+      write: (chunk) => writeChunk(chunk),
     });
     let finishReason: ModelCallResult["finishReason"];
     // Only the workflow knows whether the answer ends here, so it writes `finish` and `abort`.
@@ -63,9 +75,11 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
     await writeAnswer<Message>(modelResult, writeContent, {
       ...streamOptions,
       originalMessages: conversation,
+      createSavepoint,
       // A worker's shutdown also aborts the signal, and must not keep the partial output.
       isStopRequested: () => activity.cancellationDetails?.cancelRequested,
     });
+    const chunks = written.map(({ chunk }) => chunk);
     return { message: await applyChunks(message, chunks), finishReason };
   }
 
