@@ -85,6 +85,7 @@ that a later one has replaced in whole or in part.
 | [cut-link](cut-link.md) | End a tail whose leader has not answered for 2 s |
 | [replica-tails](replica-tails.md) | Serve tails from the node's own replica, after a read index |
 | [cold-staged-reads](cold-staged-reads.md) | Read one attempt of an evicted stream without loading the stream |
+| [savepoints](savepoints.md) | Let a rollback name ranges of sequences, and resend the remaining records to readers |
 | [provisional-resume](provisional-resume.md) | Let a resuming reader state which provisional records it holds |
 | [stream-sets](stream-sets.md) | Give each stream of a large read its own ids and failures |
 | [text-records](text-records.md) | Refuse partial characters, and send older ones as base64 |
@@ -114,6 +115,7 @@ that a later one has replaced in whole or in part.
 | [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search. **Partly replaced** by [stream-ownership](bugs/stream-ownership.md), which caches no name |
 | [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it. **Replaced** by [typescript-thin-adapter](typescript-thin-adapter.md) |
 | [typescript-thin-adapter](typescript-thin-adapter.md) | Send each completion from the TypeScript plugin, commit on its reply, and read no history |
+| [langgraph](langgraph.md) | Give each try of a node a savepoint, and keep its records in the graph's checkpointer |
 | [python-package](python-package.md) | Run the asyncio client on a thread for blocking callers, and wrap the SDK's workflow runner |
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |

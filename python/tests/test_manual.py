@@ -5,11 +5,17 @@ import sys
 import pytest
 from local_services import REPOSITORY_DIRECTORY
 
-MANUAL_PAGE = (REPOSITORY_DIRECTORY / "docs/python.md").read_text()
-EXAMPLES = re.findall(r"^```python\n(.*?)^```", MANUAL_PAGE, re.DOTALL | re.MULTILINE)
+MANUAL = "".join(
+    (REPOSITORY_DIRECTORY / "docs" / name).read_text() for name in ("python.md", "savepoints.md")
+)
+EXAMPLES = re.findall(r"^```python\n(.*?)^```", MANUAL, re.DOTALL | re.MULTILINE)
 
 
-@pytest.mark.parametrize("source", EXAMPLES, ids=["plugin", "in_memory_output", "client"])
+@pytest.mark.parametrize(
+    "source",
+    EXAMPLES,
+    ids=["plugin", "in_memory_output", "client", "savepoint", "checkpoint", "langgraph"],
+)
 def test_example_prints_its_comments(source, temporal_address, temporal_cluster, tmp_path):
     source = source.replace("http://127.0.0.1:4437", temporal_cluster.urls[0])
     source = source.replace("127.0.0.1:7233", temporal_address)

@@ -21,7 +21,9 @@ test.for([
   ["at once, with the transform", createRetryTransform, ["Plan. ", "Canberra"]],
 ])("a retried step's failed try is withdrawn %s", async ([, createTransform, textsDuringRetry], context) => {
   let page;
-  const waitForTexts = (texts) => () => context.expect.poll(() => getTexts(page.messages[1])).toEqual(texts);
+  const waitForTexts = (texts) => async () => {
+    await context.expect.poll(() => getTexts(page.messages[1])).toEqual(texts);
+  };
   const fixture = await createFixture(context, {
     responses: [
       [...createText("Plan. "), createCall("search")],

@@ -1,0 +1,32 @@
+# Following LangGraph
+
+The goal was that a graph in an activity needs no code for its retries and resumes. Most programs do not write in nodes, but in a loop over `astream`, which runs
+after the node, and outside it.
+
+## Finding the try that a write belongs to
+
+A callback handler sees each try, and sets a context variable that the node inherits. A custom stream item, however, names no task, and no public hook sees
+its emission. The plugin therefore wraps `stream`, `astream` and `astream_events`, and replaces LangGraph's two queue classes with subclasses that note the emitting context. While the loop
+handles an item, its writes go to that try's savepoint. An explicit helper would have needed no private name, but a program that forgets it would commit wrong text without an error.
+
+## Keeping records for a resume
+
+| Option | Result |
+| --- | --- |
+| Heartbeat details | Not built. They are throttled, so the graph's checkpoint can be ahead of them |
+| An extra state channel | Not built. Each checkpoint would repeat all records, and `update_state` would drop the channel |
+| A log in another namespace of the same thread | Chosen. A task's entry is saved before LangGraph saves its result, and the checkpoint decides which entries count |
+
+A node can finish before the loop has written its items. Making the node wait deadlocks a blocking graph whose other node has failed. Storing every item costs
+hundreds of bytes per token. So an entry holds the records and only the unread items, which a resume yields first.
+
+## What failed
+
+A seeded test runs random graphs with parallel nodes, subgraphs and both kinds of retry, in five styles of writing. Its first 1,500 runs had 6 failures, and
+later runs found rarer ones. After these fixes, 5,000 runs passed.
+
+- A subgraph's entries were dropped when its node finished. If that node's result was then lost, the subgraph resumed and skipped everything.
+- LangGraph counts a task as finished if it has any write, even after an error in its edge or a cancellation. Failed tries are therefore stored too, and
+  restored only if the checkpoint has such a write.
+- A canceled subgraph can leave tasks running, whose results LangGraph saves. The wrapper now cancels and awaits them.
+- A retry of an entrypoint runs its functional tasks again, whereas a resume skips them, because the call counter continues across tries.

@@ -1,0 +1,36 @@
+# Savepoints
+
+A model-run test of LangGraph in an activity committed `Plan. SydneyCanberra` after a node's retry, and only `Canberra` after a resume from a checkpoint.
+An attempt was the smallest unit that could be withdrawn. The append path had to stay as it was, offsets dense, and existing readers right.
+
+## What the server knows
+
+| Option | Result |
+| --- | --- |
+| Truncate to a sequence | Not built. Parallel nodes interleave, and a late copy of an append could fill a reused sequence |
+| Tag each append with a savepoint id | Not built. Every append pays for the field, and appends of parallel nodes no longer merge |
+| The client names the ranges | Chosen. Nesting is the client's matter, and an attempt without a rollback has the same bytes in the log, the rows and on the wire |
+
+A rollback takes a sequence and stores an empty record there, so a sequence stays an index into the stored records and no buffer changed.
+The commit row lists the withdrawn ranges, and a read filters them. Rewriting the remaining records at the commit would have freed the space, but needs
+disk reads while an entry is applied. Interleaved records take 2 bytes of ranges each, hence the limit of 65,536 ranges.
+
+## What readers get
+
+| Option | Result |
+| --- | --- |
+| A `rollback` event with ranges | Not built. A reader that ignores it commits the wrong text, so it needs an option in every API, and the next row as its fallback |
+| `reset` | Not built. It resends all parallel attempts |
+| `withdraw`, then the remaining records | Chosen. The cursor withdraws only once it has their first page, so both leave in one write |
+
+The cost is one resend of the attempt per rollback and reader. A provisional position became ambiguous, because two records before a rollback are not the two after it,
+so it has a `rollbackCount`. An attempt with a rollback always commits as `records`. The final text therefore never depends on what a reader claims to hold.
+
+The reference model, the tail cursor's property test and the shard's random test each have a second run with rollbacks. The simulation gives
+`SavepointWorkload` a cluster of its own, so that existing seeds are unchanged. It must expose two planted bugs.
+
+## The AI SDK
+
+`streamText` does not mark a retry in its stream. Only a step's result omits the failed try, and results are available at the call's end. So `writeAnswer` gives each
+part a savepoint, and then rolls back the surplus. The SDK creates its transforms again for each retry, which is the only signal that is in order with the
+stream. `createRetryTransform` turns it into `reset-step`, but the application must pass it.
