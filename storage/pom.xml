@@ -8,7 +8,7 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>epochstream-storage</artifactId>
-  <description>Write-ahead log and key-value store</description>
+  <description>Write-ahead log, key-value store and object store</description>
 
   <dependencies>
     <dependency>
@@ -26,6 +26,27 @@
     <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <!-- The credential chain needs this module for web identities, such as those of Kubernetes pods. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>sts</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.epochstream</groupId>

@@ -1,0 +1,210 @@
+package io.epochstream.storage.object;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One file per object, in a directory that several processes or machines may share. */
+public final class FileObjectStore implements ObjectStore {
+  private static final String TEMPORARY_DIRECTORY = ".tmp";
+
+  /** An older temporary file is from a process that has crashed. */
+  private static final Duration MAX_WRITE_DURATION = Duration.ofHours(1);
+
+  /** The JDK keeps a native buffer of the largest transfer for each thread. */
+  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private final Path root;
+  private final AtomicBoolean hasWritten = new AtomicBoolean();
+  private volatile boolean hasSeenRoot;
+
+  /** The first write creates {@code root}. */
+  public FileObjectStore(Path root) {
+    this.root = root.toAbsolutePath();
+  }
+
+  @Override
+  public void putObject(String key, byte[] contents) {
+    writeObject(key, contents, /* replaces= */ true);
+  }
+
+  @Override
+  public void putObjectIfAbsent(String key, byte[] contents) {
+    writeObject(key, contents, /* replaces= */ false);
+  }
+
+  private void writeObject(String key, byte[] contents, boolean replaces) {
+    Path target = root.resolve(key);
+    Path directory = requireNonNull(target.getParent());
+    Path temporaryDirectory = root.resolve(TEMPORARY_DIRECTORY);
+    Path temporaryFile = temporaryDirectory.resolve(UUID.randomUUID().toString());
+    try {
+      checkRoot();
+      createDirectory(temporaryDirectory);
+      hasSeenRoot = true;
+      if (!hasWritten.getAndSet(true)) {
+        deleteAbandonedFiles(temporaryDirectory);
+      }
+      createDirectory(directory);
+      try {
+        writeFile(temporaryFile, contents);
+        if (replaces) {
+          Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+        } else {
+          linkIfAbsent(target, temporaryFile);
+        }
+      } finally {
+        Files.deleteIfExists(temporaryFile);
+      }
+      syncDirectory(directory);
+    } catch (IOException e) {
+      throw createFailure("write", key, e);
+    }
+  }
+
+  private static void writeFile(Path file, byte[] contents) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
+      for (int offset = 0; offset < contents.length; ) {
+        int length = Math.min(MAX_TRANSFER_BYTES, contents.length - offset);
+        offset += channel.write(ByteBuffer.wrap(contents, offset, length));
+      }
+      channel.force(true);
+    }
+  }
+
+  private static void linkIfAbsent(Path target, Path source) throws IOException {
+    try {
+      Files.createLink(target, source);
+    } catch (FileAlreadyExistsException e) {
+      // The existing object stays.
+    }
+  }
+
+  private static void createDirectory(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.getParent());
+      createDirectory(parent);
+      Files.createDirectories(directory);
+      syncDirectory(parent);
+    }
+  }
+
+  private static void syncDirectory(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  private static void deleteAbandonedFiles(Path directory) throws IOException {
+    long limitMs = System.currentTimeMillis() - MAX_WRITE_DURATION.toMillis();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file : files.toList()) {
+        if (file.toFile().lastModified() < limitMs) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+  }
+
+  /** A root that disappears, such as an unmounted volume, is an outage and not an empty store. */
+  private void checkRoot() throws NoSuchFileException {
+    boolean mustExist = hasSeenRoot;
+    if (Files.isDirectory(root)) {
+      hasSeenRoot = true;
+    } else if (mustExist) {
+      throw new NoSuchFileException(root.toString(), null, "the directory no longer exists");
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getObject(String key) {
+    try {
+      checkRoot();
+      try (var input = Files.newInputStream(root.resolve(key))) {
+        return input.readAllBytes();
+      } catch (NoSuchFileException e) {
+        checkRoot();
+        return null;
+      }
+    } catch (IOException e) {
+      throw createFailure("read", key, e);
+    }
+  }
+
+  /** A directory has no order, so one result has all the keys. */
+  @Override
+  public List<String> listNextKeys(String prefix, String startAfter) {
+    List<String> keys = new ArrayList<>();
+    try {
+      Files.walkFileTree(
+          root.resolve(prefix),
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+              String key = root.relativize(file).toString().replace(File.separatorChar, '/');
+              // NFS renames an open file to ".nfsN" instead of deleting it.
+              if (key.compareTo(startAfter) > 0 && !key.contains("/.")) {
+                keys.add(key);
+              }
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
+              return e instanceof NoSuchFileException
+                  ? FileVisitResult.CONTINUE
+                  : super.visitFileFailed(file, e);
+            }
+          });
+      checkRoot();
+    } catch (IOException e) {
+      throw createFailure("list", prefix, e);
+    }
+    keys.sort(null);
+    return keys;
+  }
+
+  @Override
+  public List<String> listKeys(String prefix, String startAfter) {
+    return listNextKeys(prefix, startAfter);
+  }
+
+  @Override
+  public void deleteObjects(List<String> keys) {
+    for (String key : keys) {
+      try {
+        checkRoot();
+        Files.deleteIfExists(root.resolve(key));
+      } catch (IOException e) {
+        throw createFailure("delete", key, e);
+      }
+    }
+  }
+
+  private UncheckedIOException createFailure(String action, String key, IOException cause) {
+    return new UncheckedIOException(
+        "cannot %s %s: %s".formatted(action, root.resolve(key), cause), cause);
+  }
+}
