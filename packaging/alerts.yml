@@ -71,6 +71,18 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A shard had {{ $value }} elections in 15 minutes."
+      - alert: EpochstreamBackupLagging
+        expr: epochstream_backup_lag_seconds > 10
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "A restore would lack {{ $value | humanizeDuration }} of the commits of {{ $labels.instance }}."
+      - alert: EpochstreamBackupNotConfigured
+        expr: (epochstream_ready unless on (job, instance) epochstream_backup_lag_seconds) and on (job) epochstream_backup_lag_seconds
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks the --object-store of its peers, so the shards that it leads have no backup."
       - alert: EpochstreamClockOffset
         expr: abs(epochstream_clock_offset_seconds) > 2
         for: 1m

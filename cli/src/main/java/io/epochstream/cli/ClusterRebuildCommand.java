@@ -59,6 +59,11 @@ final class ClusterRebuildCommand implements Callable<Integer> {
   boolean acceptsUnstampedSegments;
 
   @Option(
+      names = "--without-backup",
+      description = "Use no state from the object store, for example because it is unreachable.")
+  boolean ignoresBackup;
+
+  @Option(
       names = "--discard-stopped-replicas",
       split = ",",
       paramLabel = "NODE_ID",
@@ -72,13 +77,14 @@ final class ClusterRebuildCommand implements Callable<Integer> {
         "--discard-stopped-replicas needs --accept-data-loss");
     ClusterApi api = new ClusterApi(options);
     String path =
-        "/v1/cluster/rebuild?lostNodes=%s&acceptDataLoss=%b&withoutMajority=%b&keepDamagedShards=%b&acceptUnstampedSegments=%b&discardStoppedReplicas=%s"
+        "/v1/cluster/rebuild?lostNodes=%s&acceptDataLoss=%b&withoutMajority=%b&keepDamagedShards=%b&acceptUnstampedSegments=%b&withoutBackup=%b&discardStoppedReplicas=%s"
             .formatted(
                 Joiner.on(',').join(lostNodeIds),
                 acceptsDataLoss,
                 allowsMinority,
                 keepsDamagedShards,
                 acceptsUnstampedSegments,
+                ignoresBackup,
                 Joiner.on(',').join(discardingNodeIds));
     ObjectMapper mapper = new ObjectMapper();
     RebuildReport printed = null;
@@ -152,6 +158,9 @@ final class ClusterRebuildCommand implements Callable<Integer> {
           case SALVAGE ->
               "from index %d of shard %d in the damaged files of node %d"
                   .formatted(source.last().index(), source.groupId(), source.nodeIds().get(0));
+          case BACKUP ->
+              "from index %d of shard %d in the backup"
+                  .formatted(source.last().index(), source.groupId());
           case NONE -> "EMPTY, because no running node has any of its data";
         };
     return "%s (hashes %d to %d): rebuilt %s, on nodes %s. %s"

@@ -29,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       AttemptCommand.class,
       ExternalCommand.SimulateScale.class,
       ClusterCommand.class,
+      BackupCommand.class,
       TokenCommand.class,
     })
 public final class Main implements IVersionProvider {

@@ -27,6 +27,12 @@ final class Checkpointer {
    */
   private static final int PINNED_BYTES_PER_SENT_BYTE = 2;
 
+  /**
+   * A {@link CommittedLog}'s reader may extend the log to this multiple of {@code
+   * retainedLogBytes}.
+   */
+  private static final int READER_RETENTION_FACTOR = 4;
+
   /** How long a voter that has returned from an outage may still need the older entries. */
   static final long CATCH_UP_NANOS = 60_000_000_000L;
 
@@ -222,6 +228,16 @@ final class Checkpointer {
         index = replica.getPinnedIndex();
         pinned = true;
       }
+      if (replica != null && hasSpaceForPins()) {
+        long limitBytes =
+            LongMath.saturatedMultiply(READER_RETENTION_FACTOR, settings.retainedLogBytes());
+        index =
+            Math.min(
+                index,
+                Math.max(
+                    replica.getLog().getReaderIndex(),
+                    wal.getLastPinningIndex(groupId, limitBytes)));
+      }
       if (index < wal.getFirstIndex(groupId)) {
         continue;
       }
@@ -271,12 +287,16 @@ final class Checkpointer {
         && (replica == null || replica.getDriver().getCheckpointableIndex() <= markerIndex);
   }
 
+  /** Like the log for an outage, an extension stays below the space that it leaves. */
+  private boolean hasSpaceForPins() {
+    return !pressure.isLocalDiskFull()
+        && wal.getSizeBytes() - settings.retainedLogBytes() < spareDiskBytes.getAsLong();
+  }
+
   private boolean mayHonorPins(long retainedBytes) {
     long allowanceBytes =
         PINNED_BYTES_PER_SENT_BYTE * (throttle.getTotalBytes() - unpinnedSentBytes);
-    // Like the log for an outage, the extension stays below the space that it leaves.
-    return !pressure.isLocalDiskFull()
-        && wal.getSizeBytes() - settings.retainedLogBytes() < spareDiskBytes.getAsLong()
+    return hasSpaceForPins()
         && (wal.getSizeBytes() - retainedBytes - allowanceBytes) / PINNED_RETENTION_FACTOR
             < settings.retainedLogBytes();
   }

@@ -14,6 +14,9 @@ final class EntryCache {
   private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
   private long sizeBytes;
 
+  /** The entries after this index await a {@link CommittedLog}'s reader. */
+  private long readerIndex = Long.MAX_VALUE;
+
   static long sumSizeBytes(List<LogEntry> batch) {
     long totalBytes = 0;
     for (LogEntry entry : batch) {
@@ -53,6 +56,14 @@ final class EntryCache {
     while (sizeBytes > retainedBytes && entries.firstKey() <= throughIndex) {
       sizeBytes -= getSizeBytes(entries.pollFirstEntry().getValue());
     }
+  }
+
+  long getReaderIndex() {
+    return readerIndex;
+  }
+
+  void setReaderIndex(long index) {
+    readerIndex = index;
   }
 
   void clear() {

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.GroupStatus.Role;
 import io.epochstream.replication.PeerMessage.RaftMessage;
@@ -586,13 +587,18 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
-  /** A leader keeps its unapplied proposals, and within the limit what it has not yet sent. */
+  /**
+   * A leader keeps its unapplied proposals, and within the limit what it has not yet sent or backed
+   * up.
+   */
   private void evictEntries() {
     Leadership leadership = getLeadership();
     long appliedIndex = driver.getAppliedIndex();
     EntryCache cache = log.getCache();
     cache.evict(
-        leadership == null ? appliedIndex : Math.min(appliedIndex, leadership.getEvictableIndex()),
+        leadership == null
+            ? appliedIndex
+            : Longs.min(appliedIndex, leadership.getEvictableIndex(), cache.getReaderIndex()),
         0);
     cache.evict(leadingTerm == 0 ? Long.MAX_VALUE : appliedIndex, node.settings().logCacheBytes());
   }

@@ -55,6 +55,9 @@ final class ReplicaLog {
 
   private long writePosition;
 
+  /** The entries after this index await a {@link CommittedLog}'s reader. */
+  private long readerIndex = Long.MAX_VALUE;
+
   /** The last released entry, whose term the write-ahead log forgets. It starts at the marker. */
   private LogPosition releasedPosition;
 
@@ -244,6 +247,14 @@ final class ReplicaLog {
     writePosition = wal.truncateSuffix(groupId, fromIndex);
     configurations.tailMap(fromIndex).clear();
     cache.clear();
+  }
+
+  long getReaderIndex() {
+    return readerIndex;
+  }
+
+  void setReaderIndex(long index) {
+    readerIndex = index;
   }
 
   EntryCache getCache() {

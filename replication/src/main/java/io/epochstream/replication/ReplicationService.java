@@ -327,6 +327,11 @@ public final class ReplicationService {
         .toList();
   }
 
+  /** Returns the log of the started replica of {@code shardId}, for a backup. */
+  public CommittedLog getCommittedLog(int shardId) {
+    return new CommittedLog(requireNonNull(replicas.get(shardId)), replicas);
+  }
+
   /** Returns the operations with which a rebuild ends a group and starts its successor. */
   public GroupReplacer getReplacer() {
     return new GroupReplacer(node, replicas);

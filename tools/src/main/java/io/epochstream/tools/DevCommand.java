@@ -7,6 +7,8 @@ import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
 import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.server.node.RestoreOptions;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
@@ -18,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -68,6 +71,14 @@ final class DevCommand implements Callable<Integer> {
       description = "The resolver's stream prefix, which the workers put before a workflow id.")
   @Nullable String streamPrefix;
 
+  @Option(
+      names = "--restore-from",
+      paramLabel = "URL",
+      description = "Found the cluster from the continuous backup at this URL.")
+  @Nullable String backupUrl;
+
+  @Mixin RestoreOptions restore = new RestoreOptions();
+
   @Parameters(paramLabel = "SERVER_OPTIONS", description = "Options for every node, after '--'.")
   List<String> serverOptions = new ArrayList<>();
 
@@ -93,13 +104,16 @@ final class DevCommand implements Callable<Integer> {
     checkArgument(
         temporalAddress != null || (namespace == null && streamPrefix == null),
         "--namespace and --stream-prefix need --temporal-address");
+    restore.checkValues("--restore-from", backupUrl);
     checkWritableDirectory("--data-dir", dataDirectory);
+    List<BackupSource> sources =
+        backupUrl == null ? List.of() : restore.planRestore(backupUrl, /* readsObjects= */ true);
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)
             .withFirstPort(port)
             .withOptions(List.of(), serverOptions);
-    try (LocalCluster cluster = LocalCluster.start(settings)) {
+    try (LocalCluster cluster = LocalCluster.start(settings, sources)) {
       for (NodeProcess node : cluster.getNodes()) {
         System.out.printf(
             "node %d  %s  pid %d  log %s%n",

@@ -34,7 +34,19 @@ public record Rebuild(
     /** A copy of damaged files, with the entries that any node's logs still have. */
     SALVAGE,
     /** Nowhere: the state is empty. */
-    NONE
+    NONE,
+    /** A base in an object store, with the entries after it. */
+    BACKUP
+  }
+
+  /**
+   * Where a backup has a group's first state.
+   *
+   * @param basePath names the base within the backup at {@code url}
+   * @param untilMs no entry with a later wall clock time is applied
+   */
+  public record BackupLocation(String url, String basePath, long untilMs) {
+    static final BackupLocation NONE = new BackupLocation("", "", 0);
   }
 
   /**
@@ -42,8 +54,18 @@ public record Rebuild(
    *
    * @param groupId the replaced group whose log is applied through {@code last}
    * @param nodeIds the voters that have this source. The others copy a snapshot
+   * @param backup has empty fields unless {@code kind} is {@link SourceKind#BACKUP}
    */
-  public record Source(SourceKind kind, int groupId, LogPosition last, List<Integer> nodeIds) {}
+  public record Source(
+      SourceKind kind,
+      int groupId,
+      LogPosition last,
+      List<Integer> nodeIds,
+      BackupLocation backup) {
+    public Source(SourceKind kind, int groupId, LogPosition last, List<Integer> nodeIds) {
+      this(kind, groupId, last, nodeIds, BackupLocation.NONE);
+    }
+  }
 
   /**
    * One new group.

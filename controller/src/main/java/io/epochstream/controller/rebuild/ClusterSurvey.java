@@ -3,6 +3,7 @@ package io.epochstream.controller.rebuild;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.protocol.ShardRoute;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 final class ClusterSurvey {
   final ClusterMap map;
   final NavigableMap<Integer, NodeSurvey> nodes;
+  private final boolean ignoresBackup;
 
   private final ListMultimap<Integer, HostedReplica> replicasByGroupId =
       MultimapBuilder.treeKeys().arrayListValues().build();
@@ -36,7 +38,9 @@ final class ClusterSurvey {
    */
   record FailedRange(int shardId, long startHash, long endHash) {}
 
-  ClusterSurvey(ClusterMap map, NavigableMap<Integer, NodeSurvey> nodes) {
+  /** If {@code ignoresBackup}, a group that a node is still restoring from a backup has failed. */
+  ClusterSurvey(ClusterMap map, NavigableMap<Integer, NodeSurvey> nodes, boolean ignoresBackup) {
+    this.ignoresBackup = ignoresBackup;
     this.map = map;
     this.nodes = nodes;
 
@@ -181,12 +185,17 @@ final class ClusterSurvey {
                     && replica.route().containsHash(range.startHash()));
   }
 
+  private boolean isBuilding(int groupId) {
+    Rebuild.Group group = map.findRebuiltGroup(groupId);
+    return !(ignoresBackup && group != null && group.source().kind() == Rebuild.SourceKind.BACKUP)
+        && nodes.values().stream().anyMatch(node -> node.buildingIds().contains(groupId));
+  }
+
   private boolean hasFailed(ShardDescriptor group) {
     List<NodeSurvey.Replica> replicas = streamReplicas(group.id()).toList();
     if (replicas.stream().anyMatch(replica -> replica.condition() == NodeSurvey.Condition.SEALED)) {
       return true;
-    } else if (hasLeader(group.id())
-        || nodes.values().stream().anyMatch(node -> node.buildingIds().contains(group.id()))) {
+    } else if (hasLeader(group.id()) || isBuilding(group.id())) {
       return false;
     }
     LogSummary latest =

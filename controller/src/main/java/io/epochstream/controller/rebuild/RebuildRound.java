@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.RangeSet;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
@@ -50,6 +51,7 @@ public final class RebuildRound {
   private final ControlContext context;
   private final ClusterMap map;
   private final RebuildRequest request;
+  private final BackupSourceFinder backupSources;
   private final Consumer<Rebuild.Group> controllerCreator;
   private final Consumer<RebuildReport> callback;
 
@@ -57,10 +59,12 @@ public final class RebuildRound {
   public RebuildRound(
       ControlContext context,
       RebuildRequest request,
+      BackupSourceFinder backupSources,
       Consumer<Rebuild.Group> controllerCreator,
       Consumer<RebuildReport> callback) {
     this.context = context;
     this.request = request;
+    this.backupSources = backupSources;
     this.controllerCreator = controllerCreator;
     this.callback = callback;
     map = context.map();
@@ -281,7 +285,10 @@ public final class RebuildRound {
       }
       salvage.notes().forEach(note -> notes.add("Node %d: %s".formatted(node.getKey(), note)));
     }
-    List<Replacement> replacements = planShards(survey, ranges);
+    List<Replacement> replacements = addBackupSources(planShards(survey, ranges));
+    if (replacements == null) {
+      return;
+    }
     String shortage = findMachineShortage(replacements);
     if (shortage != null && request.acceptsDataLoss()) {
       reportProgress(shortage);
@@ -325,6 +332,29 @@ public final class RebuildRound {
                 reportProgress("waiting for the controller");
               }
             });
+  }
+
+  /** Returns null after ending the round, if the backup has not been read. */
+  private @Nullable List<Replacement> addBackupSources(List<Replacement> planned) {
+    RangeSet<Long> hashes = BackupSelector.listLossyHashes(planned);
+    if (request.ignoresBackup() || hashes.isEmpty()) {
+      return planned;
+    }
+    BackupSourceFinder.Result found = backupSources.pollSources(hashes);
+    if (found == null) {
+      reportProgress("reading the backup");
+      return null;
+    } else if (found.failure() != null) {
+      refuse(
+          "the backup may have later writes, but %s. Repeat the command, or add --without-backup"
+              .formatted(found.failure()));
+      return null;
+    }
+    BackupSelector selector =
+        new BackupSelector(map, found.sources(), request.keepsDamagedShards());
+    List<Replacement> replacements = new ArrayList<>();
+    planned.forEach(replacement -> replacements.addAll(selector.selectSources(replacement)));
+    return replacements;
   }
 
   private List<Replacement> planShards(
@@ -428,7 +458,7 @@ public final class RebuildRound {
               .anyMatch(replica -> replica.condition() == NodeSurvey.Condition.STARTING)) {
             reportProgress("waiting for replicas to start");
           } else {
-            next.accept(new ClusterSurvey(map, surveys));
+            next.accept(new ClusterSurvey(map, surveys, request.ignoresBackup()));
           }
         });
   }

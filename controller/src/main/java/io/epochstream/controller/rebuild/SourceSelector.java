@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects the latest source for each hash of the failed ranges. A backup would be one more kind of
- * {@link Candidate}.
+ * Selects the latest source for each hash of the failed ranges. {@link BackupSelector} then
+ * compares it with the backup.
  */
 final class SourceSelector {
   private final ClusterSurvey survey;

@@ -17,6 +17,7 @@ public final class ThreadBlockingExecutor implements BlockingExecutor, AutoClose
   private final ThreadPoolExecutor pool;
   private final Executor loop;
   private final Consumer<Throwable> failureHandler;
+  private volatile boolean abandoned;
 
   public ThreadBlockingExecutor(
       String threadName, int threadCount, Executor loop, Consumer<Throwable> failureHandler) {
@@ -39,14 +40,26 @@ public final class ThreadBlockingExecutor implements BlockingExecutor, AutoClose
         () -> {
           try {
             T result = operation.call();
-            loop.execute(() -> callback.accept(result));
+            if (!abandoned) {
+              loop.execute(() -> callback.accept(result));
+            }
           } catch (Exception | Error failure) {
             // Later operations may depend on the failed one, so they must not run.
             pool.shutdown();
             pool.getQueue().clear();
-            failureHandler.accept(failure);
+            if (!abandoned) {
+              failureHandler.accept(failure);
+            }
           }
         });
+  }
+
+  /**
+   * Drops all operations without waiting. The running ones are interrupted, and get no callback.
+   */
+  public void abandon() {
+    abandoned = true;
+    pool.shutdownNow();
   }
 
   /** Waits for the submitted operations. Operations submitted later are dropped. */

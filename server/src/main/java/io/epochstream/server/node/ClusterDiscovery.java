@@ -223,11 +223,12 @@ final class ClusterDiscovery {
       return null;
     }
     ClusterMap map =
-        InitialPlacement.createClusterMap(
-            nodes,
-            request.replicationFactor(),
+        FoundingRequest.createClusterMap(
+            request.sources(),
             options.getInitialShardCount(nodes.size()),
-            options.maxFeatureLevel);
+            shardCount ->
+                InitialPlacement.createClusterMap(
+                    nodes, request.replicationFactor(), shardCount, options.maxFeatureLevel));
     return new NodeIdentity(clusterId, nodes.get(0), true).initializeDisk(disk, map.listRecords());
   }
 

@@ -142,6 +142,7 @@ final class ClusterEndpoints {
               getFlag(exchange, "withoutMajority"),
               getFlag(exchange, "keepDamagedShards"),
               getFlag(exchange, "acceptUnstampedSegments"),
+              getFlag(exchange, "withoutBackup"),
               getNodeIds(exchange, "discardStoppedReplicas"));
     } catch (IllegalArgumentException e) {
       sendRefusal(exchange, ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage()));

@@ -27,6 +27,7 @@ import io.epochstream.controller.network.ControlMessage.Unavailable;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.MetadataRelay;
 import io.epochstream.controller.placement.DiskState;
+import io.epochstream.controller.rebuild.BackupSourceFinder;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.controller.rebuild.RebuildRound;
@@ -68,6 +69,7 @@ public final class ControlPlane {
   private final RebuildExecutor rebuilds;
   private final NodeSurveyor surveyor;
   private final LogServer logServer;
+  private final BackupSourceFinder backupSources;
 
   /** Whether a {@link StoppedHistoryFile} isolates this node. */
   private final boolean isHistoryStopped;
@@ -89,7 +91,9 @@ public final class ControlPlane {
       LocalReplicas replicas,
       LostLogFile lostLog,
       ShardContext shardContext,
-      SalvageEnvironment salvageEnvironment) {
+      SalvageEnvironment salvageEnvironment,
+      NodeBackup backup) {
+    backupSources = backup.sourceFinder;
     this.context = context;
     this.featureLevels = featureLevels;
     this.replicas = replicas;
@@ -123,6 +127,7 @@ public final class ControlPlane {
                 replicas,
                 salvages,
                 salvageEnvironment.snapshots(),
+                backup.restorer,
                 this::requestPass));
     surveyor = new NodeSurveyor(salvageEnvironment, replicas, rebuilds, lostLog, salvages);
     logServer =
@@ -252,6 +257,7 @@ public final class ControlPlane {
     new RebuildRound(
             context,
             request,
+            backupSources,
             group -> {
               rebuilds.createController(group);
               requestPass();

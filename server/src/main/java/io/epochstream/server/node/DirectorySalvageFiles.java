@@ -22,9 +22,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The {@link SalvageFiles} of a data directory. Its temporary files are in {@code salvage.tmp/}.
- */
+/** The {@link SalvageFiles} of a data directory. Its temporary files are in one subdirectory. */
 final class DirectorySalvageFiles implements SalvageFiles {
   private static final Logger LOG = LoggerFactory.getLogger(DirectorySalvageFiles.class);
 
@@ -37,10 +35,10 @@ final class DirectorySalvageFiles implements SalvageFiles {
   private final List<KeyValueStore> openStores = new ArrayList<>();
   private int directoryCount;
 
-  DirectorySalvageFiles(Path dataDirectory, NodeIdentity identity) {
+  DirectorySalvageFiles(Path dataDirectory, NodeIdentity identity, String temporaryName) {
     this.identity = identity;
     quarantine = new Quarantine(dataDirectory);
-    temporaryPath = dataDirectory.resolve("salvage.tmp");
+    temporaryPath = dataDirectory.resolve(temporaryName);
   }
 
   @Override

@@ -2,9 +2,16 @@ package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.controller.rebuild.RestoredPlacement;
 import io.epochstream.storage.Disk;
+import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  * later loses its disk cannot found another.
  *
  * @param nodeCount the number of nodes, including the founder, to wait for
+ * @param sources the first state of all hashes, or none for an empty cluster
  */
-public record FoundingRequest(int nodeCount, int replicationFactor) {
+public record FoundingRequest(
+    int nodeCount,
+    int replicationFactor,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackupSource> sources) {
   private static final String FILE_NAME = "cluster.init";
 
   public FoundingRequest {
@@ -26,6 +37,31 @@ public record FoundingRequest(int nodeCount, int replicationFactor) {
         "--nodes is %s, but must be at least --replication-factor, %s",
         nodeCount,
         replicationFactor);
+  }
+
+  public FoundingRequest(int nodeCount, int replicationFactor) {
+    this(nodeCount, replicationFactor, List.of());
+  }
+
+  public FoundingRequest withSources(List<BackupSource> backupSources) {
+    return new FoundingRequest(nodeCount, replicationFactor, backupSources);
+  }
+
+  /**
+   * Returns the first map of a cluster that starts from {@code sources}.
+   *
+   * @param shardCount applies if there is no source
+   * @param placer returns the map of an empty cluster with a number of shards
+   */
+  public static ClusterMap createClusterMap(
+      List<BackupSource> sources, int shardCount, IntFunction<ClusterMap> placer) {
+    return sources.isEmpty()
+        ? placer.apply(shardCount)
+        : RestoredPlacement.restoreShards(
+            placer.apply(sources.size()),
+            sources,
+            new SecureRandom().nextLong(),
+            System.currentTimeMillis());
   }
 
   static @Nullable FoundingRequest readFrom(Disk disk) {

@@ -55,6 +55,14 @@ final class MetricsEndpoint {
     appendShardMetrics(text);
     appendReplicationMetrics(text);
     appendOutageMetrics(text);
+    Duration backupLag = node.findBackupLag();
+    if (backupLag != null) {
+      appendGauge(
+          text,
+          "backup_lag_seconds",
+          "Age of the oldest commit that a restore from the object store would lack, in the shards that this node uploads.",
+          backupLag.toMillis() / 1e3);
+    }
     appendGauge(
         text,
         "log_delay_share",

@@ -9,6 +9,7 @@ import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
 import io.epochstream.server.salvage.SealedSnapshots;
@@ -18,6 +19,7 @@ import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,15 +40,21 @@ public final class Node {
   private final ReplicationService replication;
   private final LocalShardDirectory directory;
   private final ControlPlane controlPlane;
+  private final NodeBackup backup;
   private final RefusalCounts httpRefusalCounts = new RefusalCounts();
   private final ClockMonitor clockMonitor;
 
-  /** Opens the log, and starts the stored replicas. */
+  /**
+   * Opens the log, and starts the stored replicas. {@code restoreFiles} must have its own temporary
+   * files.
+   */
   public Node(
       NodeEnvironment environment,
       NodeSettings settings,
       NodeIdentity identity,
-      SalvageFiles salvageFiles) {
+      SalvageFiles salvageFiles,
+      BackupEnvironment backupEnvironment,
+      SalvageFiles restoreFiles) {
     ClusterMap map = ClusterMapFile.readMap(environment.disk());
     FeatureLevelGuard.checkMap(map, settings.featureLevels());
     log = openLog(environment, settings, identity, map);
@@ -108,6 +116,21 @@ public final class Node {
       replicas.startStoredReplicas(identity.createsShards());
     }
     shardContext.startTimer();
+    SalvageEnvironment salvage =
+        new SalvageEnvironment(
+            context,
+            salvageFiles,
+            new SealedSnapshots(
+                environment.loop(),
+                environment.disk(),
+                environment.store(),
+                environment.storeWriteExecutor(),
+                environment.bulkReadExecutor()),
+            environment.storeWriteExecutor(),
+            environment.bulkReadExecutor(),
+            settings.replica());
+    backup =
+        new NodeBackup(salvage, backupEnvironment, restoreFiles, identity.clusterId(), replicas);
     controlPlane =
         new ControlPlane(
             context,
@@ -117,18 +140,8 @@ public final class Node {
             replicas,
             lostLog,
             shardContext,
-            new SalvageEnvironment(
-                context,
-                salvageFiles,
-                new SealedSnapshots(
-                    environment.loop(),
-                    environment.disk(),
-                    environment.store(),
-                    environment.storeWriteExecutor(),
-                    environment.bulkReadExecutor()),
-                environment.storeWriteExecutor(),
-                environment.bulkReadExecutor(),
-                settings.replica()));
+            salvage,
+            backup);
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized = identity.withCreatedShards().withPreviousStamp(null);
@@ -247,20 +260,35 @@ public final class Node {
         : "the node is not a member, or a replica is recovering, suspended, catching up or without a leader; see 'epochstream cluster status'";
   }
 
-  /** Hands over leadership and writes a checkpoint, then runs {@code callback}. */
-  public void shutDown(Runnable callback) {
-    controlPlane.stopReconciling();
-    replication.shutdown(
-        () -> {
-          shardContext.close();
-          controlPlane.close(callback);
-        });
+  /**
+   * Returns the age of the oldest commit that this node has yet to back up, or null without an
+   * object store.
+   */
+  public @Nullable Duration findBackupLag() {
+    return backup.findLag();
   }
 
   /**
-   * Closes the log's files. Call it on any thread, after the loop and the executors have stopped.
+   * Backs up the last commits, hands over leadership and writes a checkpoint, then runs {@code
+   * callback}.
+   */
+  public void shutDown(Runnable callback) {
+    controlPlane.stopReconciling();
+    backup.shutDown(
+        () ->
+            replication.shutdown(
+                () -> {
+                  shardContext.close();
+                  controlPlane.close(callback);
+                }));
+  }
+
+  /**
+   * Closes the log's files and the object store. Call it on any thread, after the loop and the
+   * executors have stopped.
    */
   public void closeLog() {
+    backup.closeStore();
     log.close();
   }
 }

@@ -101,6 +101,7 @@ public final class ServerOptions {
           "Highest feature level that the node supports. A lower one prevents 'cluster upgrade finalize', and founds a cluster at that level.")
   int maxFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
 
+  @Mixin BackupOptions backup = new BackupOptions();
   @Mixin ClusterOptions cluster = new ClusterOptions();
 
   @Mixin SecurityOptions security = new SecurityOptions();
@@ -131,6 +132,7 @@ public final class ServerOptions {
         maxFeatureLevel,
         Feature.SUPPORTED_LEVELS.lowest(),
         Feature.SUPPORTED_LEVELS.highest());
+    backup.checkValues();
     cluster.checkValues();
     streams.checkValues();
   }

@@ -8,6 +8,7 @@ import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupReplacer;
+import io.epochstream.server.salvage.BackupRestorer;
 import io.epochstream.server.salvage.Salvage;
 import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.server.salvage.SealedSnapshots;
@@ -21,13 +22,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Writes the first state of each rebuilt shard whose source this node has, and starts its replica.
- * A restart repeats the work from a sealed replica. It abandons that from a salvage, and the next
- * round of the rebuild replaces the shard again. Owned by the shard loop.
+ * A restart repeats the work from a sealed replica or a backup. It abandons that from a salvage,
+ * and the next round of the rebuild replaces the shard again. Owned by the shard loop.
  */
 final class ShardBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(ShardBuilder.class);
@@ -38,6 +40,7 @@ final class ShardBuilder {
   private final GroupReplacer replacer;
   private final SalvageRunner salvages;
   private final SealedSnapshots snapshots;
+  private final BackupRestorer restorer;
   private final Runnable progressListener;
 
   /** The new groups that are being written, and the sealed replicas that become such groups. */
@@ -49,12 +52,14 @@ final class ShardBuilder {
       LocalReplicas replicas,
       SalvageRunner salvages,
       SealedSnapshots snapshots,
+      BackupRestorer restorer,
       Runnable progressListener) {
     this.snapshots = snapshots;
     this.context = context;
     this.environment = environment;
     this.replicas = replicas;
     this.salvages = salvages;
+    this.restorer = restorer;
     this.progressListener = progressListener;
     replacer = context.replication().getReplacer();
   }
@@ -96,7 +101,7 @@ final class ShardBuilder {
     return switch (group.source().kind()) {
       case REPLICA -> hasSourceReplica(group);
       case SALVAGE -> shard.hasProvisionalVersion() && salvages.findRows(group) != null;
-      case NONE -> shard.hasProvisionalVersion();
+      case BACKUP, NONE -> shard.hasProvisionalVersion();
     };
   }
 
@@ -108,8 +113,15 @@ final class ShardBuilder {
       }
       if (group.source().kind() == Rebuild.SourceKind.REPLICA) {
         convertReplica(rebuild, group.source());
+      } else if (group.source().kind() == Rebuild.SourceKind.BACKUP) {
+        Salvage.Rows source = restorer.pollRows(group);
+        if (source != null && replicas.reserveRange(group.toDescriptor().toRoute())) {
+          copyRows(rebuild, group, source, restorer.retainRows());
+        }
       } else if (replicas.reserveRange(group.toDescriptor().toRoute())) {
-        copyRows(rebuild, group);
+        Salvage.Rows source =
+            group.source().kind() == Rebuild.SourceKind.SALVAGE ? salvages.findRows(group) : null;
+        copyRows(rebuild, group, source, salvages.retainRows());
       }
     }
   }
@@ -211,11 +223,10 @@ final class ShardBuilder {
         });
   }
 
-  private void copyRows(Rebuild rebuild, Rebuild.Group group) {
+  /** {@code release} runs once {@code source} is no longer needed. */
+  private void copyRows(
+      Rebuild rebuild, Rebuild.Group group, Salvage.@Nullable Rows source, Runnable release) {
     busyGroupIds.add(group.id());
-    Salvage.Rows source =
-        group.source().kind() == Rebuild.SourceKind.SALVAGE ? salvages.findRows(group) : null;
-    Runnable release = salvages.retainRows();
     KeyValueStore store = environment.store();
     replacer.whenDurable(
         () ->

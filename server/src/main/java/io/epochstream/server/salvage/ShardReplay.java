@@ -150,8 +150,13 @@ final class ShardReplay {
   }
 
   private static ShardReplica openReplica(Workspace workspace, ShardRow row) {
-    ShardReplica replica = ShardReplica.open(workspace.context(), row);
-    replica.attach(new DetachedGroup(workspace.loop()));
+    return openReplica(workspace.loop(), workspace.context(), row);
+  }
+
+  /** Opens a replica that only applies the entries that its caller passes. */
+  static ShardReplica openReplica(EventLoop loop, ShardContext context, ShardRow row) {
+    ShardReplica replica = ShardReplica.open(context, row);
+    replica.attach(new DetachedGroup(loop));
     return replica;
   }
 

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.server.node.LoopbackNodes;
 import io.epochstream.server.node.LoopbackPorts;
@@ -41,15 +42,21 @@ public final class LocalCluster implements AutoCloseable {
   private final LocalClusterSettings settings;
   private final AtomicBoolean holdsPorts = new AtomicBoolean(true);
 
-  private LocalCluster(LocalClusterSettings settings) {
+  private LocalCluster(LocalClusterSettings settings, List<BackupSource> sources) {
     this.settings = settings;
     descriptionFile = settings.dataDirectory().resolve("cluster.json");
-    nodes = new CopyOnWriteArrayList<>(NodeProvisioner.provisionNodes(settings));
+    nodes = new CopyOnWriteArrayList<>(NodeProvisioner.provisionNodes(settings, sources));
   }
 
   /** Starts the nodes, waits until they serve, and writes {@code cluster.json}. */
   public static LocalCluster start(LocalClusterSettings settings) throws IOException {
-    LocalCluster cluster = new LocalCluster(settings);
+    return start(settings, List.of());
+  }
+
+  /** Like {@link #start(LocalClusterSettings)}, and restores {@code sources} if there are any. */
+  public static LocalCluster start(LocalClusterSettings settings, List<BackupSource> sources)
+      throws IOException {
+    LocalCluster cluster = new LocalCluster(settings, sources);
     Files.deleteIfExists(cluster.descriptionFile);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-local-cluster"));
     try {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A stream must have every acknowledged record, unless a rebuild has reported a loss in its
  * range and the stream is gone or has ended with {@code data-lost}. An early record must survive in
- * any case if an intact node had a replica.
+ * any case if an intact node had a replica, or the cluster has a backup.
  */
 final class RebuildSimulation {
   private static final List<FaultKind> FAULT_KINDS =
@@ -68,7 +68,7 @@ final class RebuildSimulation {
     LedgerWorkload ledger = new LedgerWorkload(cluster);
     cluster.runFor(Duration.ofMillis(500));
     NavigableMap<String, Long> earlyCounts = ledger.getAcknowledgedCounts();
-    cluster.runFor(Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(cluster.objectStores.isEnabled() ? 3 : 1));
     FaultScheduler faults = new FaultScheduler(cluster, null, FAULT_KINDS);
     faults.scheduleFaults();
     for (int i = cluster.settings.changesPlacement() ? random.nextInt(3) : 0; i > 0; i--) {
@@ -81,7 +81,9 @@ final class RebuildSimulation {
         .keySet()
         .removeIf(
             name ->
-                intactNodes.stream().noneMatch(node -> node.hasState(StreamHash.hashName(name))));
+                !cluster.objectStores.isEnabled()
+                    && intactNodes.stream()
+                        .noneMatch(node -> node.hasState(StreamHash.hashName(name))));
     for (int i = random.nextInt(MAX_FAULTY_ROUND_COUNT); i > 0; i--) {
       var unused = runRound(/* discardsStoppedReplicas= */ false);
     }
@@ -220,7 +222,7 @@ final class RebuildSimulation {
               }
               checkState(
                   storedCount >= earlyCounts.getOrDefault(name, -1L),
-                  "violation: %s has lost records that an intact node had",
+                  "violation: %s has lost records that an intact node or the backup had",
                   name);
             });
     if (lostNodes.isEmpty()) {

@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
@@ -11,6 +12,7 @@ import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,8 +31,26 @@ final class RestoreChecker {
   private final Set<Position> tokens = new LinkedHashSet<>();
   private final Map<AttemptId, List<String>> completedAttempts = new LinkedHashMap<>();
 
+  private final Set<AttemptId> startedAttempts = new HashSet<>();
+  private final Set<AttemptId> undoneAttempts = new HashSet<>();
+
   /** The acknowledged commits that the current cluster must have. */
   private final Set<AttemptId> durableCommits = new LinkedHashSet<>();
+
+  void recordStart(AttemptId attempt) {
+    startedAttempts.add(attempt);
+  }
+
+  Set<AttemptId> copyStartedAttempts() {
+    return new HashSet<>(startedAttempts);
+  }
+
+  /**
+   * Requires that a restore has undone the completed attempts other than {@code earlierAttempts}.
+   */
+  void forbidOtherAttempts(Set<AttemptId> earlierAttempts) {
+    undoneAttempts.addAll(Sets.difference(completedAttempts.keySet(), earlierAttempts));
+  }
 
   void recordCompletion(AttemptId attempt, List<String> records) {
     completedAttempts.put(attempt, records);
@@ -115,6 +135,10 @@ final class RestoreChecker {
       }
       int index = Collections.indexOfSubList(unexplained, entry.getValue());
       if (index >= 0) {
+        checkState(
+            !undoneAttempts.contains(attempt),
+            "violation: %s began after the restored time, and has records",
+            attempt);
         unexplained.subList(index, index + entry.getValue().size()).clear();
         continue;
       }

@@ -183,6 +183,7 @@ final class RestoreWorkload {
 
     private void runAttempt(AttemptId id, boolean closesStream, Runnable callback) {
       streams.add(id.stream());
+      checker.recordStart(id);
       List<String> records =
           IntStream.range(0, random.nextInt(1, 4))
               .mapToObj(index -> "\"%s %s %d\"".formatted(name, id.epoch(), index))

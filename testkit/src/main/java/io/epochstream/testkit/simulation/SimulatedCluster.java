@@ -7,13 +7,17 @@ import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.placement.InitialPlacement;
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.controller.rebuild.RestoredPlacement;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.testkit.history.History;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedNetwork;
+import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +45,7 @@ final class SimulatedCluster implements AutoCloseable {
   final SimulationSettings settings;
   final SimulatedNetwork network;
   final History history;
+  final SimulatedObjectStores objectStores;
   final List<MetadataRecord> foundingRecords;
 
   /** The nodes through which clients and empty nodes find the cluster. */
@@ -64,6 +69,7 @@ final class SimulatedCluster implements AutoCloseable {
     network = new SimulatedNetwork(scheduler, settings.networkDelayNanos());
     history = History.create(scheduler::getNowNanos);
     history.setListener(trace::printEvent);
+    objectStores = new SimulatedObjectStores(scheduler, trace);
     List<NodeInfo> members =
         IntStream.rangeClosed(1, settings.nodeCount())
             .mapToObj(
@@ -110,6 +116,41 @@ final class SimulatedCluster implements AutoCloseable {
   void addNode(String machine) {
     nodes.add(
         new SimulatedNode(this, createNodeInfo(nodes.size() + 1, machine), /* founding= */ false));
+  }
+
+  /** Returns the time of a wall clock without an error. */
+  long getWallClockMs() {
+    return new SimulatedProcess(scheduler, "clock", 0).createLoop().currentTimeMillis();
+  }
+
+  /** Destroys all nodes, and founds a cluster of new ones from {@code sources}. */
+  void restoreOnNewNodes(int nodeCount, List<BackupSource> sources) {
+    for (SimulatedNode node : nodes) {
+      node.cutPower();
+      node.setDisabled(true);
+      network.setPoweredOn(node.getHost(), true);
+    }
+    nodes.clear();
+    List<NodeInfo> members =
+        IntStream.rangeClosed(1, nodeCount)
+            .mapToObj(id -> createNodeInfo(id, "machine" + id))
+            .toList();
+    seeds = members.stream().limit(MAX_SEED_COUNT).map(NodeInfo::address).toList();
+    String clusterId = CLUSTER_ID + observersByClusterId.size();
+    ClusterMap map =
+        RestoredPlacement.restoreShards(
+            InitialPlacement.createClusterMap(
+                members, settings.replicationFactor(), sources.size()),
+            sources,
+            scheduler.getRandom().nextLong(),
+            getWallClockMs());
+    observeMap(clusterId, map);
+    for (NodeInfo member : members) {
+      SimulatedNode node = new SimulatedNode(this, member, /* founding= */ false);
+      new NodeIdentity(clusterId, member, true)
+          .initializeDisk(node.getStorage().disk(), map.listRecords());
+      nodes.add(node);
+    }
   }
 
   /** Returns the status that the first running node reports. */

@@ -1,6 +1,7 @@
 package io.epochstream.testkit.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.epochstream.controller.RestoreFounder;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -33,6 +34,7 @@ import io.epochstream.storage.Disk;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -121,6 +123,11 @@ final class SimulatedNode {
 
   boolean isReady() {
     return node != null && node.isReady();
+  }
+
+  /** Returns 0 if the node does not run or has no object store. */
+  Duration getBackupLag() {
+    return requireNonNullElse(node == null ? null : node.findBackupLag(), Duration.ZERO);
   }
 
   /** Returns whether the storage was replaced and some replica has not recovered since. */
@@ -342,7 +349,13 @@ final class SimulatedNode {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
     try {
-      return new Node(environment, settings, identity, new SimulatedSalvageFiles(cluster, storage));
+      return new Node(
+          environment,
+          settings,
+          identity,
+          new SimulatedSalvageFiles(cluster, storage),
+          cluster.objectStores.createEnvironment(process, loop),
+          new SimulatedSalvageFiles(cluster, storage));
     } catch (CorruptStorageException e) {
 
       LoggerFactory.getLogger(SimulatedNode.class)
@@ -352,6 +365,8 @@ final class SimulatedNode {
           createEnvironment(loop, network),
           settings,
           identity,
+          new SimulatedSalvageFiles(cluster, storage),
+          cluster.objectStores.createEnvironment(process, loop),
           new SimulatedSalvageFiles(cluster, storage));
     }
   }

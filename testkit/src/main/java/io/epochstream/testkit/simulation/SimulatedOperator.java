@@ -28,6 +28,7 @@ final class SimulatedOperator {
         /* allowsMinority= */ true,
         /* keepsDamagedShards= */ false,
         /* acceptsUnstampedSegments= */ false,
+        /* ignoresBackup= */ false,
         discardingNodeIds);
   }
 

@@ -34,6 +34,7 @@ public final class Simulation {
 
   private static final int SEEDS_PER_REBUILD = 4;
   private static final int SEEDS_PER_SAVEPOINT_RUN = 5;
+  private static final int SEEDS_PER_BACKUP = 7;
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
@@ -61,6 +62,9 @@ public final class Simulation {
     }
     if (result.failure() == null && seed % SEEDS_PER_SAVEPOINT_RUN == 2) {
       result = result.combineWith(runSavepointSeed(seed, traceOutput));
+    }
+    if (result.failure() == null && seed % SEEDS_PER_BACKUP == 0) {
+      result = result.combineWith(runBackupSeed(seed, traceOutput));
     }
     return result;
   }
@@ -95,6 +99,11 @@ public final class Simulation {
     cluster.runFor(FAULT_PHASE);
     topology.stopChanges();
     injector.healCluster();
+  }
+
+  /** Runs only the {@link BackupSimulation} of a seed, which has a cluster of its own. */
+  static SimulationResult runBackupSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runCluster(seed, traceOutput, cluster -> new BackupSimulation(cluster).runScenario());
   }
 
   /** Runs only the {@link RebuildSimulation} of a seed, which has a cluster of its own. */

@@ -119,7 +119,7 @@ class ClusterRebuildTest {
         operator.runRebuild(
             node,
             new RebuildRequest(
-                List.of(1), /* acceptsDataLoss= */ false, false, false, false, List.of()));
+                List.of(1), /* acceptsDataLoss= */ false, false, false, false, false, List.of()));
     assertThat(preview.state()).isEqualTo(RebuildReport.State.PREVIEWED);
     assertThat(preview.ranges())
         .extracting(RebuildReport.RangeReport::shardId)
@@ -511,7 +511,7 @@ class ClusterRebuildTest {
         operator.runRound(
             node,
             new RebuildRequest(
-                lostNodeIds, /* acceptsDataLoss= */ true, false, false, false, List.of()));
+                lostNodeIds, /* acceptsDataLoss= */ true, false, false, false, false, List.of()));
     assertThat(report.state()).isEqualTo(RebuildReport.State.REFUSED);
     assertThat(report.detail()).contains(reason);
   }

@@ -50,6 +50,11 @@ class SimulationTest {
             "restore: a write got SUPERSEDED",
             "savepoints: a rollback",
             "savepoints: a zombie",
+            "backup: a restore had to reach the last 10 s",
+            "backup: a restore to an earlier time",
+            "backup: a write took effect after its timeout",
+            "backup: an object expired",
+            "rebuild: BACKUP",
             "ZOMBIES_REFUSED",
             "OUTCOMES_LOST");
   }

@@ -1,0 +1,71 @@
+package io.epochstream.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileObjectStoreTest extends ObjectStoreContract {
+  @Override
+  String getUrl(String name) {
+    return directory.resolve("stores").resolve(name).toUri().toString();
+  }
+
+  @Test
+  void directoryThatDisappearsIsAnOutage() throws IOException {
+    ObjectStore store = ObjectStoreUrl.parse(getUrl("mounted")).openStore();
+    store.putObject("a/b", new byte[1]);
+    Path root = directory.resolve("stores/mounted");
+    Files.move(root, root.resolveSibling("unmounted"));
+
+    assertThatThrownBy(() -> store.getObject("a/b")).isInstanceOf(UncheckedIOException.class);
+    assertThatThrownBy(() -> store.putObject("c", new byte[1]))
+        .hasMessageContaining("no longer exists");
+    Files.move(root.resolveSibling("unmounted"), root);
+    assertThat(store.listKeys("a/", "")).containsExactly("a/b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/backups",
+        "file://backups/a",
+        "file:backups",
+        "https://bucket/prefix",
+        "s3:///prefix",
+        "s3://bucket/prefix?endpoint=127.0.0.1:1",
+        "s3://bucket/prefix?endpoint",
+        "s3://bucket/prefix?zone=a"
+      })
+  void refusesAnInvalidUrl(String url) {
+    assertThatThrownBy(() -> ObjectStoreUrl.parse(url)).hasMessageContaining("must be file:///");
+  }
+
+  @Test
+  void refusesCredentialsInAUrlWithoutPrintingThem() {
+    assertThatThrownBy(() -> ObjectStoreUrl.parse("s3://key:secret/1@bucket/prefix"))
+        .hasMessageContaining("must not contain credentials")
+        .hasMessageNotContaining("secret/1");
+  }
+
+  @Test
+  void commandsNameWhatIsWrongAndCreateNoStore() {
+    String dataOption = "--data-dir=" + directory.resolve("data");
+    String fromOption = "--from=" + getUrl("absent");
+    assertThat(runCommand(1, "backup", "verify", getUrl("absent"))).contains("has no backup");
+    assertThat(runCommand(1, "cluster", "init", dataOption, fromOption)).contains("has no backup");
+    assertThat(runCommand(1, "cluster", "init", dataOption, "--until=1")).contains("needs --from");
+    assertThat(runCommand(1, "cluster", "init", dataOption, fromOption, "--until=noon"))
+        .contains("--until is noon");
+    assertThat(directory.resolve("stores")).doesNotExist();
+    assertThat(directory.resolve("data/cluster.init")).doesNotExist();
+  }
+}

@@ -1,0 +1,76 @@
+package io.epochstream.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+@EnabledIf(value = S3Server.TEST_CONDITION, disabledReason = S3Server.MISSING_PROGRAM)
+class S3ObjectStoreTest extends ObjectStoreContract {
+  private static S3Server server;
+
+  @BeforeAll
+  static void startServer(@TempDir Path serverDirectory) throws IOException {
+    server = new S3Server(serverDirectory);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    server.close();
+  }
+
+  @Override
+  String getUrl(String name) {
+    return server.getUrl("tests/" + name);
+  }
+
+  @Test
+  void missingBucketIsAFailureAndNotAMissingObject() {
+    String url = getUrl("any").replace("s3://backups/", "s3://absent/");
+    try (ObjectStore store = ObjectStoreUrl.parse(url).openStore()) {
+      assertThatThrownBy(() -> store.getObject("a"))
+          .isInstanceOf(UncheckedIOException.class)
+          .hasMessageContaining("s3://absent/tests/any/a");
+    }
+  }
+
+  @Test
+  void throttledWriteIsRetriedAndThenFails() throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer throttler =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    throttler.createContext(
+        "/",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.getRequestBody().readAllBytes();
+          byte[] body = "<Error><Code>SlowDown</Code></Error>".getBytes(UTF_8);
+          exchange.sendResponseHeaders(503, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    throttler.start();
+    String url = "s3://bucket/a?endpoint=http://127.0.0.1:" + throttler.getAddress().getPort();
+    try (ObjectStore store = ObjectStoreUrl.parse(url).openStore()) {
+      assertThatThrownBy(() -> store.putObject("b", new byte[1]))
+          .isInstanceOf(UncheckedIOException.class);
+      assertThat(requestCount).hasValue(3);
+    } finally {
+      throttler.stop(0);
+    }
+  }
+}

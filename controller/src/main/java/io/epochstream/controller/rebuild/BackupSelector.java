@@ -1,0 +1,108 @@
+package io.epochstream.controller.rebuild;
+
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeMap;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeMap;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Replaces the lossy sources of a rebuild wherever a backup has a later state. */
+final class BackupSelector {
+  private static final Comparator<BackupSource> ORDER =
+      Comparator.comparingInt(BackupSource::groupId)
+          .thenComparingLong(source -> source.last().index());
+
+  private final RangeMap<Long, BackupSource> latestSources = TreeRangeMap.create();
+  private final boolean keepsDamagedShards;
+
+  /**
+   * Adds to {@code sources} those of the groups in {@code map} that were never built, which may be
+   * in another cluster's backup.
+   */
+  BackupSelector(ClusterMap map, List<BackupSource> sources, boolean keepsDamagedShards) {
+    this.keepsDamagedShards = keepsDamagedShards;
+    Stream<BackupSource> pending =
+        map.getShards().stream()
+            .filter(ShardDescriptor::hasProvisionalVersion)
+            .map(shard -> map.findRebuiltGroup(shard.id()))
+            .filter(Objects::nonNull)
+            .filter(group -> group.source().kind() == Rebuild.SourceKind.BACKUP)
+            .map(
+                group ->
+                    new BackupSource(
+                        group.startHash(),
+                        group.endHash(),
+                        group.source().groupId(),
+                        group.source().last(),
+                        group.source().backup()));
+    Stream.concat(pending, sources.stream())
+        .sorted(ORDER)
+        .forEachOrdered(
+            source ->
+                latestSources.put(Range.closedOpen(source.startHash(), source.endHash()), source));
+  }
+
+  /** Returns the hashes of {@code replacements} that may lose commits. */
+  static RangeSet<Long> listLossyHashes(List<Replacement> replacements) {
+    RangeSet<Long> hashes = TreeRangeSet.create();
+    replacements.stream()
+        .filter(replacement -> !replacement.lossless())
+        .forEach(replacement -> hashes.add(getHashes(replacement)));
+    return hashes;
+  }
+
+  private static Range<Long> getHashes(Replacement replacement) {
+    return Range.closedOpen(replacement.range().startHash(), replacement.range().endHash());
+  }
+
+  /** Divides {@code planned} where its best source changes, in hash order. */
+  List<Replacement> selectSources(Replacement planned) {
+    RangeMap<Long, Rebuild.Source> sources = TreeRangeMap.create();
+    sources.put(getHashes(planned), planned.source());
+    latestSources
+        .subRangeMap(getHashes(planned))
+        .asMapOfRanges()
+        .forEach(
+            (hashes, backup) -> {
+              if (!planned.lossless() && isBetter(backup, planned.candidate())) {
+                sources.put(hashes, backup.toSource(planned.voters().nodeIds().get(0)));
+              }
+            });
+    return sources.asMapOfRanges().entrySet().stream()
+        .map(
+            entry ->
+                new Replacement(
+                    new ClusterSurvey.FailedRange(
+                        planned.range().shardId(),
+                        entry.getKey().lowerEndpoint(),
+                        entry.getKey().upperEndpoint()),
+                    planned.voters(),
+                    planned.generation(),
+                    entry.getValue(),
+                    planned.lossless(),
+                    entry.getValue().equals(planned.source()) ? planned.candidate() : null))
+        .toList();
+  }
+
+  /** A backup has only committed entries, so a log that lacks its last one lacks a commit. */
+  private boolean isBetter(BackupSource backup, SourceSelector.@Nullable Candidate candidate) {
+    if (candidate == null
+        || candidate.trust() == SourceSelector.Trust.REPLACED
+        || (!keepsDamagedShards && !candidate.damagedStreams().isEmpty())) {
+      return true;
+    }
+    return backup.groupId() != candidate.route().id()
+        ? backup.groupId() > candidate.route().id()
+        : backup.last().index() > candidate.stateIndex()
+            || (candidate.stateIndex() == candidate.log().last().index()
+                && backup.last().term() > candidate.log().last().term());
+  }
+}

@@ -1,0 +1,127 @@
+package io.epochstream.server.backup;
+
+import io.epochstream.protocol.StreamHash;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** What a backup can restore, as its heads and listings showed it. Every method blocks. */
+final class BackupCatalog {
+  private final BackupStore store;
+  private final long untilMs;
+  private final NavigableMap<Integer, ShardHead> heads = new TreeMap<>();
+  private final List<BaseId> bases;
+
+  /**
+   * Reads the heads before any listing, so that the listings have all objects that those name.
+   *
+   * @param untilMs the time of the requested state, or {@link Long#MAX_VALUE} for the latest
+   */
+  BackupCatalog(BackupStore store, long untilMs) {
+    this.store = store;
+    this.untilMs = untilMs;
+    for (int shardId : store.listShardIds()) {
+      try {
+        Optional.ofNullable(store.findHead(shardId)).ifPresent(head -> heads.put(shardId, head));
+      } catch (BackupException e) {
+        // A restore needs no head. A verification reports the damage when it reads all objects.
+      }
+    }
+    bases = store.listBases().stream().filter(base -> base.timeMs() <= untilMs).toList();
+  }
+
+  Collection<ShardHead> getHeads() {
+    return heads.values();
+  }
+
+  /** Returns the chains within {@code [startHash, endHash)} in hash order. They may omit hashes. */
+  List<LogChain> listChains(long startHash, long endHash) {
+    List<LogChain> chains = new ArrayList<>();
+    for (long nextHash = startHash; nextHash < endHash; ) {
+      long hash = nextHash;
+      LogChain chain = LogChain.findChain(store, bases, hash, untilMs);
+      if (chain != null) {
+        chains.add(chain);
+      }
+      nextHash =
+          chain != null
+              ? chain.endHash()
+              : bases.stream()
+                  .mapToLong(BaseId::startHash)
+                  .filter(start -> start > hash)
+                  .reduce(endHash, Math::min);
+    }
+    return chains;
+  }
+
+  /**
+   * Returns the chains of all hashes, or throws a {@link BackupException} if objects are missing.
+   */
+  List<LogChain> listCompleteChains() {
+    long horizonMs = store.readHorizonMs();
+    if (untilMs < horizonMs) {
+      throw new BackupException(
+          "the backup retains only the states since " + Instant.ofEpochMilli(horizonMs));
+    }
+    List<LogChain> chains = listChains(0, StreamHash.END);
+    long nextHash = 0;
+    for (LogChain chain : chains) {
+      if (chain.startHash() == nextHash) {
+        nextHash = chain.endHash();
+        checkEnd(chain);
+      }
+    }
+    if (nextHash < StreamHash.END) {
+      throw new BackupException(
+          "the backup has no base for the hashes from %d on%s"
+              .formatted(
+                  nextHash,
+                  untilMs == Long.MAX_VALUE
+                      ? ""
+                      : " from before " + Instant.ofEpochMilli(untilMs)));
+    }
+    return chains;
+  }
+
+  private void checkEnd(LogChain chain) {
+    long lastIndex = chain.getLastPosition().index();
+    ShardHead head = heads.get(chain.shardId());
+    boolean hasLaterEntries =
+        head != null ? head.lastIndex() > lastIndex : chain.nextObject() != null;
+    if (hasLaterEntries && !chain.endsAtGap() && chain.getTimeMs() < untilMs) {
+      throw new BackupException(
+              "the log object of shard %d with index %d is missing"
+                  .formatted(chain.shardId(), lastIndex + 1))
+          .withLastIntactTime(chain.getTimeMs());
+    }
+  }
+
+  /** Describes those of {@code chains} whose hashes have later commits, which await a base. */
+  List<String> describeStaleChains(List<LogChain> chains) {
+    List<String> descriptions = new ArrayList<>();
+    for (LogChain chain : chains) {
+      long lastIndex = chain.getLastPosition().index();
+      boolean isStale =
+          heads.tailMap(chain.shardId(), true).values().stream()
+              .anyMatch(
+                  head ->
+                      head.shardId() == chain.shardId()
+                          ? head.getStoredIndex() > lastIndex
+                          : head.startHash() >= chain.startHash()
+                              && head.startHash() < chain.endHash());
+      if (isStale && chain.getTimeMs() < untilMs) {
+        descriptions.add(
+            "the hashes %d to %d are restorable only until %s, because their later log has no base"
+                .formatted(
+                    chain.startHash(),
+                    chain.endHash() - 1,
+                    Instant.ofEpochMilli(chain.getTimeMs())));
+      }
+    }
+    return descriptions;
+  }
+}

@@ -1,0 +1,27 @@
+package io.epochstream.server.backup;
+
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+
+/**
+ * The settings of a node's uploads.
+ *
+ * @param uploadInterval the time between two log objects of a shard
+ * @param maxObjectBytes the uncompressed size that ends an object
+ * @param minBaseLogBytes a shard gets a new base once its log since the last one exceeds both this
+ *     size and that base's
+ * @param retention how long a state stays restorable after a later one has replaced it
+ */
+public record BackupSettings(
+    Duration uploadInterval, int maxObjectBytes, long minBaseLogBytes, Duration retention) {
+  public static final BackupSettings DEFAULTS =
+      new BackupSettings(Duration.ofSeconds(4), 8 << 20, 64 << 20, Duration.ofDays(7));
+
+  private static final Duration MAX_CHECK_INTERVAL = Duration.ofMinutes(10);
+
+  /** Returns how often expired objects are deleted, and each uploader reloads its shard's state. */
+  Duration getCheckInterval() {
+    return Comparators.min(
+        MAX_CHECK_INTERVAL, Comparators.max(uploadInterval, retention.dividedBy(4)));
+  }
+}

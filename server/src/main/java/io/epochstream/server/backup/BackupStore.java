@@ -1,0 +1,266 @@
+package io.epochstream.server.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Ascii;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.epochstream.protocol.Fields;
+import io.epochstream.storage.object.ObjectStore;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects of one cluster's backup. Every method blocks. A damaged object, or a missing one that
+ * must exist, causes a {@link BackupException}.
+ *
+ * <pre>
+ * cluster.json                 the id of the only cluster that may write here
+ * ID/heads/SHARD               a {@link ShardHead}
+ * ID/log/SHARD/NAME            a {@link LogObject}
+ * ID/bases/SHARD/NAME          the {@link BaseManifest} of a {@link BaseId}
+ * ID/pages/SHARD/NAME.NUMBER   that base's snapshot pages
+ * ID/horizons/TIME             empty; objects that only earlier states need may be deleted
+ * </pre>
+ */
+public final class BackupStore {
+  static final String OWNER_KEY = "cluster.json";
+
+  private static final String OWNER_FORMAT = "{\"formatVersion\":1,\"clusterId\":\"%s\"}\n";
+  private static final Pattern OWNER_PATTERN =
+      Pattern.compile("\\{\"formatVersion\":1,\"clusterId\":\"([\\w.-]+)\"}\n");
+  private static final int LOG_BLOCK_BYTES = 256 << 10;
+  private static final ObjectMapper MAPPER = new ObjectMapper();
+
+  final ObjectStore objects;
+  private final String clusterId;
+
+  /** The directories of a backup. */
+  enum Kind {
+    HEADS,
+    LOG,
+    BASES,
+    PAGES,
+    HORIZONS
+  }
+
+  public BackupStore(ObjectStore objects, String clusterId) {
+    this.objects = objects;
+    this.clusterId = clusterId;
+  }
+
+  /** Opens the backup of whichever cluster owns {@code objects}. */
+  public static BackupStore openExisting(ObjectStore objects) {
+    String ownerId = readOwnerId(objects);
+    if (ownerId == null) {
+      throw new BackupException("the object store has no backup: " + OWNER_KEY + " is missing");
+    }
+    return new BackupStore(objects, ownerId);
+  }
+
+  private static @Nullable String readOwnerId(ObjectStore objects) {
+    byte[] contents = objects.getObject(OWNER_KEY);
+    if (contents == null) {
+      return null;
+    }
+    Matcher matcher = OWNER_PATTERN.matcher(new String(contents, UTF_8));
+    if (!matcher.matches()) {
+      throw new BackupException(
+          OWNER_KEY + " in the object store is damaged, or of a later release");
+    }
+    return matcher.group(1);
+  }
+
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  /** Makes this cluster the store's owner unless it has one, and throws if that is another. */
+  void claimStore() {
+    Optional<String> conflict = tryClaimStore();
+    if (conflict.isPresent()) {
+      throw new BackupException(conflict.get());
+    }
+  }
+
+  /** Like {@link #claimStore}, but returns the description of a conflict. */
+  public Optional<String> tryClaimStore() {
+    String ownerId = readOwnerId(objects);
+    if (ownerId == null) {
+      objects.putObjectIfAbsent(OWNER_KEY, OWNER_FORMAT.formatted(clusterId).getBytes(UTF_8));
+      ownerId = openExisting(objects).clusterId;
+    }
+    return ownerId.equals(clusterId)
+        ? Optional.empty()
+        : Optional.of(
+            "the object store holds the backup of cluster %s, and this is cluster %s. Give --object-store a prefix that no other cluster has used; a restored cluster needs a new one too"
+                .formatted(ownerId, clusterId));
+  }
+
+  String getKey(Kind kind, String path) {
+    return clusterId + "/" + Ascii.toLowerCase(kind.name()) + "/" + path;
+  }
+
+  /** Returns the part of {@code key} after the directory of {@code kind}. */
+  String getPath(Kind kind, String key) {
+    return key.substring(getKey(kind, "").length());
+  }
+
+  String getPagesKey(BaseId base, int objectIndex) {
+    return getKey(Kind.PAGES, base.toPath() + "." + objectIndex);
+  }
+
+  /** Omits the keys for which {@code parser} returns null. */
+  private <T> List<T> listObjects(
+      Kind kind, String directory, String startAfter, Function<String, @Nullable T> parser) {
+    return objects
+        .listKeys(getKey(kind, directory), startAfter.isEmpty() ? "" : getKey(kind, startAfter))
+        .stream()
+        .map(key -> parser.apply(getPath(kind, key)))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  List<BaseId> listBases() {
+    return listObjects(Kind.BASES, "", "", BaseId::parsePath);
+  }
+
+  List<BaseId> listBases(int shardId) {
+    return listObjects(Kind.BASES, shardId + "/", "", BaseId::parsePath);
+  }
+
+  /** Returns the shard's objects that end after {@code afterIndex}, by ascending last index. */
+  List<LogObject> listLog(int shardId, long afterIndex) {
+    return listObjects(
+        Kind.LOG,
+        shardId + "/",
+        shardId + "/" + KeyFields.formatName(afterIndex + 1),
+        LogObject::parsePath);
+  }
+
+  Set<String> listPageKeys(int shardId) {
+    return new HashSet<>(objects.listKeys(getKey(Kind.PAGES, shardId + "/"), ""));
+  }
+
+  List<Integer> listShardIds() {
+    return listObjects(Kind.HEADS, "", "", Ints::tryParse);
+  }
+
+  /** Returns the time from which all states are retained, or 0 if nothing was ever deleted. */
+  long readHorizonMs() {
+    return listHorizons().stream().reduce(0L, Math::max);
+  }
+
+  private List<Long> listHorizons() {
+    return listObjects(Kind.HORIZONS, "", "", Longs::tryParse);
+  }
+
+  /** Each horizon has its own key, so that a late write cannot lower it. */
+  void raiseHorizon(long timeMs) {
+    var unused = writeBlocks(getKey(Kind.HORIZONS, Long.toString(timeMs)), List.of());
+    objects.deleteObjects(
+        listHorizons().stream()
+            .filter(earlierMs -> earlierMs < timeMs)
+            .map(earlierMs -> getKey(Kind.HORIZONS, earlierMs.toString()))
+            .toList());
+  }
+
+  @Nullable ShardHead findHead(int shardId) {
+    String key = getKey(Kind.HEADS, Integer.toString(shardId));
+    byte[] contents = objects.getObject(key);
+    return contents == null
+        ? null
+        : decodeJson(key, BlockFormat.decodeObject(key, contents), ShardHead.class);
+  }
+
+  void writeHead(ShardHead head) {
+    writeJson(getKey(Kind.HEADS, Integer.toString(head.shardId())), head);
+  }
+
+  public BaseManifest readManifest(BaseId base) {
+    String key = getKey(Kind.BASES, base.toPath());
+    return decodeJson(key, readBlocks(key), BaseManifest.class);
+  }
+
+  void writeManifest(BaseId base, BaseManifest manifest) {
+    writeJson(getKey(Kind.BASES, base.toPath()), manifest);
+  }
+
+  public List<byte[]> readPages(BaseId base, int objectIndex) {
+    return readBlocks(getPagesKey(base, objectIndex));
+  }
+
+  /** Returns the stored size. */
+  long writePages(BaseId base, int objectIndex, List<byte[]> pages) {
+    return writeBlocks(getPagesKey(base, objectIndex), pages);
+  }
+
+  /** Returns what a state machine gets for each index of {@code object}. */
+  public List<byte[]> readEntries(LogObject object) {
+    List<byte[]> entries = new ArrayList<>();
+    for (byte[] block : readBlocks(getKey(Kind.LOG, object.toPath()))) {
+      for (ByteBuf input = Unpooled.wrappedBuffer(block); input.isReadable(); ) {
+        entries.add(Fields.readBytes(input));
+      }
+    }
+    return entries;
+  }
+
+  /** Returns the stored size. */
+  long writeEntries(LogObject object, List<byte[]> entries) {
+    List<byte[]> blocks = new ArrayList<>();
+    ByteBuf block = Unpooled.buffer();
+    for (int i = 0; i < entries.size(); i++) {
+      Fields.writeBytes(block, entries.get(i));
+      if (block.readableBytes() >= LOG_BLOCK_BYTES || i == entries.size() - 1) {
+        blocks.add(ByteBufUtil.getBytes(block));
+        block.clear();
+      }
+    }
+    return writeBlocks(getKey(Kind.LOG, object.toPath()), blocks);
+  }
+
+  private List<byte[]> readBlocks(String key) {
+    byte[] contents = objects.getObject(key);
+    if (contents == null) {
+      throw new BackupException(key + " is missing");
+    }
+    return BlockFormat.decodeObject(key, contents);
+  }
+
+  private long writeBlocks(String key, List<byte[]> blocks) {
+    byte[] contents = BlockFormat.encodeObject(key, blocks);
+    objects.putObject(key, contents);
+    return contents.length;
+  }
+
+  private static <T> T decodeJson(String key, List<byte[]> blocks, Class<T> type) {
+    try {
+      return MAPPER.readValue(blocks.get(0), type);
+    } catch (IOException e) {
+      throw new BackupException("%s is invalid: %s".formatted(key, e.getMessage()));
+    }
+  }
+
+  private void writeJson(String key, Object value) {
+    try {
+      var unused = writeBlocks(key, List.of(MAPPER.writeValueAsBytes(value)));
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("cannot encode " + value, e);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.epochstream.server.backup;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes a base, once all its page objects are stored.
+ *
+ * @param storedBytes the size of those objects
+ * @param previous the shard's latest base when the upload began, if it had one
+ */
+public record BaseManifest(int objectCount, long storedBytes, @Nullable BaseId previous) {}

@@ -1,0 +1,123 @@
+package io.epochstream.server.backup;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Iterables;
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.replication.LogPosition;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A base and the contiguous log after it, for the hashes {@code [startHash, endHash)}. At a split
+ * the chain continues with the shard that has those hashes. Indexes continue across a split.
+ *
+ * @param objects each has the entry that follows its predecessor, or the base
+ * @param shardId the shard in which the chain ends
+ * @param nextObject the first object of that shard beyond the chain, if any
+ */
+public record LogChain(
+    long startHash,
+    long endHash,
+    BaseId base,
+    List<LogObject> objects,
+    int shardId,
+    @Nullable LogObject nextObject) {
+  /**
+   * Follows the log from {@code base}, for {@code startHash}, until it has all commits before
+   * {@code untilMs}. Blocks.
+   */
+  public static LogChain followLog(BackupStore store, BaseId base, long startHash, long untilMs) {
+    long timeMs = base.timeMs();
+    List<LogObject> objects = new ArrayList<>();
+    long endHash = base.endHash();
+    int shardId = base.shardId();
+    long index = base.index();
+    LogObject nextObject = null;
+    for (Iterator<LogObject> listing = store.listLog(shardId, index).iterator();
+        listing.hasNext() && timeMs < untilMs; ) {
+      LogObject object = listing.next();
+      if (object.firstIndex() > index + 1) {
+        // A later object may overlap this one, and start earlier.
+        nextObject = requireNonNullElse(nextObject, object);
+      } else if (object.lastIndex() > index) {
+        objects.add(object);
+        index = object.lastIndex();
+        timeMs = object.timeMs();
+        nextObject = null;
+        if (object.childId() != 0 && object.splitHash() <= startHash) {
+          shardId = object.childId();
+          listing = store.listLog(shardId, index).iterator();
+        } else if (object.childId() != 0) {
+          endHash = Math.min(endHash, object.splitHash());
+        }
+      }
+    }
+    return new LogChain(startHash, endHash, base, objects, shardId, nextObject);
+  }
+
+  /** Returns the chain from the latest of {@code bases} that has {@code hash}, or null. Blocks. */
+  static @Nullable LogChain findChain(
+      BackupStore store, List<BaseId> bases, long hash, long untilMs) {
+    BaseId base =
+        bases.stream()
+            .filter(other -> other.containsHash(hash))
+            .max(BaseId::compareTo)
+            .orElse(null);
+    if (base == null) {
+      return null;
+    }
+    LogChain chain = followLog(store, base, hash, untilMs);
+    long endHash =
+        bases.stream()
+            .filter(later -> later.compareTo(base) > 0 && later.startHash() > hash)
+            .mapToLong(BaseId::startHash)
+            .reduce(chain.endHash, Math::min);
+    return new LogChain(hash, endHash, base, chain.objects, chain.shardId, chain.nextObject);
+  }
+
+  /** Returns the position of the last entry. Its term is 0 if it is unknown. */
+  LogPosition getLastPosition() {
+    if (objects.isEmpty()) {
+      return new LogPosition(0, base.index());
+    }
+    LogObject last = objects.get(objects.size() - 1);
+    return new LogPosition(last.shardId() == shardId ? last.lastTerm() : 0, last.lastIndex());
+  }
+
+  BackupSource toSource(String url, long untilMs) {
+    return new BackupSource(
+        startHash,
+        endHash,
+        shardId,
+        getLastPosition(),
+        new Rebuild.BackupLocation(url, base.toPath(), untilMs));
+  }
+
+  /** Returns the objects up to the one with {@code index}, or throws if the chain ends earlier. */
+  public List<LogObject> listObjectsThrough(long index) {
+    long lastIndex = getLastPosition().index();
+    if (lastIndex < index) {
+      throw new BackupException(
+          "the log object of shard %d with index %d is missing".formatted(shardId, lastIndex + 1));
+    }
+    int count =
+        index <= base.index()
+            ? 0
+            : Iterables.indexOf(objects, object -> object.lastIndex() >= index) + 1;
+    return objects.subList(0, count);
+  }
+
+  /** Returns the wall clock time before which the chain has all commits. */
+  long getTimeMs() {
+    return objects.stream().mapToLong(LogObject::timeMs).reduce(base.timeMs(), Math::max);
+  }
+
+  /** Returns whether the chain ends because no replica could upload the next entry. */
+  boolean endsAtGap() {
+    return nextObject != null && nextObject.previousIndex() <= getLastPosition().index();
+  }
+}

@@ -1,0 +1,280 @@
+package io.epochstream.server.backup;
+
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.CommittedLog;
+import io.epochstream.replication.LogPosition;
+import io.epochstream.replication.SalvagedLog;
+import io.epochstream.shard.ShardReplica;
+import io.epochstream.storage.wal.LogEntry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uploads the committed entries of one local replica, in <em>cycles</em> of one object.
+ *
+ * <p>The leader uploads. So does a replica without a leader, whose disk may be the next to fail,
+ * and once more a former leader, whose successor may lack the older entries. Committed entries
+ * never differ, so uploaders need no fencing. Owned by the shard loop.
+ */
+final class LogUploader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogUploader.class);
+  private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END, List.of());
+
+  final ShardReplica shard;
+  final CommittedLog log;
+  private final UploadContext context;
+  private final HeadWriter writer;
+  private final GapProbe gapProbe;
+
+  /** Null after a failure, and while other replicas are responsible. */
+  private @Nullable ShardHead head;
+
+  /** The highest index that this replica has seen in a head. */
+  private long uploadedIndex;
+
+  /** The index through which this replica must upload, although it may not lead. */
+  private long targetIndex;
+
+  private boolean leads;
+  private boolean leaderless;
+  private boolean busy;
+  private long dueNanos;
+  private long synchronizationDueNanos;
+
+  /** The backup can restore all entries that had committed at this time. */
+  private long completeNanos;
+
+  // The commit index at the last two samples, which are two upload intervals apart.
+  private long olderCommitIndex;
+  private long newerCommitIndex;
+  private long sampleDueNanos;
+
+  LogUploader(UploadContext context, ShardReplica shard, CommittedLog log) {
+    this.context = context;
+    this.shard = shard;
+    this.log = log;
+    writer = new HeadWriter(context.store(), shard.getRoute().id(), shard.getRoute().startHash());
+    gapProbe = new GapProbe(context);
+    dueNanos = context.loop().nanoTime();
+    synchronizationDueNanos = dueNanos;
+    completeNanos = dueNanos;
+    sampleDueNanos = dueNanos;
+  }
+
+  /** Follows the replica's role. {@code leaderId} is 0 if it knows no leader. */
+  void runTick(int leaderId) {
+    long nowNanos = context.loop().nanoTime();
+    if (!isActive() && !busy) {
+      head = null;
+      dueNanos = nowNanos;
+      completeNanos = nowNanos;
+    }
+    if (leads && !shard.isLeader()) {
+      dueNanos = nowNanos;
+    }
+    if (leads || shard.isLeader() || (leaderless && leaderId == 0)) {
+      targetIndex = log.getCommitIndex();
+    }
+    leads = shard.isLeader();
+    leaderless = leaderId == 0;
+    if (head != null && leads) {
+      gapProbe.probeIfDue(head);
+    }
+    if (isComplete(log.getCommitIndex())) {
+      completeNanos = nowNanos;
+    }
+    if (nowNanos - sampleDueNanos >= 0) {
+      sampleDueNanos = nowNanos + 2 * getIntervalNanos();
+      olderCommitIndex = newerCommitIndex;
+      newerCommitIndex = log.getCommitIndex();
+    }
+    updateRetention();
+  }
+
+  /** A follower keeps what its leader may not have uploaded, because it may be elected. */
+  private void updateRetention() {
+    log.retainEntries(
+        isActive() ? uploadedIndex : olderCommitIndex, /* cachesEntries= */ head != null);
+  }
+
+  private boolean isActive() {
+    return leads || targetIndex > uploadedIndex;
+  }
+
+  private boolean isComplete(long commitIndex) {
+    return head != null
+        && (leads
+            ? head.getStoredIndex() == commitIndex && !gapProbe.hasGap(head)
+            : head.getStoredIndex() >= commitIndex);
+  }
+
+  long getLagNanos() {
+    return isActive() ? context.loop().nanoTime() - completeNanos : 0;
+  }
+
+  /** Returns whether this replica has committed entries to upload, or has yet to find that out. */
+  boolean hasBacklog(long commitIndex) {
+    return isActive() && uploadedIndex < commitIndex;
+  }
+
+  /** Returns for how long the next cycle has been due, which is negative if it is not. */
+  long getOverdueNanos() {
+    return busy || !isActive() ? -1 : context.loop().nanoTime() - dueNanos;
+  }
+
+  /** Makes a cycle due that reloads the head, or starts one after the running cycle. */
+  void requestSynchronization() {
+    synchronizationDueNanos = context.loop().nanoTime();
+    dueNanos = synchronizationDueNanos;
+  }
+
+  /** Returns the head if this replica leads and has read it since the last base, or else null. */
+  @Nullable ShardHead findCurrentHead() {
+    return shard.isLeader() && !busy && !isSynchronizationDue() ? head : null;
+  }
+
+  /** Returns whether the latest state is not restorable until the shard has a new base. */
+  boolean lacksBase(ShardHead current) {
+    return gapProbe.hasGap(current) || log.getBaseIndex() > current.getStoredIndex();
+  }
+
+  private boolean isSynchronizationDue() {
+    return context.loop().nanoTime() - synchronizationDueNanos >= 0;
+  }
+
+  private long getIntervalNanos() {
+    return context.settings().uploadInterval().toNanos();
+  }
+
+  void runCycle(Runnable callback) {
+    busy = true;
+    long nowNanos = context.loop().nanoTime();
+    dueNanos = nowNanos + getIntervalNanos();
+    Runnable finish =
+        () -> {
+          busy = false;
+          updateRetention();
+          callback.run();
+        };
+    if (head != null && !isSynchronizationDue()) {
+      new Cycle(head, finish).start();
+      return;
+    }
+    synchronizationDueNanos = nowNanos + context.settings().getCheckInterval().toNanos();
+    context.submit(
+        writer::synchronizeHead,
+        current -> {
+          adoptHead(current);
+          new Cycle(current, finish).start();
+        },
+        () -> handleFailure(finish));
+  }
+
+  private void adoptHead(ShardHead current) {
+    head = current;
+    uploadedIndex = current.lastIndex();
+  }
+
+  private void handleFailure(Runnable callback) {
+    head = null;
+    dueNanos = context.loop().nanoTime() + context.getRetryNanos();
+    if (!leads && !leaderless) {
+      targetIndex = 0;
+    }
+    callback.run();
+  }
+
+  /** The upload of the entries after {@code previous}. */
+  private final class Cycle {
+    private final ShardHead previous;
+    private final Runnable callback;
+    private final long startNanos = context.loop().nanoTime();
+    private final long timeMs = shard.isLeader() ? log.getMajorityWallClockMs() : 0;
+    private final long commitIndex = log.getCommitIndex();
+    private final List<byte[]> payloads = new ArrayList<>();
+    private long firstIndex;
+    private long lastTerm;
+    private long sizeBytes;
+    private @Nullable ShardRoute child;
+
+    Cycle(ShardHead previous, Runnable callback) {
+      this.previous = previous;
+      this.callback = callback;
+    }
+
+    void start() {
+      firstIndex = Math.max(previous.lastIndex(), log.getBaseIndex()) + 1;
+      if (log.contradicts(new LogPosition(previous.lastTerm(), previous.lastIndex()))) {
+        // The gap keeps a restore from joining the two histories.
+        firstIndex = previous.getStoredIndex() + 2;
+        LOG.error(
+            "The backup of shard {} has another history at index {}, so this cluster was restored without 'cluster restore'",
+            previous.shardId(),
+            previous.lastIndex());
+      }
+      boolean followsGap = previous.lastIndex() > 0 && firstIndex > previous.lastIndex() + 1;
+      if (firstIndex > commitIndex || (followsGap && !leads)) {
+        targetIndex = 0;
+        callback.run();
+      } else {
+        readEntries();
+      }
+    }
+
+    private void readEntries() {
+      long nextIndex = firstIndex + payloads.size();
+      if (isFull() || !log.readEntries(nextIndex, commitIndex, this::addEntries)) {
+        writeObject();
+      }
+    }
+
+    private boolean isFull() {
+      return child != null || sizeBytes >= context.settings().maxObjectBytes();
+    }
+
+    private void addEntries(List<LogEntry> entries) {
+      for (int i = 0; i < entries.size() && !isFull(); i++) {
+        byte[] payload = SalvagedLog.getStateMachinePayload(entries.get(i));
+        payloads.add(payload);
+        sizeBytes += payload.length + 1L;
+        lastTerm = entries.get(i).term();
+        child = ShardReplica.findChildRoute(payload, ALL_HASHES);
+      }
+      readEntries();
+    }
+
+    private void writeObject() {
+      if (payloads.isEmpty()) {
+        callback.run();
+        return;
+      }
+      long lastIndex = firstIndex + payloads.size() - 1;
+      LogObject object =
+          new LogObject(
+              previous.shardId(),
+              lastIndex,
+              firstIndex,
+              previous.lastIndex(),
+              lastTerm,
+              lastIndex == commitIndex ? timeMs : 0,
+              child == null ? 0 : child.id(),
+              child == null ? 0 : child.startHash());
+      context.submit(
+          () -> writer.appendEntries(previous, object, payloads),
+          result -> {
+            result.ifPresentOrElse(LogUploader.this::adoptHead, () -> head = null);
+            if (result.isEmpty() || lastIndex < commitIndex) {
+              dueNanos = context.loop().nanoTime();
+            } else if (!leads || !gapProbe.hasGap(result.get())) {
+              completeNanos = Math.max(completeNanos - startNanos, 0) + startNanos;
+            }
+            callback.run();
+          },
+          () -> handleFailure(callback));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.epochstream.server.backup;
+
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.storage.object.ObjectStore;
+import java.util.List;
+import java.util.Set;
+
+/** Selects the sources from which a new cluster restores a backup. */
+public final class RestorePlanner {
+  private RestorePlanner() {}
+
+  /**
+   * What a restore will load.
+   *
+   * @param clusterId that of the cluster which wrote the backup
+   * @param warnings for the operator: the ranges whose state is older than requested
+   */
+  public record Plan(String clusterId, List<BackupSource> sources, List<String> warnings) {}
+
+  /**
+   * Throws a {@link BackupException} if an object that the restore needs is missing. Blocks.
+   *
+   * @param url where the nodes find {@code objects}
+   * @param untilMs the time of the requested state, or {@link Long#MAX_VALUE} for the latest
+   * @param readsObjects whether to download those objects, which also finds damaged ones
+   */
+  public static Plan planRestore(
+      ObjectStore objects, String url, long untilMs, boolean readsObjects) {
+    BackupStore store = BackupStore.openExisting(objects);
+    BackupCatalog catalog = new BackupCatalog(store, untilMs);
+    List<LogChain> chains = catalog.listCompleteChains();
+    for (LogChain chain : chains) {
+      checkBase(store, chain.base(), readsObjects);
+      if (readsObjects) {
+        checkLog(store, chain);
+      }
+    }
+    return new Plan(
+        store.getClusterId(),
+        chains.stream().map(chain -> chain.toSource(url, untilMs)).toList(),
+        catalog.describeStaleChains(chains));
+  }
+
+  static void checkBase(BackupStore store, BaseId base, boolean readsObjects) {
+    try {
+      Set<String> keys = store.listPageKeys(base.shardId());
+      int objectCount = store.readManifest(base).objectCount();
+      for (int index = 0; index < objectCount; index++) {
+        if (readsObjects || !keys.contains(store.getPagesKey(base, index))) {
+          var unused = store.readPages(base, index);
+        }
+      }
+    } catch (BackupException e) {
+      throw e.withLastIntactTime(base.timeMs() - 1);
+    }
+  }
+
+  private static void checkLog(BackupStore store, LogChain chain) {
+    long intactMs = chain.base().timeMs();
+    for (LogObject object : chain.objects()) {
+
+      try {
+        var unused = store.readEntries(object);
+      } catch (BackupException e) {
+        throw e.withLastIntactTime(intactMs);
+      }
+      intactMs = Math.max(intactMs, object.timeMs());
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.epochstream.server.backup;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.ClusterMap;
+import io.epochstream.runtime.EventLoop;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the uploaders of one node share. Owned by the shard loop. */
+final class UploadContext {
+  private static final Logger LOG = LoggerFactory.getLogger(UploadContext.class);
+  private static final long WARNING_INTERVAL_NANOS = 60_000_000_000L;
+  private static final int RETRIES_PER_INTERVAL = 8;
+
+  private final ControlContext control;
+  private final BackupEnvironment environment;
+  private final BackupStore store;
+  private long nextWarningNanos;
+
+  UploadContext(ControlContext control, BackupEnvironment environment, BackupStore store) {
+    this.control = control;
+    this.environment = environment;
+    this.store = store;
+    nextWarningNanos = loop().nanoTime();
+  }
+
+  EventLoop loop() {
+    return control.loop();
+  }
+
+  ClusterMap map() {
+    return control.map();
+  }
+
+  BackupSettings settings() {
+    return environment.settings();
+  }
+
+  BackupStore store() {
+    return store;
+  }
+
+  /** Returns the delay after a failed request, which is also the interval of the node's timer. */
+  long getRetryNanos() {
+    return settings().uploadInterval().toNanos() / RETRIES_PER_INTERVAL;
+  }
+
+  /** Like {@link BackupEnvironment#submit}, and logs one failure a minute. */
+  <T> void submit(Supplier<T> operation, Consumer<T> callback, Runnable failureHandler) {
+    environment.submit(
+        operation,
+        callback,
+        reason -> {
+          if (loop().nanoTime() - nextWarningNanos >= 0) {
+            nextWarningNanos = loop().nanoTime() + WARNING_INTERVAL_NANOS;
+            LOG.warn("The backup to {} is delayed: {}", environment.url(), reason);
+          }
+          failureHandler.run();
+        });
+  }
+}

@@ -1,0 +1,85 @@
+package io.epochstream.server.node;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.epochstream.server.node.OptionRanges.checkBetween;
+
+import com.google.common.primitives.Longs;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.backup.BackupEnvironment;
+import io.epochstream.server.backup.BackupSettings;
+import io.epochstream.server.backup.BackupStore;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The settings of the continuous backup. All nodes of a cluster need the same values. */
+final class BackupOptions {
+  private static final int STREAM_MEMORY_BYTES_PER_OBJECT_BYTE = 128;
+  private static final int MIN_OBJECT_BYTES = 1 << 20;
+
+  @Option(
+      names = "--object-store",
+      paramLabel = "URL",
+      description =
+          "Back up continuously to s3://BUCKET/PREFIX[?endpoint=URL&region=NAME], or to file:///DIRECTORY, which all nodes must share.")
+  @Nullable String url;
+
+  @Option(
+      names = "--backup-retention-ms",
+      description = "How far back the object store keeps earlier states restorable.")
+  long retentionMs = BackupSettings.DEFAULTS.retention().toMillis();
+
+  void checkValues() {
+    if (url != null) {
+      var unused = ObjectStoreUrl.parse(url);
+    }
+    checkBetween("--backup-retention-ms", retentionMs, 1000, Duration.ofDays(36_500).toMillis());
+  }
+
+  BackupEnvironment createEnvironment(BlockingExecutor executor, long streamMemoryBytes) {
+    BackupSettings defaults = BackupSettings.DEFAULTS;
+    long objectBytes =
+        Longs.constrainToRange(
+            streamMemoryBytes / STREAM_MEMORY_BYTES_PER_OBJECT_BYTE,
+            MIN_OBJECT_BYTES,
+            defaults.maxObjectBytes());
+    return new BackupEnvironment(
+        url,
+        text -> ObjectStoreUrl.parse(text).openStore(),
+        executor,
+        new BackupSettings(
+            defaults.uploadInterval(),
+            (int) objectBytes,
+            defaults.minBaseLogBytes(),
+            Duration.ofMillis(retentionMs)));
+  }
+
+  /**
+   * Throws if another cluster owns the store. A store that fails or is slow must not prevent a
+   * start, so each uploader repeats this check.
+   */
+  void checkOwner(String clusterId) {
+    if (url == null) {
+      return;
+    }
+    ObjectStore objects = ObjectStoreUrl.parse(url).openStore();
+    String conflict =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  try (objects) {
+                    return new BackupStore(objects, clusterId).tryClaimStore().orElse("");
+                  }
+                },
+                task ->
+                    new DefaultThreadFactory("object-store-owner", true).newThread(task).start())
+            .exceptionally(failure -> "")
+            .completeOnTimeout("", 2, TimeUnit.SECONDS)
+            .join();
+    checkState(conflict.isEmpty(), conflict);
+  }
+}

@@ -1,0 +1,67 @@
+package io.epochstream.server.node;
+
+import io.epochstream.controller.rebuild.BackupSourceFinder;
+import io.epochstream.server.backup.BackupEnvironment;
+import io.epochstream.server.backup.BackupSearch;
+import io.epochstream.server.backup.BackupStore;
+import io.epochstream.server.backup.BackupUploader;
+import io.epochstream.server.salvage.BackupRestorer;
+import io.epochstream.server.salvage.SalvageEnvironment;
+import io.epochstream.server.salvage.SalvageFiles;
+import io.epochstream.storage.object.ObjectStore;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** A node's uploads, and its access to backups for a rebuild. Owned by the shard loop. */
+final class NodeBackup {
+  final BackupRestorer restorer;
+  final BackupSourceFinder sourceFinder;
+  private final @Nullable BackupUploader uploader;
+  private final @Nullable ObjectStore objects;
+
+  /** {@code restoreFiles} provides the temporary stores of restores. */
+  NodeBackup(
+      SalvageEnvironment salvage,
+      BackupEnvironment environment,
+      SalvageFiles restoreFiles,
+      String clusterId,
+      LocalReplicas replicas) {
+    restorer = new BackupRestorer(salvage, environment, restoreFiles);
+    String url = environment.url();
+    objects = url == null ? null : environment.storeOpener().apply(url);
+    if (objects == null) {
+      sourceFinder = BackupSourceFinder.NONE;
+      uploader = null;
+      return;
+    }
+    BackupStore store = new BackupStore(objects, clusterId);
+    sourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
+    uploader = new BackupUploader(salvage.context(), environment, store, replicas::findShard);
+  }
+
+  /** Returns {@link BackupUploader#getLag}, or null without an object store. */
+  @Nullable Duration findLag() {
+    return uploader == null ? null : uploader.getLag();
+  }
+
+  /** Uploads the last commits if the store answers in time, stops, and runs {@code callback}. */
+  void shutDown(Runnable callback) {
+    BackupUploader running = uploader;
+    if (running == null) {
+      callback.run();
+    } else {
+      running.flushLogs(
+          () -> {
+            running.close();
+            callback.run();
+          });
+    }
+  }
+
+  /** May be called on any thread, after the loop has stopped. */
+  void closeStore() {
+    if (objects != null) {
+      objects.close();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.epochstream.server.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.server.backup.RestorePlanner;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The option that the commands which found a cluster from a backup share. */
+public final class RestoreOptions {
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      description =
+          "Restore the state at this time, such as 2027-01-31T12:00:00Z or milliseconds since 1970. Default: the latest.")
+  @Nullable String until;
+
+  /** Throws if {@code --until} is given without {@code urlOption}, whose value is {@code url}. */
+  public void checkValues(String urlOption, @Nullable String url) {
+    checkArgument(url != null || until == null, "--until needs %s", urlOption);
+    var unused = parseUntilMs();
+  }
+
+  private long parseUntilMs() {
+    try {
+      return until == null
+          ? Long.MAX_VALUE
+          : until.matches("\\d{1,15}")
+              ? Long.parseLong(until)
+              : OffsetDateTime.parse(until).toInstant().toEpochMilli();
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw new IllegalArgumentException(
+          "--until is %s, but must be a time such as 2027-01-31T12:00:00Z, or milliseconds since 1970"
+              .formatted(until),
+          e);
+    }
+  }
+
+  /** Calls {@link RestorePlanner#planRestore}, and prints the restore's effects. */
+  public List<BackupSource> planRestore(String url, boolean readsObjects) {
+    try (ObjectStore objects = ObjectStoreUrl.parse(url).openStore()) {
+      RestorePlanner.Plan plan =
+          RestorePlanner.planRestore(objects, url, parseUntilMs(), readsObjects);
+      System.out.printf(
+          "Restoring %d shards of cluster %s. Streams that were open end with data-lost, and later deletes and trims are undone. The workflow engine must not be older than this state.%n",
+          plan.sources().size(), plan.clusterId());
+      plan.warnings().forEach(warning -> System.err.println("warning: " + warning));
+      return plan.sources();
+    }
+  }
+}

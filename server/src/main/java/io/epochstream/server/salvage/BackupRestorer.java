@@ -1,0 +1,85 @@
+package io.epochstream.server.salvage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.backup.BackupEnvironment;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs at most one {@link BackupReplay}, which bounds its memory and temporary disk space. Owned by
+ * the shard loop.
+ */
+public final class BackupRestorer {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupRestorer.class);
+  private static final long CHECK_INTERVAL_NANOS = 1_000_000_000;
+  private static final long RETRY_NANOS = 10_000_000_000L;
+
+  private final SalvageEnvironment environment;
+  private final BackupEnvironment backup;
+  private final SalvageFiles files;
+  private final EventLoop loop;
+  private @Nullable BackupReplay replay;
+  private boolean retained;
+  private boolean closing;
+
+  /** No salvage may use {@code files}, because the end of either deletes all temporary files. */
+  public BackupRestorer(
+      SalvageEnvironment environment, BackupEnvironment backup, SalvageFiles files) {
+    this.environment = environment;
+    this.backup = backup;
+    this.files = files;
+    loop = environment.context().loop();
+  }
+
+  /**
+   * Starts to restore {@code group} unless a replay runs, and returns its rows once it has them.
+   */
+  public Salvage.@Nullable Rows pollRows(Rebuild.Group group) {
+    if (replay == null && !closing) {
+      BackupReplay started =
+          new BackupReplay(environment, backup, files, group, this::handleFailure);
+      replay = started;
+      started.start();
+      closeWhenReplaced(started);
+    }
+    return replay != null && replay.group.id() == group.id() ? replay.findRows() : null;
+  }
+
+  /** Keeps the result of {@link #pollRows} open until the returned task deletes it. */
+  public Runnable retainRows() {
+    retained = true;
+    return () -> closeReplay(0);
+  }
+
+  private void closeWhenReplaced(BackupReplay checked) {
+    if (!checked.equals(replay) || retained) {
+      return;
+    }
+    ShardDescriptor shard = environment.context().map().findShard(checked.group.id());
+    if (shard == null || !shard.hasProvisionalVersion()) {
+      closeReplay(0);
+    } else {
+      loop.schedule(CHECK_INTERVAL_NANOS, () -> closeWhenReplaced(checked));
+    }
+  }
+
+  private void handleFailure(RuntimeException failure) {
+    LOG.error("A restore from the backup has failed, and will start again: {}", failure.toString());
+    if (!retained) {
+      closeReplay(RETRY_NANOS);
+    }
+  }
+
+  private void closeReplay(long delayNanos) {
+    BackupReplay closed = requireNonNull(replay);
+    replay = null;
+    retained = false;
+    closing = true;
+    closed.close(() -> loop.schedule(delayNanos, () -> closing = false));
+  }
+}

@@ -1,0 +1,401 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.controller.rebuild.RebuildRequest;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.backup.BackupException;
+import io.epochstream.server.backup.BackupSettings;
+import io.epochstream.server.backup.BackupStore;
+import io.epochstream.server.backup.BackupVerifier;
+import io.epochstream.server.backup.RestorePlanner;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.fakes.MemoryObjectStore;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.testsupport.simulation.Scheduler;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Scripted cases of the continuous backup, with the default upload interval. */
+class ContinuousBackupTest {
+  /** Less than the log of one upload interval. */
+  private static final long RETAINED_LOG_BYTES = 128 << 10;
+
+  private static final Duration MAX_LOSS = Duration.ofSeconds(10);
+  private static final BackupSettings SMALL_OBJECTS =
+      new BackupSettings(Duration.ofSeconds(4), 16 << 10, 256 << 10, Duration.ofDays(1));
+
+  private SimulatedCluster cluster;
+  private LedgerWorkload ledger;
+  private String url;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void verificationFindsEachMissingOrAlteredObject() {
+    startCluster(SMALL_OBJECTS, ControllerSettings.DEFAULTS);
+    cluster.runFor(Duration.ofSeconds(20));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    assertThat(listProblems(getStore())).isEmpty();
+    assertThat(listKeys("/bases/1/")).hasSizeGreaterThan(2);
+    assertThat(listKeys("/heads/")).hasSizeGreaterThan(2);
+
+    List<String> keys = getStore().listAllKeys();
+    Random random = new Random(1);
+    for (String key : keys) {
+      MemoryObjectStore damaged = getStore().copy();
+      byte[] contents = damaged.getObject(key);
+      damaged.deleteObjects(List.of(key));
+      assertThat(listProblems(damaged)).as("without " + key).isNotEmpty();
+      damaged.putObject(key, Arrays.copyOf(contents, random.nextInt(contents.length)));
+      assertThat(listProblems(damaged)).as("truncated " + key).isNotEmpty();
+      damaged.putObject(key, getStore().getObject(keys.get((keys.indexOf(key) + 1) % keys.size())));
+      assertThat(listProblems(damaged)).as("replaced " + key).isNotEmpty();
+      contents[random.nextInt(contents.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      damaged.putObject(key, contents);
+      assertThat(listProblems(damaged)).as("altered " + key).isNotEmpty();
+    }
+  }
+
+  @Test
+  void restoreRefusesAMissingObjectAndNamesAnEarlierTime() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(3));
+    Map<String, Long> earlyCounts = ledger.getAcknowledgedCounts();
+    cluster.runFor(Duration.ofSeconds(20));
+    ledger.stop();
+    getStore().deleteObjects(List.of(listKeys("/log/1/").get(3)));
+
+    String message = catchThrowable(() -> restoreCluster(Long.MAX_VALUE)).getMessage();
+    assertThat(message).contains("log object of shard 1", "is missing");
+    restoreCluster(Instant.parse(message.replaceAll(".*--until (\\S+).*", "$1")).toEpochMilli());
+    assertRecords(earlyCounts);
+  }
+
+  @Test
+  void restoreToATimeBetweenTwoUploadsHasExactlyTheEarlierRecords() {
+    startCluster(SMALL_OBJECTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(14));
+    Map<String, Long> earlierCounts = ledger.getAcknowledgedCounts();
+    long untilMs = cluster.getWallClockMs();
+    cluster.runFor(MAX_LOSS);
+    ledger.stop();
+
+    restoreCluster(untilMs);
+    // Each stream has at most one append in flight.
+    earlierCounts.forEach(
+        (name, count) ->
+            assertThat((long) ledger.readStream(name).records().size())
+                .isBetween(count, count + 1));
+  }
+
+  @Test
+  void deadStoreDelaysNoWriteBoundsTheLogAndEndsWithANewBase() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    long healthyCount = countAppendsDuring(Duration.ofSeconds(20));
+    assertThat(getMaxLag()).isLessThan(Duration.ofSeconds(5));
+
+    cluster.objectStores.setConditions(1, Duration.ofSeconds(5).toNanos());
+    assertThat(countAppendsDuring(Duration.ofSeconds(20))).isGreaterThan(healthyCount * 9 / 10);
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(getMaxLag()).isGreaterThan(Duration.ofSeconds(39));
+    for (SimulatedNode node : cluster.nodes) {
+      Disk disk = node.getStorage().disk();
+      assertThat(
+              disk.listFiles().stream()
+                  .filter(name -> name.endsWith(".wal"))
+                  .mapToLong(name -> disk.readFile(name).length)
+                  .sum())
+          .isLessThan(5 * RETAINED_LOG_BYTES);
+    }
+
+    cluster.objectStores.refuseWrites(key -> key.contains("/pages/"));
+    cluster.objectStores.healStores();
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(getMaxLag()).isGreaterThan(Duration.ofSeconds(54));
+    assertThat(listProblems(getStore()))
+        .singleElement()
+        .asString()
+        .contains("restorable only until");
+    assertThat(planRestore(Long.MAX_VALUE).warnings()).hasSize(1);
+
+    cluster.objectStores.refuseWrites(key -> false);
+    assertRestoreHasAllCommits();
+  }
+
+  @Test
+  void followerKeepsTheEntriesThatItsLeaderHasNotUploaded() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.nodes.get(0).kill();
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.nodes.get(0).start();
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(listKeys("/bases/")).hasSize(1);
+    assertRestoreHasAllCommits();
+  }
+
+  @Test
+  void childOfASplitIsRestorableBeforeItHasABase() {
+    startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
+    cluster.objectStores.refuseWrites(
+        key -> key.contains("/pages/") && !listKeys("/bases/").isEmpty());
+    cluster.runFor(Duration.ofSeconds(25));
+    assertThat(listKeys("/heads/")).hasSizeGreaterThan(3);
+    assertThat(listKeys("/bases/")).hasSize(1);
+    assertRestoreHasAllCommits();
+  }
+
+  @Test
+  void lastReplicaOfAGroupUploadsWithoutALeader() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofMillis(6500));
+    Map<String, Long> counts = ledger.getAcknowledgedCounts();
+    cluster.runFor(Duration.ofMillis(100));
+    ClusterFixture.getVoter(cluster, 1, 0).cutPower();
+    ClusterFixture.getVoter(cluster, 1, 1).cutPower();
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    restoreCluster(Long.MAX_VALUE);
+    assertRecords(counts);
+  }
+
+  @Test
+  void shutdownUploadsTheLastCommits() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(6));
+    ledger.stop();
+    cluster.nodes.forEach(SimulatedNode::shutDown);
+    cluster.pollCondition(
+        "the shutdown",
+        () -> cluster.nodes.stream().noneMatch(node -> node.getProcess().isAlive()));
+    restoreCluster(Long.MAX_VALUE);
+    assertRecords(ledger.getAcknowledgedCounts());
+  }
+
+  @Test
+  void secondClusterWritesNothingToTheStore() {
+    startCluster(SMALL_OBJECTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(5));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    MemoryObjectStore expected = getStore().copy();
+
+    cluster.restoreOnNewNodes(3, planRestore(Long.MAX_VALUE).sources());
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(getStore().listAllKeys())
+        .isEqualTo(expected.listAllKeys())
+        .allMatch(key -> Arrays.equals(getStore().getObject(key), expected.getObject(key)));
+    assertThat(getMaxLag()).isGreaterThan(MAX_LOSS);
+    assertRecords(ledger.getAcknowledgedCounts());
+  }
+
+  @Test
+  void emptiedStoreIsFilledAgain() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(MAX_LOSS);
+    getStore().deleteObjects(getStore().listAllKeys());
+    assertRestoreHasAllCommits();
+  }
+
+  @Test
+  void retentionDeletesOnlyWhatNoRetainedStateNeeds() {
+    Duration retention = Duration.ofSeconds(20);
+    startCluster(
+        new BackupSettings(Duration.ofSeconds(4), 64 << 10, Long.MAX_VALUE, retention),
+        ControllerSettings.DEFAULTS);
+    cluster.runFor(MAX_LOSS);
+    List<String> earlyKeys = listKeys("/log/");
+    long earlyMs = cluster.getWallClockMs();
+    cluster.runFor(retention.multipliedBy(2));
+    Map<String, Long> counts = ledger.getAcknowledgedCounts();
+    long untilMs = cluster.getWallClockMs();
+    cluster.runFor(retention.minusSeconds(1));
+    ledger.stop();
+
+    assertThat(listKeys("/log/")).doesNotContainAnyElementsOf(earlyKeys);
+    assertThat(listKeys("/bases/1/")).hasSizeLessThanOrEqualTo(3);
+    assertThat(listProblems(getStore())).isEmpty();
+    assertThatThrownBy(() -> planRestore(earlyMs)).hasMessageContaining("retains only the states");
+    assertThat(planRestore(untilMs).warnings()).isEmpty();
+    restoreCluster(untilMs);
+    assertRecords(counts);
+  }
+
+  @Test
+  void rebuildTakesAShardWithoutReplicasFromTheBackup() {
+    startCluster(
+        new BackupSettings(Duration.ofSeconds(4), 64 << 10, 1 << 20, Duration.ofSeconds(8)),
+        SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(5));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    SimulatedNode node = eraseAllReplicas();
+
+    cluster.objectStores.setConditions(1, Scheduler.MILLISECOND);
+    RebuildReport refusal =
+        new SimulatedOperator(cluster)
+            .runRebuild(node, SimulatedOperator.createRequest(List.of(), List.of()));
+    assertThat(refusal.detail()).contains("a read failed", "--without-backup");
+
+    cluster.objectStores.healStores();
+    assertThat(listSourceKinds(ClusterFixture.rebuildCluster(cluster, node)))
+        .containsExactly(Rebuild.SourceKind.BACKUP);
+    assertRecords(ledger.getAcknowledgedCounts());
+    cluster.runFor(Duration.ofSeconds(15));
+    assertThat(getStore().listAllKeys()).noneMatch(key -> key.matches(".*/\\w+/1(/.*)?"));
+    assertThat(listProblems(getStore())).isEmpty();
+  }
+
+  @Test
+  void rebuildWithoutTheBackupAbandonsARestoreThatCannotFinish() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(MAX_LOSS);
+    ledger.stop();
+    List<BackupSource> sources = planRestore(Long.MAX_VALUE).sources();
+    getStore().deleteObjects(listKeys("/pages/"));
+    cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    cluster.restoreOnNewNodes(3, sources);
+    cluster.runFor(MAX_LOSS);
+    assertThat(cluster.nodes).noneMatch(SimulatedNode::isReady);
+
+    RebuildRequest request =
+        new RebuildRequest(
+            List.of(), true, false, false, false, /* ignoresBackup= */ true, List.of());
+    RebuildReport report = new SimulatedOperator(cluster).runRebuild(cluster.nodes.get(0), request);
+    assertThat(report.state()).isEqualTo(RebuildReport.State.COMPLETE);
+    assertThat(listSourceKinds(report)).containsExactly(Rebuild.SourceKind.NONE);
+  }
+
+  @Test
+  void restoreContinuesAfterItsDownloadingNodeIsLost() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(5));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    List<BackupSource> sources = planRestore(Long.MAX_VALUE).sources();
+    cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    cluster.objectStores.setConditions(1, Scheduler.MILLISECOND);
+    cluster.restoreOnNewNodes(4, sources);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedNode lost = ClusterFixture.getVoter(cluster, 2, 0);
+    lost.cutPower();
+    cluster.objectStores.healStores();
+
+    ClusterFixture.rebuildCluster(cluster, ClusterFixture.getVoter(cluster, 2, 1), lost.getId());
+    assertRecords(ledger.getAcknowledgedCounts());
+  }
+
+  private void startCluster(BackupSettings settings, ControllerSettings controller) {
+    NodeSettings node =
+        new NodeSettings(
+            ReplicaSettings.DEFAULT.withRecordPacking(false),
+            ReplicationSettings.DEFAULTS.withLogLimits(
+                RETAINED_LOG_BYTES / 4, RETAINED_LOG_BYTES, RETAINED_LOG_BYTES, 16 << 10),
+            controller,
+            8 << 10);
+    cluster =
+        ClusterFixture.startCluster(
+            1, new SimulationSettings(3, 1, 3, 1, 250_000, 2_000_000, node));
+    url = cluster.objectStores.enableBackup(settings);
+    ledger = new LedgerWorkload(cluster);
+  }
+
+  /** Returns a node. Each keeps its map, so that it can start without the others. */
+  private SimulatedNode eraseAllReplicas() {
+    for (SimulatedNode node : cluster.nodes) {
+      NodeStorage erased = node.getStorage().copyWithoutReplicas();
+      node.replaceStorage(new NodeStorage(erased.disk(), erased.store(), List.of()));
+    }
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+    return cluster.nodes.get(0);
+  }
+
+  private static List<Rebuild.SourceKind> listSourceKinds(RebuildReport report) {
+    return report.ranges().stream()
+        .filter(range -> !range.controller())
+        .map(range -> range.source().kind())
+        .toList();
+  }
+
+  private long countAppendsDuring(Duration duration) {
+    long startCount = ledger.getAcknowledgedCounts().values().stream().reduce(0L, Long::sum);
+    cluster.runFor(duration);
+    return ledger.getAcknowledgedCounts().values().stream().reduce(0L, Long::sum) - startCount;
+  }
+
+  /** Requires that the backup is current after 10 s, and restores the commits from before those. */
+  private void assertRestoreHasAllCommits() {
+    Map<String, Long> counts = ledger.getAcknowledgedCounts();
+    cluster.runFor(MAX_LOSS);
+    assertThat(getMaxLag()).isLessThan(Duration.ofSeconds(5));
+    assertThat(listProblems(getStore())).isEmpty();
+    ledger.stop();
+    restoreCluster(Long.MAX_VALUE);
+    assertRecords(counts);
+  }
+
+  private void assertRecords(Map<String, Long> minCounts) {
+    assertThat(minCounts.values()).isNotEmpty().allMatch(count -> count > 0);
+    minCounts.forEach(
+        (name, count) -> {
+          LedgerWorkload.Contents contents = ledger.readStream(name);
+          assertThat(contents.records()).hasSizeGreaterThanOrEqualTo(count.intValue());
+          assertThat(contents.marked()).isTrue();
+        });
+  }
+
+  private RestorePlanner.Plan planRestore(long untilMs) {
+    return RestorePlanner.planRestore(getStore(), url, untilMs, /* readsObjects= */ false);
+  }
+
+  private void restoreCluster(long untilMs) {
+    List<BackupSource> sources = planRestore(untilMs).sources();
+    cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    cluster.restoreOnNewNodes(4, sources);
+    cluster.pollCondition(
+        "the restore", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+  }
+
+  private Duration getMaxLag() {
+    return Collections.max(cluster.nodes.stream().map(SimulatedNode::getBackupLag).toList());
+  }
+
+  private MemoryObjectStore getStore() {
+    return cluster.objectStores.getStore(url);
+  }
+
+  private List<String> listKeys(String part) {
+    return getStore().listAllKeys().stream().filter(key -> key.contains(part)).toList();
+  }
+
+  private static List<String> listProblems(ObjectStore store) {
+    try {
+      return new BackupVerifier(BackupStore.openExisting(store), Runnable::run)
+          .verifyBackup()
+          .problems();
+    } catch (BackupException e) {
+      return List.of(e.getMessage());
+    }
+  }
+}
