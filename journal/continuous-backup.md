@@ -1,0 +1,86 @@
+# Continuous backup, and the layout for tiering
+
+## Problem
+
+A backup was a copy of every data directory, so it needed a full stop or volume snapshots, and restored only onto as many nodes. The goal: lose every disk
+under load, and restore on any number of nodes with all commits older than 10 s. The object store may be slow or dead, and no write may notice.
+
+## The backup
+
+It is the replicated log and the existing snapshot pages. Committed entries are the same on all replicas, so uploaders need no fencing, and nothing is
+added to the log or to the commit path. A restore is a lossy [rebuild](rebuild.md) of all hashes, whose first map names the sources. That reuses the
+`data-lost` rules, and gives `cluster rebuild` the same source for single shards.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Who shares a log object? | One per node halves the requests at two shards per node. But a new leader must search all nodes' objects, and retention and erasure must rewrite shared ones | One per shard |
+| Where is the index? | A manifest that each upload rewrites needs compare-and-swap, which a shared directory lacks | In the keys. A split ends its object and is named in the key, so listings alone give a restore's plan |
+| How does a missing last object show? | Only another object can name it | A head per shard, which doubles the writes. It is a lower bound, so a late write cannot harm it |
+| Is a split's child covered before its first base? | That base can take minutes | Yes. The replay continues from the parent's base, in the parent's range, because indexes continue and no later entry concerns the other half |
+| What is `--until` compared with? | Upload times are 4 s apart, and minutes late after an outage | The entries' own commit clock, during the replay |
+| What does a dead store pin? | The log, without limit, as a replication slot does | Four times the retained log, under its own limit, so that it cannot use up a follower's allowance. Beyond that the log has a declared gap and the shard gets a new base. A stalled base releases its snapshot after a minute |
+| Which library? | The AWS SDK's synchronous client, or MinIO's client with its own HTTP stack | The SDK, without its Netty client. It adds 12 MB to 120 MB of jars, and is loaded by the first request |
+
+Each key also holds the cluster id, so a prefix that is emptied and claimed again still mixes nothing. An uploader reads the head before each write. That finds a
+second uploader, and a store that has lost its contents.
+
+S3's documentation gives these facts, on which the code relies. A `PUT` is atomic and never leaves a partial object, so objects of 8 MiB need no multipart upload.
+A listing after a write has the key. Keys are listed in order, but not in directory buckets. `If-None-Match: *` fails with 412, or with 409 beside a concurrent write, so the
+claim reads the owner back. A prefix takes 3,500 writes a second, and answers 503 while it scales. Only SeaweedFS and a throttling mock were run, not S3 itself.
+
+## What went wrong
+
+- The first write timeout was 3 s plus the transfer, to keep the 10 s through a silent connection. On a loaded machine SeaweedFS took longer, and failed the other requests when one was
+  canceled. A store that is always that slow would accept nothing, so the timeout is 30 s.
+- A replay first stopped listing at the first object that was complete after `--until`, as the plan does. In the simulation a timed-out write then took effect between the plan
+  and the replay, with fewer entries and a later time, and the restore waited forever. The replay now follows the planned index.
+- A child looked for its ancestor's base among four neighbors. After repeated splits the ancestor is further away, and the lag reported a gap that did not exist.
+
+## Cost
+
+Saltgrove at scale 0.05, 19,000 appends/s for 60 s after 40 s of warm-up, on three nodes with six shards and SeaweedFS over HTTP. The runs alternated on a shared machine with 32 cores,
+and all missed the latency limits, with and without the backup. No window contained a whole base.
+
+| Pair | CPU per append with the backup | Without | Ratio | Upload threads | Load average, with and without |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 168 µs | 141 µs | 1.19 | 3.9 µs | 56, 27 |
+| 2 | 142 µs | 137 µs | 1.03 | 2.4 µs | 17, 27 |
+| 3 | 138 µs | 133 µs | 1.04 | 2.4 µs | 38, 23 |
+
+A million appends took 155 writes, 78 reads and 134 MB. The lag peaked at 4.4 s. Requests follow the shard count, not the rate: two writes and one read per busy shard and 4 s.
+An idle node took 230 to 239 MB without a store, as much with `file://`, and 267 to 307 MB with S3, three minutes after its start. A backup of 255 MB restored onto four nodes in 23 s.
+
+Extrapolated to the full load with 30 days of output, at an assumed $22 per TB-month and $5 per million writes: two bases of 154 TB and about 50 TB of log cost $7,900 a month. The writes cost $830 for 128 shards,
+and $6,600 for the 1,024 that such a cluster has without tiering.
+
+## Tiering: the design, not built
+
+### Records are uploaded twice, and stored once
+
+A commit must be in the store within 10 s, so 50 turns that are minutes apart first reach 50 log objects. A read in five requests therefore needs a second, clustered
+copy; S3 copies only parts of 5 MiB or more by itself. Pointers into log objects would also keep withdrawn and deleted records of other streams. So the log is the
+temporary copy, which expires with the retention, and a *record object* is the permanent one. It serves both the tier and the backup, and no base repeats it.
+
+1. **Pack.** Every few minutes the leader pins a snapshot, as `BaseUploader` does. It takes the committed `C` rows, with their `R` rows, of the hashes that have been idle for an hour or have 1 MiB without a
+   pointer. It writes them in hash order to `ID/records/SHARD/NAME`, in `BlockFormat`, with blocks of up to 64 KiB. All generations of a name and its conversation have one hash, so they form one
+   *extent*: consecutive blocks, which one ranged read fetches and verifies. `ObjectStore` needs that read.
+2. **Point.** The leader logs `Offload(object, extents)` behind a feature level. Each extent names its streams' incarnations and end offsets, so an apply ignores what was deleted or trimmed meanwhile. It writes one
+   row per hash, with at most four extents.
+3. **Drop.** At `--offload-after-ms`, a `G` row deletes the local rows. Until then reads stay local. A base omits every row that has a pointer, so it holds only state, staged records and about an hour of output.
+   A snapshot for a replica omits them too.
+4. **Merge.** A pack that would add a fifth extent includes the hash's smaller extents. Only conversations that resume after four idle hours pay that, and each byte is copied a logarithmic number of times.
+5. **Evict names.** The rows of a hash that has ended and is dropped move to sorted *index objects* in the same format, by one more entry. A replica keeps the first hash of each block, and a 64-bit fingerprint and run number per name,
+   so that a create never waits for the store. That is about 10 bytes per stream, the only part of a base that still grows. A cold conversation takes one index read and at most four extent reads.
+
+Packing reads and compresses each record once, where the bases that it replaces do so about twice while a shard grows. So tiering should cost no more CPU than the backup alone.
+
+### Deleting shared objects
+
+A split gives both halves pointers into one object, so no shard may delete it. Make each manifest list the record and index objects that its rows name. An object is garbage if it is older than the horizon, and no retained base
+lists it, and every range has a base from after the object's `Offload` deadline. That deadline is a shard time in the object's name, after which an apply refuses the entry. `RetentionHorizon` has the bases, so the collector needs
+no reference counts. A restored cluster names objects under the old prefix, and packs them again under its own in the background, as a merge does.
+
+Erasure is a merge too. A delete or trim marks its extents' objects, the leader rewrites the live extents of those within the deadline, and a base follows. The base's maximum age then becomes 24 hours instead of the retention,
+which small bases can afford. Deleted bytes leave the store after that deadline plus the retention.
+
+Tiering needs the probe objects before its first `Offload`, because a `file://` directory that is not shared would then hold the only copy. A backup in such a directory merely fails `backup verify`.
