@@ -13,6 +13,9 @@ a snapshot. The forced recovery of 0.3.0 copied log entries instead, so it had t
 **Fix.** A node saves the rows in a file before it frees the range, and keeps the sealed log. A source keeps its sealed log too. Both stay until the successor has had
 a leader and is durable on that node. A salvage treats the file as one more state. After a damaged block, the source's quarantined log extends it, so no record is lost.
 
+If no other node had a state, the second rebuild still took the damaged one, because it replayed a complete log only for the failed group's own id. It now also
+replays the log of that group's source, unless the group has logged an entry.
+
 | Rejected | Why |
 | --- | --- |
 | Copy the missing entries into the sealed replica | Released entries still need a snapshot, so this would be a second mechanism |

@@ -389,7 +389,7 @@ public final class Salvage {
 
   private void addRootResult(ShardReplay.Workspace workspace, ShardReplay.Result result) {
     for (ShardRoute group : task.groups()) {
-      if (result.coveredIds().contains(group.id())
+      if (result.coveredIds().contains(findLastWrittenGroupId(group.id()))
           && result.log().last().index() > 0
           && result.route().containsHash(group.startHash())) {
         ShardRoute route =
@@ -401,6 +401,14 @@ public final class Salvage {
         addStoredShard(workspace, result, route, getOrigin(result), List.of());
       }
     }
+  }
+
+  /** A rebuilt group that has logged no entry still has the state of its source. */
+  private int findLastWrittenGroupId(int groupId) {
+    Rebuild.Group rebuilt = environment.context().map().findRebuiltGroup(groupId);
+    return rebuilt == null || findLastSeenIndex(groupId) > Rebuild.STATE_INDEX
+        ? groupId
+        : findLastWrittenGroupId(rebuilt.source().groupId());
   }
 
   private void addStoredShard(

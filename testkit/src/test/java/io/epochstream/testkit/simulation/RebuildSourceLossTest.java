@@ -82,15 +82,17 @@ class RebuildSourceLossTest {
   @Test
   void laggingReplicaReplacesASourceWithADamagedBlock() {
     rebuildUntilTheLaggingReplicaIsRemoved();
-    source.kill();
-    NodeStorage damaged = source.getStorage().copy();
-    for (String name : damaged.disk().listFiles()) {
-      if (name.endsWith(".chunks")) {
-        invertBytes(damaged, name);
-      }
-    }
 
-    assertThat(rebuildWithSourceStorage(damaged.copyWithoutReplicas())).isNotEmpty();
+    assertThat(rebuildWithSourceStorage(copyDamagedSource())).isNotEmpty();
+    assertRecordCount(2);
+  }
+
+  @Test
+  void completeLogReplacesASourceWithADamagedBlock() {
+    rebuildUntilTheLaggingReplicaIsRemoved();
+    invertBytes(laggingNode.getStorage(), Iterables.getOnlyElement(listSnapshotFiles()));
+
+    assertThat(rebuildWithSourceStorage(copyDamagedSource())).isNotEmpty();
     assertRecordCount(2);
   }
 
@@ -121,6 +123,18 @@ class RebuildSourceLossTest {
       var unused = cluster.runUntil(() -> !hasReplacedReplica(), Duration.ofMillis(500));
     }
     assertThat(hasReplacedReplica()).isFalse();
+  }
+
+  /** Stops the source, and returns its storage with damaged record files in the quarantine. */
+  private NodeStorage copyDamagedSource() {
+    source.kill();
+    NodeStorage damaged = source.getStorage().copy();
+    for (String name : damaged.disk().listFiles()) {
+      if (name.endsWith(".chunks")) {
+        invertBytes(damaged, name);
+      }
+    }
+    return damaged.copyWithoutReplicas();
   }
 
   private boolean hasReplacedReplica() {
