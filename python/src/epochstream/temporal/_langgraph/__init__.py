@@ -2,8 +2,9 @@
 
 import functools
 import importlib.metadata
+import re
 
-_MIN_VERSION = (1, 2)
+_MIN_VERSION = (1, 2, 4)
 
 
 @functools.cache
@@ -13,7 +14,7 @@ def install_langgraph_hooks() -> None:
         version = importlib.metadata.version("langgraph")
     except importlib.metadata.PackageNotFoundError:
         return
-    if tuple(map(int, version.split(".")[:2])) < _MIN_VERSION:
+    if tuple(map(int, re.findall(r"\d+", version))) < _MIN_VERSION:
         raise RuntimeError(
             f"langgraph {version} is installed, but epochstream needs "
             f"{'.'.join(map(str, _MIN_VERSION))} or later to withdraw the output of retried nodes"
