@@ -75,6 +75,10 @@ export class NodePool {
     return { url: this.#urls[0]!, token, isTokenCached };
   }
 
+  get urlCount(): number {
+    return this.#urls.length;
+  }
+
   /** Returns the URL that follows the current one, if there are several. */
   getNextUrl(): string | undefined {
     return this.#urls[1];

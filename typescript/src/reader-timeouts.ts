@@ -24,13 +24,14 @@ const MIN_ACTIVE_TIMEOUT_MS = 1_200;
 const ACTIVE_TIMEOUT_JITTER_MS = 1_000;
 
 /**
- * A request also goes to the next node after this time without a response, by the number of failures in a row.
+ * A request also goes to the next node after this time without a response, by the retry level.
  * After a failure the other nodes are probably busy, and hedges would add to their load.
  */
 export const HEDGE_DELAYS_MS: readonly number[] = [300, 1_000];
 
 /** The wait for a response doubles up to this, which a slow network or an overloaded node may need. */
 const MAX_RESPONSE_TIMEOUT_MS = 16_000;
+const MAX_URLS_PER_ROUND = 8;
 const KEEP_ALIVES_PER_TIMEOUT = 1.5;
 const MAX_KEEP_ALIVE_MS = 300_000;
 const MIN_IDLE_TIMEOUT_MS = 300;
@@ -51,12 +52,17 @@ export function createTimeouts(idleTimeoutMs: number | undefined): ReaderTimeout
   return { keepAliveMs, idleTimeoutMs, activeKeepAliveMs: keepAliveMs, activeTimeoutMs: idleTimeoutMs };
 }
 
+/**
+ * Returns the level from which a retry's backoff, timeout and hedge follow. It stays 1 until each of the other nodes
+ * has failed once, so that a reader passes full nodes quickly, and then grows with each failure in a row.
+ */
+export function getRetryLevel(failureCount: number, urlCount: number): number {
+  const skippedCount = Math.max(0, Math.min(urlCount, MAX_URLS_PER_ROUND) - 2);
+  return Math.max(Math.min(failureCount, 1), failureCount - skippedCount);
+}
+
 /** The first retry of the same URL is brief, because a proxy may route it to the same silent node. */
-export function getResponseTimeoutMs(
-  idleTimeoutMs: number,
-  failureCount: number,
-  isSameUrl: boolean,
-): number {
-  const doublingCount = failureCount === 0 ? 0 : failureCount - (isSameUrl ? 3 : 1);
+export function getResponseTimeoutMs(idleTimeoutMs: number, retryLevel: number, isSameUrl: boolean): number {
+  const doublingCount = retryLevel === 0 ? 0 : retryLevel - (isSameUrl ? 3 : 1);
   return Math.min(idleTimeoutMs * 2 ** doublingCount, Math.max(idleTimeoutMs, MAX_RESPONSE_TIMEOUT_MS));
 }

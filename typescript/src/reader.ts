@@ -10,6 +10,7 @@ import { ReadPosition } from "./read-position.js";
 import {
   createTimeouts,
   getResponseTimeoutMs,
+  getRetryLevel,
   HEDGE_DELAYS_MS,
   type ReaderTimeouts,
 } from "./reader-timeouts.js";
@@ -75,12 +76,13 @@ export async function* readEvents<T>(
       target = await pool.getTarget(signal);
       signal?.throwIfAborted();
       const headers = createHeaders(target, { Accept: "text/event-stream" });
+      const retryLevel = getRetryLevel(failureCount, pool.urlCount);
       const responseTimeoutMs = getResponseTimeoutMs(
         timeouts.idleTimeoutMs,
-        failureCount,
+        retryLevel,
         target.url === failedUrl,
       );
-      const hedge = { hedgeUrl: pool.getNextUrl(), hedgeDelayMs: HEDGE_DELAYS_MS[failureCount] };
+      const hedge = { hedgeUrl: pool.getNextUrl(), hedgeDelayMs: HEDGE_DELAYS_MS[retryLevel] };
       const request = {
         target,
         ...hedge,
@@ -149,7 +151,7 @@ export async function* readEvents<T>(
       error = pool.handleFailure(target, cause, error);
       failedUrl = error.problem.status === 401 ? undefined : target?.url;
       options.onRetry?.(error);
-      await waitForBackoff(failureCount++, signal);
+      await waitForBackoff(getRetryLevel(failureCount++, pool.urlCount), signal);
     }
   }
   if (streamFailure !== undefined) {

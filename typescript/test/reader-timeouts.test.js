@@ -78,3 +78,12 @@ test("the timeout of a hedged read names the node that responded", async () => {
   const client = new EpochStreamClient({ urls: nodes.map((node) => node.url) });
   await expect(readEventTypes(client)).rejects.toThrow(`${nodes[1].url} sent nothing for 1300 ms`);
 });
+
+test("a reader that has passed several failing nodes still hedges its request to a silent one", async () => {
+  const failure = 'event: failure\ndata: {"status":503,"code":"UNAVAILABLE","detail":"full"}\n\n';
+  const nodes = await Promise.all([failure, failure, failure, undefined, END].map(startNode));
+  const client = new EpochStreamClient({ urls: nodes.map((node) => node.url) });
+  const onRetry = vi.fn();
+  expect(await readEventTypes(client, { onRetry })).toEqual(["end"]);
+  expect(onRetry).toHaveBeenCalledTimes(3);
+});

@@ -51,7 +51,7 @@ final class RocksDbOptions implements AutoCloseable {
             // One thread writes, and its inserts can then reuse the previous search path.
             .setAllowConcurrentMemtableWrite(false)
             .setMaxBackgroundJobs(4)
-            .setMaxOpenFiles(1024)
+            .setMaxOpenFiles(settings.maxOpenFileCount())
             .setMaxFileOpeningThreads(2)
             // Incremental writeback keeps a flush from delaying the write-ahead log's fsync.
             .setBytesPerSync(1 << 20)

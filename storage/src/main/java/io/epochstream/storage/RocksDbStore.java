@@ -54,10 +54,15 @@ public final class RocksDbStore implements KeyValueStore {
    * The tunable properties of a store.
    *
    * @param memoryBytes the budget for memtables and the block cache together
+   * @param maxOpenFileCount how many descriptors the store may hold
    */
-  public record Settings(long memoryBytes) {
+  public record Settings(long memoryBytes, int maxOpenFileCount) {
     public static final long MIN_MEMORY_BYTES = 1 << 20;
     public static final Settings DEFAULT = new Settings(160 << 20);
+
+    public Settings(long memoryBytes) {
+      this(memoryBytes, /* maxOpenFileCount= */ 256);
+    }
 
     public Settings {
       checkArgument(

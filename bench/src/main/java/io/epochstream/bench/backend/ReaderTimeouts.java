@@ -16,12 +16,13 @@ public final class ReaderTimeouts {
   /** The last part of each timeout, in which a thread that was blocked reads its pending input. */
   public static final int READ_GRACE_MS = 50;
 
-  /** By the number of failures in a row. After more failures, a request is not hedged. */
+  /** By the retry level. At a higher level, a request is not hedged. */
   public static final List<Integer> HEDGE_DELAYS_MS = List.of(300, 1_000);
 
   static final int MIN_ACTIVE_TIMEOUT_MS = 1_200;
   static final int ACTIVE_TIMEOUT_JITTER_MS = 1_000;
   static final int MAX_RESPONSE_TIMEOUT_MS = 16_000;
+  static final int MAX_URLS_PER_ROUND = 8;
   static final int MIN_BACKOFF_MS = 50;
   static final int MAX_BACKOFF_MS = 2_000;
 
@@ -31,15 +32,21 @@ public final class ReaderTimeouts {
     return MIN_ACTIVE_TIMEOUT_MS + random.nextInt(ACTIVE_TIMEOUT_JITTER_MS);
   }
 
-  /** Returns the wait for a response's headers after {@code failureCount} failures in a row. */
-  public static double getResponseTimeoutMs(int failureCount, boolean isSameServer) {
-    int doublingCount = failureCount == 0 ? 0 : failureCount - (isSameServer ? 3 : 1);
+  /** Returns a level that stays 1 until each of the other servers has failed once. */
+  public static int getRetryLevel(int failureCount, int urlCount) {
+    int skippedCount = Math.max(0, Math.min(urlCount, MAX_URLS_PER_ROUND) - 2);
+    return Math.max(Math.min(failureCount, 1), failureCount - skippedCount);
+  }
+
+  /** Returns the wait for a response's headers. */
+  public static double getResponseTimeoutMs(int retryLevel, boolean isSameServer) {
+    int doublingCount = retryLevel == 0 ? 0 : retryLevel - (isSameServer ? 3 : 1);
     return Math.min(IDLE_TIMEOUT_MS * Math.pow(2, doublingCount), MAX_RESPONSE_TIMEOUT_MS);
   }
 
-  /** Returns the delay after a failure that follows {@code failureCount} others in a row. */
-  public static double drawBackoffMs(int failureCount, RandomGenerator random) {
-    return Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * Math.pow(2, failureCount))
+  /** Returns the delay after the failure of a request of {@code retryLevel}. */
+  public static double drawBackoffMs(int retryLevel, RandomGenerator random) {
+    return Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * Math.pow(2, retryLevel))
         * random.nextDouble(0.5, 1);
   }
 }

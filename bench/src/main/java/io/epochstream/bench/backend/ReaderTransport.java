@@ -13,7 +13,7 @@ public interface ReaderTransport {
    *
    * @param resumeToken the position of an earlier connection, which overrides {@code fromStart}
    * @param readBytesPerSecond the read throttle, or 0 for none
-   * @param failureCount the connections in a row that have failed since the last delivery
+   * @param retryLevel see {@link ReaderTimeouts#getRetryLevel}
    * @param acceptsRedirect whether the server may redirect the reader to a replica of the stream
    * @param failedServer the server of the connection that has just failed, which no redirect may
    *     name
@@ -25,7 +25,7 @@ public interface ReaderTransport {
       boolean fromStart,
       @Nullable String resumeToken,
       double readBytesPerSecond,
-      int failureCount,
+      int retryLevel,
       boolean acceptsRedirect,
       @Nullable URI failedServer,
       @Nullable URI hedgeServer) {}

@@ -18,6 +18,7 @@ class ReaderTimeoutsTest {
             "MIN_ACTIVE_TIMEOUT_MS = " + ReaderTimeouts.MIN_ACTIVE_TIMEOUT_MS + ";",
             "ACTIVE_TIMEOUT_JITTER_MS = " + ReaderTimeouts.ACTIVE_TIMEOUT_JITTER_MS + ";",
             "HEDGE_DELAYS_MS: readonly number[] = " + ReaderTimeouts.HEDGE_DELAYS_MS + ";",
+            "MAX_URLS_PER_ROUND = " + ReaderTimeouts.MAX_URLS_PER_ROUND + ";",
             "MAX_RESPONSE_TIMEOUT_MS = " + ReaderTimeouts.MAX_RESPONSE_TIMEOUT_MS + ";");
     assertThat(readSource("reader.ts"))
         .contains("READ_GRACE_MS = " + ReaderTimeouts.READ_GRACE_MS + ";");

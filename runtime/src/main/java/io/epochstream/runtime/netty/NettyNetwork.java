@@ -105,6 +105,7 @@ public final class NettyNetwork implements Network {
     connecting.addListener(
         future -> {
           if (future.isSuccess()) {
+            boolean unused = SocketLimit.PROCESS.addSocket(connecting.channel());
             startHandshake(connecting.channel(), address, service, connection);
           } else {
             connection.close();

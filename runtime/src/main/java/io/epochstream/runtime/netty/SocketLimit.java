@@ -1,38 +1,26 @@
 package io.epochstream.runtime.netty;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.epochstream.runtime.Service;
 import io.netty.channel.Channel;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps accepted sockets from exhausting the file descriptors, because a node that cannot open a
- * file stops. HTTP is refused first, then binary clients, so that nodes can still connect.
- * Thread-safe.
+ * Keeps sockets from exhausting the file descriptors, because a node that cannot open a file stops.
+ * HTTP is refused first, then binary clients, so that nodes can still connect. Thread-safe.
  */
-final class SocketLimit {
-  /** For the store's open files, the log, the JVM and outgoing connections. */
-  private static final long MIN_RESERVED_DESCRIPTORS = 1400;
+public final class SocketLimit {
+  public static final SocketLimit PROCESS =
+      new SocketLimit(DescriptorBudget.PROCESS.getMaxSocketCount());
 
-  static final SocketLimit PROCESS = new SocketLimit(computeMaxSocketCount());
+  static final double HTTP_SHARE = 0.9925;
+  private static final double CLIENT_SHARE = 0.998;
 
   private final long maxSocketCount;
   private final AtomicLong socketCount = new AtomicLong();
 
   SocketLimit(long maxSocketCount) {
     this.maxSocketCount = maxSocketCount;
-  }
-
-  private static long computeMaxSocketCount() {
-    long limit =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-            ? system.getMaxFileDescriptorCount()
-            : -1;
-    return limit <= 0
-        ? Integer.MAX_VALUE
-        : limit - Math.min(limit / 2, Math.max(MIN_RESERVED_DESCRIPTORS, limit / 16));
   }
 
   /** Counts {@code channel} until it closes, and returns whether it is within the limit. */
@@ -44,12 +32,17 @@ final class SocketLimit {
 
   /** Returns whether {@link #admitsService} is about to refuse HTTP, with one more socket. */
   boolean isNearlyReached() {
-    return socketCount.get() + 1 > 0.97 * maxSocketCount;
+    return socketCount.get() + 1 > (HTTP_SHARE - 0.01) * maxSocketCount;
+  }
+
+  /** Returns the open sockets as a share of the number at which HTTP is refused. */
+  public double getUsedShare() {
+    return socketCount.get() / (HTTP_SHARE * maxSocketCount);
   }
 
   /** Returns whether a counted socket may stay open for {@code service}, which is null for HTTP. */
   boolean admitsService(@Nullable Service service) {
-    double share = service == null ? 0.98 : service == Service.CLIENT ? 0.995 : 1;
+    double share = service == null ? HTTP_SHARE : service == Service.CLIENT ? CLIENT_SHARE : 1;
     return socketCount.get() <= share * maxSocketCount;
   }
 }

@@ -57,7 +57,7 @@ final class SseTransport implements ReaderTransport {
         ? first
         : new HedgedConnection(
             shared.timers(),
-            ReaderTimeouts.HEDGE_DELAYS_MS.get(subscription.failureCount()),
+            ReaderTimeouts.HEDGE_DELAYS_MS.get(subscription.retryLevel()),
             first,
             () -> openConnection(hedgeServer, subscription, listener),
             () -> listener.onHedgeSelected(hedgeServer));
@@ -67,7 +67,7 @@ final class SseTransport implements ReaderTransport {
       URI server, Subscription subscription, DeliveryListener listener) {
     double responseTimeoutMs =
         ReaderTimeouts.getResponseTimeoutMs(
-            subscription.failureCount(), server.equals(subscription.failedServer()));
+            subscription.retryLevel(), server.equals(subscription.failedServer()));
     InetSocketAddress address =
         addresses.computeIfAbsent(
             server, url -> new InetSocketAddress(url.getHost(), url.getPort()));
