@@ -156,7 +156,9 @@ test("the shipped configuration passes stream names with dot segments", async (c
   }
   expect(await readRecords(proxyUrl, belowRoot)).toBe("[1]");
   const body = await readRecords(proxyUrl, aboveRoot);
-  await expectFailure("nginx refuses a path whose stream name has too many `..` segments", () =>
-    expect(body).toBe("[1]"),
+  await expectFailure(
+    "nginx refuses a path whose stream name has too many `..` segments",
+    /expected '<html>/,
+    () => expect(body).toBe("[1]"),
   );
 });

@@ -79,8 +79,10 @@ test.concurrent.for([
   await silentResult;
 
   expect((await writingResults).map(({ status }) => status)).toEqual(Array(SLOT_COUNT).fill("fulfilled"));
-  await expectFailure("Activities that wait for the cluster can fill a worker's slots", () =>
-    expect(hasRunDuringOutage).toBe(true),
+  await expectFailure(
+    "Activities that wait for the cluster can fill a worker's slots",
+    /expected false to be true/,
+    () => expect(hasRunDuringOutage).toBe(true),
   );
 });
 

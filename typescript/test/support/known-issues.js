@@ -3,13 +3,14 @@
  * Any other error propagates. Keep the test's setup outside `assertion`, so that a broken setup fails the test.
  *
  * @param {string} issueTitle The bug's title in that list.
+ * @param {RegExp} messagePattern Matches the error's message.
  * @param {() => unknown} assertion An assertion of the promised behavior.
  */
-export async function expectFailure(issueTitle, assertion) {
+export async function expectFailure(issueTitle, messagePattern, assertion) {
   try {
     await assertion();
   } catch (error) {
-    if (error?.name === "AssertionError") return;
+    if (error?.name === "AssertionError" && messagePattern.test(error.message)) return;
     throw error;
   }
   throw new Error(

@@ -119,6 +119,7 @@ class LogSpaceTest {
     assertThat(listCommittingGroups(cluster)).contains(3);
     KnownIssues.expectFailure(
         "A compaction of the index can stop an almost full node",
+        "to be greater than: 58720256L",
         () -> assertThat(freeBytes.getAsLong()).isGreaterThan(56L << 20));
   }
 
@@ -157,6 +158,7 @@ class LogSpaceTest {
     assertThat(groupIds).contains(1);
     KnownIssues.expectFailure(
         "A shard waits for a lagging replica whose disk is almost full",
+        "could not find the following element(s): [0]",
         () -> assertThat(groupIds).contains(0));
   }
 

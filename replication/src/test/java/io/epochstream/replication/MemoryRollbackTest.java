@@ -66,6 +66,7 @@ class MemoryRollbackTest {
 
     KnownIssues.expectFailure(
         "A memory image that was taken during a partition can lose writes",
+        "empty Optional but was containing",
         () -> assertThat(cluster.findLeader(0)).isEmpty());
   }
 

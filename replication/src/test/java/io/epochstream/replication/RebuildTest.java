@@ -96,6 +96,7 @@ class RebuildTest {
     // One page may have been in flight.
     KnownIssues.expectFailure(
         "A restart makes a replica's copy start again",
+        "to be less than or equal to",
         () ->
             assertThat(cluster.getChecker(0).writtenPageCount)
                 .isLessThanOrEqualTo(expectedPageCount + 1));

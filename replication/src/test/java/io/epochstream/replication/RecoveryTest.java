@@ -61,6 +61,7 @@ class RecoveryTest {
 
     KnownIssues.expectFailure(
         "A suspended node cannot replace a second failed node",
+        "Optional to contain a value",
         () -> assertThat(cluster.findLeader(0)).isPresent());
   }
 

@@ -39,6 +39,7 @@ class SlowPeerLinkTest {
 
     KnownIssues.expectFailure(
         "A transfer of over 1 s between nodes causes elections",
+        "expected: 4 but was",
         () -> {
           assertThat(countElections()).isEqualTo(electionCount);
           assertThat(cluster.getChecker(0).getHighestAppliedIndex()).isEqualTo(appliedIndex + 1);

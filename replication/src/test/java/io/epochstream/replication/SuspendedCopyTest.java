@@ -40,6 +40,7 @@ class SuspendedCopyTest {
 
     KnownIssues.expectFailure(
         "A node that missed the upgrade can block a rebuild",
+        "Expecting empty but was",
         () -> assertThat(blockingIds).isEmpty());
   }
 

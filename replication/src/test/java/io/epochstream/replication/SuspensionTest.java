@@ -213,6 +213,7 @@ class SuspensionTest {
 
     KnownIssues.expectFailure(
         "A suspended node cannot replace a second failed node",
+        "Optional to contain a value",
         () -> assertThat(cluster.findLeader(0)).isPresent());
   }
 
@@ -224,6 +225,7 @@ class SuspensionTest {
 
     KnownIssues.expectFailure(
         "A restart waits for a node that failed just before it",
+        "Optional to contain a value",
         () -> assertThat(cluster.findLeader(0)).isPresent());
   }
 

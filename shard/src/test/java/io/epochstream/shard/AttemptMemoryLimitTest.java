@@ -197,6 +197,7 @@ class AttemptMemoryLimitTest {
     assertThat(smallShard.describeStream("chat").undecidedAttemptCount()).isEqualTo(MAX_OPEN_COUNT);
     KnownIssues.expectFailure(
         "One stream that an earlier release overfilled needs a larger heap",
+        "to be less than: 4194304L",
         () -> assertThat(smallShard.getLeader().context.getCacheBytes()).isLessThan(BUDGET_BYTES));
   }
 

@@ -223,6 +223,7 @@ class DeadlineTest {
     ErrorCode errorCode = shard.getErrorCode(new Query.Describe("expiring"));
     KnownIssues.expectFailure(
         "A fixed expiry passes early if the clocks were ahead at the founding",
+        "expected: null but was: STREAM_NOT_FOUND",
         () -> assertThat(errorCode).isNull());
   }
 
@@ -284,6 +285,7 @@ class DeadlineTest {
     ErrorCode errorCode = shard.getErrorCode(new Query.Describe("expiring"));
     KnownIssues.expectFailure(
         "A fixed expiry is late by all earlier downtime",
+        "expected: STREAM_NOT_FOUND but was: null",
         () -> assertThat(errorCode).isEqualTo(ErrorCode.STREAM_NOT_FOUND));
     assertExpiresAfter(2 * DAY_MS);
   }

@@ -104,6 +104,7 @@ class UnwrittenChangesTest {
       assertThat(measurements.get(0)).isBetween((4L << 20) - (64 << 10), 16L << 20);
       KnownIssues.expectFailure(
           "An almost full node refuses a small backlog that fits",
+          "to be greater than: 14680064L",
           () -> assertThat(measurements.get(0)).isGreaterThan(14L << 20));
     }
   }
@@ -126,6 +127,7 @@ class UnwrittenChangesTest {
     long loggedBytes = shard.log.stream().skip(startIndex).mapToLong(entry -> entry.length).sum();
     KnownIssues.expectFailure(
         "Mass deletes can stop an almost full node",
+        "to be less than: 100000L",
         () -> assertThat(loggedBytes).isLessThan(freeBytes));
   }
 

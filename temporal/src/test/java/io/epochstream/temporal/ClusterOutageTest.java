@@ -97,6 +97,7 @@ class ClusterOutageTest extends TemporalTestBase {
         .until(() -> true);
     KnownIssues.expectFailure(
         "Activities that wait for the cluster can fill a worker's slots",
+        "to be done",
         () -> assertThat(silentResult).isDone());
   }
 

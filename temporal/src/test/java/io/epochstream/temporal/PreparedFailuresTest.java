@@ -112,6 +112,7 @@ class PreparedFailuresTest extends TemporalTestBase {
       poll().until(() -> finalAttemptStarted.getCount() == 0 || completionCount.get() > limit);
       KnownIssues.expectFailure(
           "An activity needs an operator after 512 worker deaths",
+          "4 to be greater than: 4",
           () -> assertThat(completionCount).hasValueGreaterThan(limit));
       List<AttemptInfo> attempts = listPreparedAttempts();
       assertThat(attempts).hasSize(limit);

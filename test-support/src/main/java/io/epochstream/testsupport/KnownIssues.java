@@ -11,16 +11,22 @@ public final class KnownIssues {
   }
 
   /**
-   * Requires {@code assertion} to throw an {@link AssertionError}. Any other exception propagates.
-   * Keep the test's setup outside {@code assertion}, so that a broken setup fails the test.
+   * Requires {@code assertion} to throw the {@link AssertionError} of the issue. Any other
+   * exception propagates. Keep the test's setup outside {@code assertion}, so that a broken setup
+   * fails the test.
    *
    * @param issueTitle the bug's title in that list
+   * @param messagePart a part of the error's message, with one space for each run of whitespace
    */
-  public static void expectFailure(String issueTitle, Assertion assertion) throws Exception {
+  public static void expectFailure(String issueTitle, String messagePart, Assertion assertion)
+      throws Exception {
     try {
       assertion.check();
-    } catch (AssertionError expected) {
-      return;
+    } catch (AssertionError error) {
+      if (String.valueOf(error.getMessage()).replaceAll("\\s+", " ").contains(messagePart)) {
+        return;
+      }
+      throw error;
     }
     throw new AssertionError(
         "The known issue \""

@@ -135,6 +135,7 @@ final class PlannerTest {
 
     KnownIssues.expectFailure(
         "A very small zone is left out of some shards",
+        "were unexpected: [2L",
         () -> assertThat(listZoneCounts(fixture)).containsOnly(3L));
   }
 

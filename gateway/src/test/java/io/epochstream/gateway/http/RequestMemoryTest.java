@@ -350,6 +350,7 @@ class RequestMemoryTest {
 
     KnownIssues.expectFailure(
         "One token can take a node's whole capacity",
+        "429 Too Many Requests",
         () -> assertThat(response).doesNotStartWith("HTTP/1.1 429"));
   }
 
@@ -362,6 +363,7 @@ class RequestMemoryTest {
 
     KnownIssues.expectFailure(
         "A burst of new connections can exceed the memory for handshakes",
+        "expected: 100L but was",
         () -> assertThat(countOpenSockets()).isEqualTo(100));
   }
 

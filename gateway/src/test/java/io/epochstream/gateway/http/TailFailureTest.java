@@ -71,7 +71,9 @@ class TailFailureTest extends HttpConnectionFixture {
     String events = readText();
 
     KnownIssues.expectFailure(
-        "A stall of two nodes ends the tails on the third", () -> assertThat(events).isEmpty());
+        "A stall of two nodes ends the tails on the third",
+        "this node cannot reach a majority of its peers",
+        () -> assertThat(events).isEmpty());
   }
 
   @Test

@@ -149,6 +149,7 @@ class TextResumeTest extends HttpConnectionFixture {
     assertThat(response).contains("event: data");
     KnownIssues.expectFailure(
         "`live=sse` changes a carriage return",
+        "not to contain: \"data:a data:b",
         () -> assertThat(response).doesNotContain("data:a\ndata:b\n"));
   }
 

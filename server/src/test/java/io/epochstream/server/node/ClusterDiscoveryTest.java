@@ -177,6 +177,7 @@ class ClusterDiscoveryTest {
     assertThat(machines).hasSize(2);
     KnownIssues.expectFailure(
         "A new machine can be taken for one whose stored name has U+FFFD",
+        "Found duplicate(s)",
         () -> assertThat(machines).doesNotHaveDuplicates());
   }
 

@@ -182,6 +182,7 @@ class DamagedDirectoryTest {
 
       KnownIssues.expectFailure(
           "One damaged record on each of two nodes stops shards that have two intact copies",
+          "Expecting value to be true",
           () -> assertThat(isReady.call()).isTrue());
     }
   }

@@ -44,6 +44,7 @@ class DelayedProxyRequestTest {
     int status = readAfterDelayedCopy(buildRequest("DELETE"));
     KnownIssues.expectFailure(
         "A request that a proxy delays changes the next stream of that name",
+        "expected: 200 but was: 404",
         () -> assertThat(status).isEqualTo(200));
   }
 

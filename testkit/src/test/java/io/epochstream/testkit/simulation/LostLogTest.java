@@ -76,6 +76,7 @@ class LostLogTest {
 
     KnownIssues.expectFailure(
         "Old disks in a majority can lose writes silently",
+        "1L to be in: [-1L, 2L]",
         () -> assertThat(tailOffset).isIn(-1L, 2L));
   }
 

@@ -50,6 +50,7 @@ class OpenStarvationTest {
                 assertThat(failure).containsPattern("has waited over 3500 ms for (Open|Append)"));
     KnownIssues.expectFailure(
         "An open can wait over 3.5 s with a slow disk and little memory",
+        "has waited over 3500 ms for Open",
         () ->
             assertThat(Stream.concat(seedFailures.stream(), slowerDiskFailures.stream()))
                 .noneMatch(failure -> failure.contains("for Open")));
@@ -69,6 +70,7 @@ class OpenStarvationTest {
         .allSatisfy(text -> assertThat(text).contains("did not finish", "\n0 violations"));
     KnownIssues.expectFailure(
         "An open can wait over 3.5 s with a slow disk and little memory",
+        "the workflows did not finish",
         () -> {
           assertThat(failure).isNull();
           assertThat(slowerDiskResult.isPassed()).isTrue();

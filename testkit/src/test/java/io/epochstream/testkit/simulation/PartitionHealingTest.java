@@ -86,6 +86,7 @@ class PartitionHealingTest {
     assertThat(latency).isLessThan(Duration.ofMillis(3500));
     KnownIssues.expectFailure(
         "A client waits for TCP's backoff after a partition",
+        "to be less than: 0.5S",
         () -> assertThat(latency).isLessThan(Duration.ofMillis(500)));
   }
 

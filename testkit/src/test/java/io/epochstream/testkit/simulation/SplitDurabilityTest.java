@@ -93,6 +93,7 @@ class SplitDurabilityTest {
 
     KnownIssues.expectFailure(
         "A suspended node cannot replace a second failed node",
+        "AtomicLong(-1) to have value",
         () -> assertThat(tailOffset).hasValue(RECORD_COUNT));
   }
 

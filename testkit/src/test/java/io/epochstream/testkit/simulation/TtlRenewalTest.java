@@ -421,6 +421,7 @@ class TtlRenewalTest {
     Response response = client.sendRequest(new Query.Describe(EXPIRING));
     KnownIssues.expectFailure(
         "An unreachable Java reader postpones an expiry by up to 10 s",
+        "to be an instance of: io.epochstream.protocol.Response.Refused",
         () -> assertThat(response).isInstanceOf(Response.Refused.class));
 
     cluster.runFor(LEASE.minusSeconds(1));
