@@ -47,14 +47,28 @@ public record SalvageLogs(List<ScannedLog> current, List<ScannedLog> replaced) {
                     groups.stream().anyMatch(group -> replacedGroup.hasEqualEntry(group, index)))
             .findFirst()
             .orElse(0L);
-    return position ->
-        position.index() <= lastCommonIndex
-            || groups.stream()
-                .noneMatch(
+    Predicate<LogPosition> isRejected =
+        position ->
+            groups.stream()
+                .anyMatch(
                     group ->
                         contradicts(group, position)
                             || (position.term() > lastUniqueTerm
                                 && hasAdjacentTerm(group, position)));
+    // The entries after a rejected one belong to its history, unless a gap hides its truncation.
+    Predicate<LogPosition> followsRejectedEntry =
+        replacedGroup.getIndexes().tailSet(lastCommonIndex, false).stream()
+            .map(index -> new LogPosition(replacedGroup.estimateTerm(index), index))
+            .filter(isRejected)
+            .findFirst()
+            .<Predicate<LogPosition>>map(
+                first ->
+                    position ->
+                        position.index() > first.index()
+                            && (log.getGapCount() == 0 || position.term() == first.term()))
+            .orElse(position -> false);
+    return position ->
+        position.index() <= lastCommonIndex || !isRejected.or(followsRejectedEntry).test(position);
   }
 
   /** The terms of one history never decrease. */

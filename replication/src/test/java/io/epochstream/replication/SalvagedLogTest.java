@@ -174,6 +174,16 @@ class SalvagedLogTest {
         .isEqualTo(new LogPosition(9, 3));
   }
 
+  /** A salvage that had lost the hard state continued in a lower term than the discarded one. */
+  @Test
+  void replacedLogOfAnotherHistoryContinuesNoCurrentLog() {
+    SalvageLogs logs = new SalvageLogs(List.of(scanTerms(1, 2)), List.of(scanTerms(1, 5, 5, 5, 6)));
+
+    assertThat(logs.createFilter(GROUP_ID, logs.replaced().get(0)))
+        .accepts(new LogPosition(1, 1))
+        .rejects(new LogPosition(5, 2), new LogPosition(5, 4), new LogPosition(6, 5));
+  }
+
   /** An undeclared restore let the group reuse term 2. */
   @Test
   void logWithOtherEntriesOfTheSameTermContinuesNoPreferredLog() {
