@@ -11,6 +11,9 @@ the resolver forks from the run that wrote the last of those events. If that run
 
 **Rejected.** Forking from the original run with the last reset point. A task that completed in the deleted run without a write has the number of a discarded task, whose records would return.
 
-**Remaining.** A request that names the deleted run's own generation, such as a write of its child, has no history to read. If it comes first, it still seeds that generation empty.
+A request can name the deleted run's own generation first, for example with a write of its child. The resolver then seeds the latest run's generation before that one.
 
-**Test.** `ForkTest.resetKeepsItsRecordsAfterUnseededResetRunsAreDeleted`.
+**Limit.** Only the histories record a reset point. If neither the reset run nor the run that starts the latest generation retains it, the surviving records cannot be told from the discarded ones.
+A retained run on another branch could still have a copy, and is not searched.
+
+**Tests.** `ForkTest.resetKeepsItsRecordsAfterUnseededResetRunsAreDeleted` and `childOfADeletedResetRunWritesAfterTheSurvivingRecords`.

@@ -120,6 +120,22 @@ final class Generations {
             });
   }
 
+  /**
+   * Call it before deciding the generation of {@code firstRun}, which is empty without a history.
+   * The latest reset run has a copy of the earlier reset points, and its seed uses those.
+   */
+  void seedLatestResetIfDeleted(Run firstRun) {
+    if (!firstRun.runId().isEmpty() && !hasHistoryOrGeneration(firstRun)) {
+      histories
+          .getNamespace()
+          .findDescription(firstRun.withRunId(""))
+          .map(latest -> Run.fromExecution(latest.getWorkflowExecutionInfo().getExecution()))
+          .flatMap(histories::findOrigin)
+          .filter(latest -> latest.computeScope().isOwner() && latest.computeScope().seeded())
+          .ifPresent(this::locateRun);
+    }
+  }
+
   /** Has no effect if {@code location} is the generation of {@code firstRun} itself. */
   private void redirectGeneration(Run firstRun, Location location) {
     String name = getName(firstRun);
@@ -148,6 +164,7 @@ final class Generations {
   void finishChain(String stream, String workflowId) {
     String last = findLastGeneration(stream);
     if (StreamNames.isGeneration(last)) {
+      seedLatestResetIfDeleted(new Run(workflowId, getFirstRunId(last)));
       seedSuccessor(last, workflowId);
     }
   }

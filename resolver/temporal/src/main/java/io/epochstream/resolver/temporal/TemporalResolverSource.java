@@ -218,6 +218,7 @@ public final class TemporalResolverSource implements MigratingSource {
       if (StreamNames.isPlain(generation) || !cluster.describeName(generation).isUnused()) {
         generations.finishChain(generation, ownerId);
       } else if (generation.equals(generations.getName(firstRun))) {
+        generations.seedLatestResetIfDeleted(firstRun);
         Location location =
             generations.locateGeneration(firstRun, reference.separateChildStreams());
         // A reader may be waiting for a run that has ended.
@@ -331,6 +332,7 @@ public final class TemporalResolverSource implements MigratingSource {
   }
 
   private void endGenerationOfDeletedRun(String stream, Run firstRun) {
+    generations.seedLatestResetIfDeleted(firstRun);
     generations.seedEmpty(stream, firstRun, /* startedAtMs= */ 0);
     ends.closeIfEnded(stream, firstRun, namespaceId);
   }

@@ -233,6 +233,23 @@ class ForkTest extends ResolverTestBase {
   }
 
   @Test
+  void childOfADeletedResetRunWritesAfterTheSurvivingRecords() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    Point point = root.write("kept", "discarded");
+    String deletedRunId = root.reset(point);
+    ScriptedWorkflow child = root.startChild();
+    root.reset(root.markPoint());
+    root.deleteHistory(point.runId());
+    root.deleteHistory(deletedRunId);
+
+    child.write("child");
+    root.write("root");
+
+    assertThat(system.readTexts(root.getPlainName())).containsExactly("kept", "child", "root");
+  }
+
+  @Test
   void cronRunContinuesAfterItsPredecessorsHaveExpired() {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow workflow =
