@@ -30,6 +30,9 @@ A fork has a gap if any stream from its base run to its predecessor has one, eve
 The leader passes a close on to the continuation, so workers, resolvers and operators need not know its name. One that was never written must not become the alias:
 the plain name would then be an empty stream that ended with `completed`.
 
+At first only the command `close` was passed on. A model-run test found the two other ways to close: a plain append with `Stream-Closed`, and the commit of an attempt that was prepared with `close`.
+That commit closes the continuation first. In the other order a failover would lose the close, because a repeated commit no longer finds the attempt's flag.
+
 ## Checks, and what was wrong at first
 
 `RandomizedLossTest` mixes losses, resets to any earlier run, lost commit requests, repeated tasks and interrupted seeds. It is in `shard`, because seeds are planned there.

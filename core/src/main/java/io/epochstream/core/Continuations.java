@@ -46,6 +46,14 @@ public final class Continuations {
     return requireNonNull(findPredecessors(stream.getName(), streams));
   }
 
+  /**
+   * Returns whether the commit of {@code id} must also close the continuation of {@code stream}.
+   */
+  public static boolean isClosedByCommit(AttemptId id, StreamState stream) {
+    Attempt attempt = stream.hasContinuation() ? stream.findAttempt(id) : null;
+    return attempt != null && attempt.closesStream && attempt.getWriter().equals(id.writer());
+  }
+
   /** Adds the prepared attempts of the predecessors to the reply to an open of {@code stream}. */
   static Response.Opened extendOpenReply(
       Response.Opened reply, StreamState stream, StreamLookup streams, long nowMs) {

@@ -122,7 +122,9 @@ final class ConversationReader {
       return;
     }
     sender.send(
-        query instanceof Query.Read ? new Query.Describe(query.stream()) : query,
+        query instanceof Query.Read read
+            ? new Query.Describe(read.stream(), read.incarnation())
+            : query,
         response -> {
           if (response instanceof Response.Described) {
             runWhenLoaded(this::tryAnswer);

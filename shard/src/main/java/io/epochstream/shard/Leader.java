@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
+import io.epochstream.core.Continuations;
 import io.epochstream.core.GenerationCoordinator;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.core.RequestValidator;
@@ -12,6 +13,7 @@ import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
@@ -23,7 +25,9 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.PendingRequests.Reply;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,9 @@ final class Leader {
   private final ExpiryScheduler expiryScheduler;
   private final LeaderDelayMonitor delayMonitor;
   private final ResolverQueue resolverQueue;
+
+  /** A subset of the attempts that were prepared with {@code close} before a data loss. */
+  private final Set<AttemptId> attemptsWithClosedContinuation = new HashSet<>();
 
   /** Requests that arrived while {@link #machine} was null. */
   private final List<Runnable> earlyRequests = new ArrayList<>();
@@ -519,6 +526,12 @@ final class Leader {
       return;
     }
     StreamState speculative = stream.getSpeculativeState();
+    if (command instanceof Command.Commit commit
+        && Continuations.isClosedByCommit(commit.attempt(), speculative)
+        && !attemptsWithClosedContinuation.contains(commit.attempt())) {
+      closeContinuationAndCommit(stream, commit, requestContext, originalCallback);
+      return;
+    }
     Response overload =
         attemptLists.admitsCommand(command, speculative)
             ? AttemptMemoryLimit.checkCommand(context, stream, command)
@@ -562,6 +575,42 @@ final class Leader {
     }
     Reply reply = pendingRequests.trackRequest(command, stream, callback);
     proposer.awaitBarrier(() -> reply.send(response));
+  }
+
+  /**
+   * The close comes first, because the commit drops the attempt's close flag. After a failover
+   * between the two, the resent commit repeats both.
+   */
+  private void closeContinuationAndCommit(
+      CachedStream stream,
+      Command.Commit commit,
+      RequestContext requestContext,
+      Consumer<Response> callback) {
+    Reply reply = pendingRequests.trackRequest(commit, stream, callback);
+    RequestSender sender =
+        (request, onResponse) -> {
+          if (!closed) {
+            submit(request, null, /* isValidatedJson= */ false, requestContext, onResponse);
+          }
+        };
+    Consumer<Response> onClosed =
+        response -> {
+          if (closed) {
+            // PendingRequests.close answers the commit.
+            return;
+          }
+          if (response instanceof Response.Done) {
+            attemptsWithClosedContinuation.add(commit.attempt());
+            sender.send(commit, reply.untrack());
+          } else {
+            reply.send(response);
+          }
+        };
+    new NameRouter(state, sender, onClosed)
+        .closeContinuation(
+            stream.getSpeculativeState().getInfo(proposer.getOperationTimeMs()),
+            StreamStateMachine.REASON_COMPLETED,
+            new Response.Done());
   }
 
   /** Adds to {@code group} the operations of a command that involves several streams. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.core.AliasHistory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamStateMachine;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves one request whose name may not be that of the stream that answers it: a plain name, which
@@ -46,7 +48,7 @@ final class NameRouter {
     if (request instanceof Command command) {
       return command instanceof Command.Seed
           || command instanceof Command.Supersede
-          || command instanceof Command.Close
+          || findCloseReason(command) != null
           || (command instanceof IncarnationCommand
               && !(command instanceof Command.Create)
               && !StreamNames.isGeneration(command.stream()));
@@ -62,28 +64,46 @@ final class NameRouter {
         || request instanceof Query.ListCommits;
   }
 
+  /** Returns the reason with which {@code request} closes its stream, or null if it does not. */
+  private static @Nullable String findCloseReason(Request request) {
+    if (request instanceof Command.Close close) {
+      return close.reason();
+    }
+    return request instanceof Command.PlainAppend append && append.close()
+        ? StreamStateMachine.REASON_CLOSED
+        : null;
+  }
+
   void route(Request request) {
+    String reason = findCloseReason(request);
     // A lost outcome concerns one attempt, and does not end the workflow.
-    if (request instanceof Command.Close close
-        && !close.reason().equals(StreamInfo.REASON_OUTCOME_LOST)) {
-      new NameRouter(state, sender, response -> closeContinuation(close.reason(), response))
-          .routeByName(request);
+    if (reason != null && !reason.equals(StreamInfo.REASON_OUTCOME_LOST)) {
+      new NameRouter(state, sender, response -> finishClose(reason, response)).routeByName(request);
     } else {
       routeByName(request);
     }
   }
 
-  /**
-   * Passes a close on to the stream in which the writers continue after a data loss. If they never
-   * wrote there, it is created, but does not take the alias from the stream that shows the gap.
-   */
-  private void closeContinuation(String reason, Response response) {
-    if (!(response instanceof Response.Described described)
-        || !described.stream().hasContinuation()) {
-      callback.accept(response);
-      return;
+  private void finishClose(String reason, Response response) {
+    StreamInfo stream = null;
+    if (response instanceof Response.Described described) {
+      stream = described.stream();
+    } else if (response instanceof Response.Written written) {
+      stream = written.stream();
     }
-    StreamInfo stream = described.stream();
+    if (stream != null && stream.hasContinuation()) {
+      closeContinuation(stream, reason, response);
+    } else {
+      callback.accept(response);
+    }
+  }
+
+  /**
+   * Passes a close on to the stream in which the writers continue after a data loss, and answers
+   * {@code response} unless that fails. If they never wrote there, it is created, but does not take
+   * the alias from the stream that shows the gap.
+   */
+  void closeContinuation(StreamInfo stream, String reason, Response response) {
     String next = requireNonNull(stream.next());
     Consumer<Response> onClosed =
         result ->
@@ -116,8 +136,8 @@ final class NameRouter {
   }
 
   private void routeByName(Request request) {
-    if (request instanceof Command.Close close && StreamNames.isGeneration(close.stream())) {
-      sender.send(close, callback);
+    if (findCloseReason(request) != null && StreamNames.isGeneration(getStream(request))) {
+      sender.send(request, callback);
     } else if (request instanceof Command.Seed seed) {
       new SeedPlanner(state, sender, seed, callback).start();
     } else if (request instanceof Command.Supersede supersede) {

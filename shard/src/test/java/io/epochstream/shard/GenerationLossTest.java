@@ -312,6 +312,70 @@ class GenerationLossTest {
     assertThat(shard.describeStream(NAME).name()).isEqualTo(alias);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void closingPlainAppendEndsTheContinuation(boolean isPlain, boolean namesGeneration) {
+    String stream = isPlain ? NAME : FIRST;
+    write(stream, OWNER, START_MS, "before");
+    shard.declareRestore();
+
+    shard.execute(createEmptyAppend(stream, /* close= */ false));
+    String continuation = shard.describeStream(stream).next();
+    assertThat(shard.getErrorCode(new Query.Describe(continuation)))
+        .isEqualTo(ErrorCode.STREAM_NOT_FOUND);
+    shard.execute(createEmptyAppend(namesGeneration ? stream : NAME, /* close= */ true));
+
+    assertThat(shard.describeStream(continuation).endReason()).isEqualTo("closed");
+    assertThat(shard.getErrorCode(createOpen(new TestAttempt(continuation, 9, 1), START_MS)))
+        .isEqualTo(ErrorCode.STREAM_CLOSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+  void closingCommitEndsTheContinuation(boolean writesContinuation, int lossCount) {
+    TestAttempt attempt = prepareClosingAttempt();
+    for (int i = 0; i < lossCount; i++) {
+      shard.declareRestore();
+      if (writesContinuation) {
+        write(FIRST, "child", START_MS, "child");
+      }
+    }
+
+    assertThat(shard.call(attempt.commit())).isEqualTo(new Response.Committed(0, 1));
+
+    String last = FIRST;
+    for (int i = 0; i < lossCount; i++) {
+      assertThat(shard.describeStream(last).endReason()).isEqualTo("data-lost");
+      last = shard.describeStream(last).next();
+    }
+    assertThat(shard.describeStream(last).endReason()).isEqualTo("completed");
+    assertThat(shard.readStream(FIRST, PAGE_BYTES)).containsExactly("last");
+    assertThat(shard.call(attempt.commit())).isEqualTo(new Response.Committed(0, 1));
+  }
+
+  @Test
+  void closingAttemptThatDoesNotCommitLeavesTheContinuationOpen() {
+    AttemptId id = prepareClosingAttempt().id();
+    shard.declareRestore();
+
+    AttemptId otherWriter = new AttemptId(id.stream(), id.producer(), id.epoch(), "other");
+    assertThat(shard.call(new Command.Commit(otherWriter))).isInstanceOf(Response.Refused.class);
+    shard.execute(new TestAttempt(id).abort());
+
+    assertThat(shard.readStream(write(FIRST, OWNER, START_MS, "after"), PAGE_BYTES))
+        .containsExactly("after");
+  }
+
+  @Test
+  void positionInAConversationThatTheBackupLacksIsReplaced() {
+    shard.declareRestore();
+
+    assertThat(shard.getErrorCode(new Query.Read(CONVERSATION, 1, 1, PAGE_BYTES)))
+        .isEqualTo(ErrorCode.STREAM_REPLACED);
+    assertThat(shard.getErrorCode(new Query.Read(CONVERSATION, 0, 0, PAGE_BYTES)))
+        .isEqualTo(ErrorCode.STREAM_NOT_FOUND);
+  }
+
   @Test
   void absentContinuationOfAnEarlierLossEndsWithoutTheChainsStartTime() {
     write(FIRST, OWNER, 0, "before");
@@ -321,6 +385,17 @@ class GenerationLossTest {
 
     assertThat(write(FIRST, OWNER, 0, "after")).isNotEqualTo(absent);
     assertThat(shard.describeStream(absent).endReason()).isEqualTo("data-lost");
+  }
+
+  private TestAttempt prepareClosingAttempt() {
+    TestAttempt attempt = stageRecord(new TestAttempt(FIRST, ++task, 1), START_MS, "last");
+    shard.execute(new Command.Prepare(attempt.id(), 1, /* close= */ true));
+    return attempt;
+  }
+
+  private static Command createEmptyAppend(String stream, boolean close) {
+    return new Command.PlainAppend(
+        stream, 0, TestAttempt.CONTENT_TYPE, RecordBatch.EMPTY, close, null, null);
   }
 
   /** Supersedes {@code base} and its continuations, and copies the first commits of each. */
