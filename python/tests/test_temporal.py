@@ -13,7 +13,7 @@ from temporalio.common import HeaderCodecBehavior
 from temporalio.converter import DataConverter, PayloadCodec
 from temporalio.worker import ActivityInboundInterceptor, Interceptor, Replayer, Worker
 
-from epochstream import Client, events
+from epochstream import Client, TemporalSource, events, get_temporal_source
 from epochstream.temporal import EpochStreamPlugin, InMemoryOutput, get_stream_name
 from epochstream.temporal._temporal_calls import TemporalCalls
 
@@ -81,6 +81,18 @@ async def test_commits_only_completed_attempts_in_order(system):
     expected_records = [["async", 2], ["child", 2], ["successor", 2]]
     assert await system.read_output(handle) == (expected_records, "completed")
     assert await system.read_output(handle.id) == (expected_records, "completed")
+    own, child, successor = [
+        get_temporal_source(event.producer, event.epoch)
+        async for event in system.client.read_events(handle.id)
+        if isinstance(event, events.Records)
+    ]
+    assert own == successor == TemporalSource("activity", None, 1)
+    history = await system.temporal_client.get_workflow_handle(
+        handle.id, run_id=handle.result_run_id
+    ).fetch_history()
+    starts = [event.child_workflow_execution_started_event_attributes for event in history.events]
+    [child_run_id] = filter(None, (start.workflow_execution.run_id for start in starts))
+    assert child == TemporalSource("activity", child_run_id, 1)
 
 
 async def test_retry_continues_from_checkpoint_without_rolled_back_records(system):

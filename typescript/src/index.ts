@@ -7,6 +7,7 @@ export type { ReadOptions } from "./reader.js";
 export type { PageOptions, RecordPage } from "./record-page.js";
 export type { OutcomeSource, ResolverOptions } from "./resolver.js";
 export type { Savepoint } from "./savepoint.js";
+export { getTemporalSource, type TemporalSource } from "./source.js";
 export type {
   AttemptDescription,
   ListingOptions,

@@ -1,6 +1,7 @@
 // The values of docs/temporal-formats.md, on which all languages and the resolver must agree.
 import { expect, test } from "vitest";
-import { decodePosition, encodePosition, TASKS_PER_ACTIVITY } from "../src/temporal/position.js";
+import { TASKS_PER_ACTIVITY } from "../src/source.js";
+import { decodePosition, encodePosition } from "../src/temporal/position.js";
 import {
   computeActivityScope,
   computeRunScope,

@@ -4,6 +4,7 @@ from . import events
 from ._client import Client
 from ._errors import EpochStreamError
 from ._node_pool import ClientOptions
+from ._source import TemporalSource, get_temporal_source
 from ._stream_state import StreamState
 from ._sync import SyncAttemptWriter, SyncClient, SyncSavepoint
 from ._token import Grant, create_token
@@ -35,7 +36,9 @@ __all__ = [
     "SyncAttemptWriter",
     "SyncClient",
     "SyncSavepoint",
+    "TemporalSource",
     "WriterId",
     "create_token",
     "events",
+    "get_temporal_source",
 ]

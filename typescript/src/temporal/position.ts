@@ -1,10 +1,9 @@
 // The header that tells an activity its number. docs/temporal-formats.md specifies it.
 // Workflow bundles include this file, so it uses no Node.js module.
 import { defaultPayloadConverter, type Payload } from "@temporalio/common";
+import { TASKS_PER_ACTIVITY } from "../source.js";
 
 export const POSITION_HEADER = "epochstream";
-/** The task numbers between two activities are those of workflow tasks. */
-export const TASKS_PER_ACTIVITY = 2 ** 27;
 
 export interface TaskPosition {
   task: number;

@@ -11,9 +11,10 @@ from temporalio.exceptions import ApplicationError
 from temporalio.service import RPCError, RPCStatusCode
 
 from .._errors import EpochStreamError, has_code
+from .._source import TASKS_PER_ACTIVITY
 from .._writer import AttemptWriter
 from ._headers import POSITION_HEADER, SCOPE_HEADER
-from ._position import TASKS_PER_ACTIVITY, TaskPosition, decode_position
+from ._position import TaskPosition, decode_position
 from ._record_queue import RecordQueue
 from ._scope import Run, Scope, compute_activity_scope, convert_to_unix_ms
 from ._stream_address import compute_address, hash_text

@@ -8,10 +8,8 @@ from dataclasses import dataclass
 
 from temporalio.api.common.v1 import Payload
 
+from .._source import TASKS_PER_ACTIVITY
 from ._headers import POSITION_HEADER, encode_text
-
-# The task numbers between two activities are those of workflow tasks.
-TASKS_PER_ACTIVITY = 2**27
 
 # Above this count, a header packs its ranges. Temporal limits all of a task's to 4 MiB.
 _MAX_UNPACKED_RANGE_COUNT = 128
