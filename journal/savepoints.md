@@ -26,6 +26,17 @@ disk reads while an entry is applied. Interleaved records take 2 bytes of ranges
 The cost is one resend of the attempt per rollback and reader. A provisional position became ambiguous, because two records before a rollback are not the two after it,
 so it has a `rollbackCount`. An attempt with a rollback always commits as `records`. The final text therefore never depends on what a reader claims to hold.
 
+On three local nodes of a busy machine, `withdraw` and the first remaining records arrived in one read in 90 of 90 rollbacks. From the call of `rollBack` until the reader had all of them:
+
+| Remaining records | p50 | Maximum of 30 |
+| --- | --- | --- |
+| 10 | 12 ms | 29 ms |
+| 1,000 | 12 ms | 19 ms |
+| 20,000, which took several reads | 18 ms | 33 ms |
+
+Without rollbacks, `ShardBenchmark 100000 20000 20` logs the same 2,741 bytes per attempt. Its CPU time was too noisy on that machine to show a difference: 101 to 134 µs
+per attempt before and 91 to 153 µs after, in three pairs of simultaneous runs.
+
 The reference model, the tail cursor's property test and the shard's random test each have a second run with rollbacks. The simulation gives
 `SavepointWorkload` a cluster of its own, so that existing seeds are unchanged. It must expose two planted bugs.
 
