@@ -47,7 +47,10 @@ and all missed the latency limits, with and without the backup. No window contai
 | 2 | 142 µs | 137 µs | 1.03 | 2.4 µs | 17, 27 |
 | 3 | 138 µs | 133 µs | 1.04 | 2.4 µs | 38, 23 |
 
-A million appends took 155 writes, 78 reads and 134 MB. The lag peaked at 4.4 s. Requests follow the shard count, not the rate: two writes and one read per busy shard and 4 s.
+A run with bases, `ingest.toml` at 60,000 appends/s for 130 s to `file://`, spent 25 of its 361 CPU seconds in the upload and bulk read threads. The latter also serve readers, so at most 3.2 µs per append were the backup's.
+After SIGKILL, its 60,000 streams restored onto one node in 20 s, with equal offsets.
+
+A million Saltgrove appends took 155 writes, 78 reads and 134 MB. The lag peaked at 4.4 s. Requests follow the shard count, not the rate: two writes and one read per busy shard and 4 s.
 An idle node took 230 to 239 MB without a store, as much with `file://`, and 267 to 307 MB with S3, three minutes after its start. A backup of 255 MB restored onto four nodes in 23 s.
 
 Extrapolated to the full load with 30 days of output, at an assumed $22 per TB-month and $5 per million writes: two bases of 154 TB and about 50 TB of log cost $7,900 a month. The writes cost $830 for 128 shards,

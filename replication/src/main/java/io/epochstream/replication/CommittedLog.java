@@ -41,7 +41,7 @@ public final class CommittedLog {
   /** Returns whether the log has committed another entry at the index of {@code position}. */
   public boolean contradicts(LogPosition position) {
     return isUsable()
-        && position.index() > log.getBaseIndex()
+        && position.index() >= log.getBaseIndex()
         && position.index() <= log.getCommitIndex()
         && !log.contains(position);
   }

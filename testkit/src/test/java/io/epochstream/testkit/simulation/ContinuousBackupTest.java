@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Streams;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.backup.BackupException;
 import io.epochstream.server.backup.BackupSettings;
@@ -25,11 +29,16 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted cases of the continuous backup, with the default upload interval. */
 class ContinuousBackupTest {
@@ -303,6 +312,68 @@ class ContinuousBackupTest {
 
     ClusterFixture.rebuildCluster(cluster, ClusterFixture.getVoter(cluster, 2, 1), lost.getId());
     assertRecords(ledger.getAcknowledgedCounts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebuildPrefersTheBackupOnlyToAnOlderReplica(boolean isSurvivorCurrent) {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedNode survivor = ClusterFixture.getVoter(cluster, 1, 2);
+    if (!isSurvivorCurrent) {
+      survivor.kill();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(survivor))
+        .forEach(node -> node.replaceStorage(NodeStorage.createEmpty()));
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(listSourceKinds(ClusterFixture.rebuildCluster(cluster, survivor)))
+        .containsExactly(
+            isSurvivorCurrent ? Rebuild.SourceKind.REPLICA : Rebuild.SourceKind.BACKUP);
+    assertRecords(ledger.getAcknowledgedCounts());
+  }
+
+  @Test
+  void stalledBaseIsAbandonedWithItsSnapshot() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    Set<String> refusedKeys = new HashSet<>();
+    cluster.objectStores.refuseWrites(
+        key -> {
+          if (key.contains("/pages/")) {
+            refusedKeys.add(key);
+          }
+          return refusedKeys.contains(key);
+        });
+    ledger.stop();
+    cluster.runFor(Duration.ofSeconds(55));
+    assertThat(refusedKeys).hasSize(1);
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(refusedKeys).hasSize(2);
+  }
+
+  @Test
+  void undeclaredReturnToVolumeSnapshotsMixesNoHistories() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    ledger.stop();
+    ScriptedClient client = new ScriptedClient(cluster);
+    List<NodeStorage> snapshots =
+        cluster.nodes.stream().map(node -> node.getStorage().copy()).toList();
+    client.createStream("lost", Expiry.UNSET);
+    cluster.runFor(MAX_LOSS);
+    Streams.forEachPair(cluster.nodes.stream(), snapshots.stream(), SimulatedNode::replaceStorage);
+    cluster.nodes.forEach(SimulatedNode::start);
+    List<String> names = IntStream.range(0, 10).mapToObj(index -> "later" + index).toList();
+    names.forEach(name -> client.createStream(name, Expiry.UNSET));
+    cluster.runFor(MAX_LOSS);
+
+    restoreCluster(Long.MAX_VALUE);
+    names.forEach(client::describeStream);
+    assertThat(client.sendRequest(new Query.Describe("lost"))).isInstanceOf(Response.Refused.class);
   }
 
   private void startCluster(BackupSettings settings, ControllerSettings controller) {
