@@ -16,10 +16,13 @@ a leader and is durable on that node. A salvage treats the file as one more stat
 If no other node had a state, the second rebuild still took the damaged one, because it replayed a complete log only for the failed group's own id. It now also
 replays the log of that group's source, unless the group has logged an entry.
 
+Two sources with the same unread damage could still elect a leader, which releases the old logs. So each node now reads its sealed replicas before the selection (`ReplicaVerifier`).
+That adds one read of the shard to a rebuild's outage.
+
 | Rejected | Why |
 | --- | --- |
 | Copy the missing entries into the sealed replica | Released entries still need a snapshot, so this would be a second mechanism |
-| Verify the source's blocks first | It does not cover a disk that fails |
+| Only verify the source's blocks first | It does not cover a disk that fails |
 | Stage the new snapshot, and then swap | A crash during the swap needs an installation that resumes, with the marker of its log |
 
 **Cost.** One local copy of the shard. A node writes one at a time, and waits while less than 256 MiB is free.

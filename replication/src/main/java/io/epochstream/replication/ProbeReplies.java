@@ -65,6 +65,7 @@ record ProbeReplies(
   boolean isRestoreSuspected(int replicationFactor) {
     List<Integer> voterIds = localReply.membership().voters();
     return isSuperseded(localReply)
+        && getLoss(localId).cause() != LogLoss.Cause.RESTORED
         && voterIds.size() >= replicationFactor
         && voterIds.stream()
             .map(this::getReply)

@@ -280,7 +280,7 @@ public final class RebuildRound {
                 .formatted(node.getKey(), String.join("; ", salvage.notes())));
         return;
       } else if (salvage.state() == NodeSurvey.SalvageState.RUNNING) {
-        reportProgress("node %d is reading its logs".formatted(node.getKey()));
+        reportProgress("node %d is reading its logs and replicas".formatted(node.getKey()));
         return;
       }
       salvage.notes().forEach(note -> notes.add("Node %d: %s".formatted(node.getKey(), note)));

@@ -29,6 +29,7 @@ final class NodeSurveyor {
   private final SalvageEnvironment environment;
   private final SalvageRunner salvages;
   private final GroupReplacer replacer;
+  private final ReplicaVerifier verifier = new ReplicaVerifier();
 
   NodeSurveyor(
       SalvageEnvironment environment,
@@ -182,7 +183,13 @@ final class NodeSurveyor {
                 route ->
                     context.replication().isReplaying(route.id())
                         || requireNonNull(replicas.findShard(route.id())).isSplitting());
-    return isReplaying && salvage.state() == NodeSurvey.SalvageState.FINISHED
+    boolean isBusy = isReplaying && salvage.state() == NodeSurvey.SalvageState.FINISHED;
+    if (task.action() == NodeSurvey.Action.SEAL) {
+      for (ShardRoute route : routes) {
+        isBusy |= !verifier.pollVerification(requireNonNull(replicas.findShard(route.id())));
+      }
+    }
+    return isBusy && salvage.state() != NodeSurvey.SalvageState.FAILED
         ? NodeSurvey.Salvage.RUNNING
         : salvage;
   }

@@ -1,8 +1,11 @@
 package io.epochstream.testkit.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstream.storage.CorruptStorageException;
 import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.RebuildReport;
@@ -85,6 +88,19 @@ class RebuildSourceLossTest {
 
     assertThat(rebuildWithSourceStorage(copyDamagedSource())).isNotEmpty();
     assertRecordCount(2);
+  }
+
+  /** Two sources with the same damage would elect a leader, and release the old logs. */
+  @Test
+  void unreadDamageStopsItsNodeBeforeTheRebuildCommits() {
+    source.getStorage().disk().listFiles().stream()
+        .filter(name -> name.endsWith(".chunks"))
+        .forEach(name -> invertBytes(source.getStorage(), name));
+
+    assertThatThrownBy(() -> ClusterFixture.rebuildCluster(cluster, laggingNode, 1))
+        .hasStackTraceContaining(CorruptStorageException.class.getName());
+
+    assertThat(requireNonNull(laggingNode.findMap()).findShard(SHARD_ID)).isNotNull();
   }
 
   @Test
