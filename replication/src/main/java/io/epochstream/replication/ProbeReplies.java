@@ -60,12 +60,12 @@ record ProbeReplies(
   /**
    * Returns whether the local log lacks a committed change of its voters, and so does each of those
    * voters that has answered. Once all have answered, that proves that a majority was restored from
-   * before the change.
+   * before the change. The directories of a declared restore may differ in age.
    */
   boolean isRestoreSuspected(int replicationFactor) {
     List<Integer> voterIds = localReply.membership().voters();
     return isSuperseded(localReply)
-        && getLoss(localId).cause() != LogLoss.Cause.RESTORED
+        && voterIds.stream().noneMatch(id -> getLoss(id).cause() == LogLoss.Cause.RESTORED)
         && voterIds.size() >= replicationFactor
         && voterIds.stream()
             .map(this::getReply)

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochstream.storage.CorruptStorageException;
 import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.RebuildReport;
@@ -17,6 +16,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.storage.CorruptStorageException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

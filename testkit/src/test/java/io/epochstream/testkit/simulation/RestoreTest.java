@@ -176,6 +176,25 @@ class RestoreTest {
     }
   }
 
+  /** All voters of the earlier membership are restored, as after an undeclared restore. */
+  @Test
+  void oneSnapshotFromAfterAMoveOutranksAllEarlierVoters() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(3)) {
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes);
+      addNodes(cluster, 1);
+      setNodeState(cluster, 1, NodeRecord.State.DRAINING);
+      writeStreams(cluster, "restored");
+      cluster.runFor(Duration.ofSeconds(3));
+      backup.addSnapshots(List.of(cluster.getNode(4)));
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+
+      assertRestoredHistory(cluster, backup, restoredNodes);
+    }
+  }
+
   private static void assertRestoredHistory(
       SimulatedCluster cluster, SimulatedBackup backup, List<SimulatedNode> members) {
     cluster.pollCondition("readiness", () -> members.stream().allMatch(SimulatedNode::isReady));
