@@ -71,7 +71,8 @@ graph = builder.compile(checkpointer=InMemorySaver())
 
 @activity.defn
 async def answer_question(question: str) -> None:
-    config = {"configurable": {"thread_id": activity.info().workflow_id}}
+    # A workflow reset discards this activity's output, so the new run needs a new thread.
+    config = {"configurable": {"thread_id": activity.info().workflow_run_id}}
     has_checkpoint = (await graph.aget_state(config)).created_at is not None
     graph_input = None if has_checkpoint else {"question": question}
     async for chunk, metadata in graph.astream(graph_input, config, stream_mode="messages"):

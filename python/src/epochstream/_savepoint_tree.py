@@ -9,6 +9,9 @@ class SavepointNode:
         self.is_rolled_back: bool = parent is not None and parent.is_rolled_back
         self.is_lenient: bool = is_lenient or (parent is not None and parent.is_lenient)
         """Whether a write after the rollback is discarded, instead of being an error."""
+        self.has_expired = False
+        """Whether the contexts that still have this savepoint write to `successor` instead."""
+        self.successor: SavepointNode | None = None
         self._ranges: list[range] = []
         self._children: list[SavepointNode] = []
         if parent is not None:
@@ -41,6 +44,12 @@ class SavepointNode:
         for child in self._children:
             child.mark_rolled_back()
         self._ranges, self._children = [], []
+
+
+def skip_expired(node: SavepointNode | None) -> SavepointNode | None:
+    while node is not None and node.has_expired:
+        node = node.successor
+    return node
 
 
 def encode_ranges(ranges: Iterable[range]) -> list[int]:

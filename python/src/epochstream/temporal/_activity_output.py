@@ -15,7 +15,7 @@ from temporalio.exceptions import ApplicationError
 from temporalio.worker import ActivityInboundInterceptor, ExecuteActivityInput, Interceptor
 
 from .._encoding import encode_record
-from .._savepoint_tree import SavepointNode
+from .._savepoint_tree import SavepointNode, skip_expired
 
 
 class Attempt(Protocol):
@@ -33,6 +33,8 @@ class Attempt(Protocol):
     async def fail(self, error: BaseException) -> BaseException:
         """Called when the activity has raised `error`. Returns the error for Temporal."""
 
+
+_FINALIZER_ITERATION_COUNT = 3
 
 AttemptType = TypeVar("AttemptType", bound=Attempt)
 
@@ -61,7 +63,7 @@ def get_writer() -> Callable[[object], Awaitable[None]]:
     def write_record(record: object) -> Awaitable[None]:
         inner = output.find_savepoint() if _current_output.get(None) is output else None
         is_nested = inner is not None and inner.is_within(bound_savepoint)
-        return output.write_record(record, inner if is_nested else bound_savepoint)
+        return output.write_record(record, inner if is_nested else skip_expired(bound_savepoint))
 
     return write_record
 
@@ -115,6 +117,11 @@ class ActivityOutput(Generic[AttemptType]):
         self._retained_records: dict[int, bytes] | None = None
         self.next_sequence = 0
         self.has_checkpoints = False
+        self.checkpoint_tags: dict[str, SavepointNode] = {}
+        """Names of savepoints that a framework can restore too, unless a checkpoint has done so."""
+        self._unsettled_savepoints: set[SavepointNode] = set()
+        self.refusal: str | None = None
+        """Why no further write can be right."""
 
     def __enter__(self) -> None:
         self._context_token = _current_output.set(self)
@@ -129,7 +136,7 @@ class ActivityOutput(Generic[AttemptType]):
 
     def find_savepoint(self) -> SavepointNode | None:
         """Returns the innermost savepoint of the calling task or thread."""
-        return current_savepoint.get()
+        return skip_expired(current_savepoint.get())
 
     def open_savepoint(self, parent: SavepointNode | None) -> SavepointNode:
         with _defer_thread_cancellation(), self._lock:
@@ -164,9 +171,22 @@ class ActivityOutput(Generic[AttemptType]):
         with self._lock:
             self._retained_records = self._retained_records or {}
 
-    def list_settled_records(self) -> list[bytes]:
-        """Returns the retained records that are in no open savepoint."""
-        return self.list_records(None, self._open_savepoints)
+    def set_unsettled(self, node: SavepointNode, is_unsettled: bool) -> None:
+        """Keeps a framework's savepoint out of checkpoints, like an open one."""
+        with self._lock:
+            nodes = self._unsettled_savepoints
+            (nodes.add if is_unsettled else nodes.discard)(node)
+
+    def list_settled_records(self) -> tuple[list[bytes], list[str]]:
+        """Returns the retained records that no running savepoint has, and their tags."""
+        with self._lock:
+            running = [*self._open_savepoints, *self._unsettled_savepoints]
+            tags = [
+                tag
+                for tag, node in list(self.checkpoint_tags.items())
+                if not node.is_rolled_back and not any(map(node.is_within, running))
+            ]
+            return self.list_records(None, running), tags
 
     def list_records(
         self, savepoint: SavepointNode | None, excluded: Iterable[SavepointNode]
@@ -192,6 +212,8 @@ class ActivityOutput(Generic[AttemptType]):
             raise _create_usage_error(
                 f"the local activity {name} cannot write; call it with execute_activity"
             )
+        if self.refusal is not None:
+            raise _create_usage_error(self.refusal)
         if not self._info.workflow_id:
             raise _create_usage_error(
                 f"the standalone activity {name} has no stream; call it from a workflow"
@@ -216,6 +238,9 @@ class ActivityOutput(Generic[AttemptType]):
         try:
             with self:
                 result = await execute_activity()
+                # Lets Python finalize a generator that a loop has left within its savepoint.
+                for _ in range(_FINALIZER_ITERATION_COUNT if self._open_savepoints else 0):
+                    await asyncio.sleep(0)
         except BaseException as error:
             if self.attempt is None:
                 raise

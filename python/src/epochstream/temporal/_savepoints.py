@@ -34,7 +34,8 @@ class SavepointBlock:
     def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
         assert self._node is not None
         current_savepoint.set(self._previous)
-        self._output.close_savepoint(self._node, roll_back=error_type is not None)
+        # A loop that leaves a generator is no failure, and its later writes are in the block too.
+        self._output.close_savepoint(self._node, roll_back=error_type not in (None, GeneratorExit))
 
     async def __aenter__(self) -> Self:
         return self.__enter__()
@@ -72,6 +73,7 @@ def restore_checkpoint() -> Any:
         return None
     for record in base64.b64decode(details["records"]).splitlines():
         output.append_record(record, None)
+    output.checkpoint_tags |= {tag: SavepointNode() for tag in details.get("tags", ())}
     return details["progress"]
 
 
@@ -91,12 +93,18 @@ def save_checkpoint(progress: object) -> None:
         )
     # The SDK encodes the details later, when the caller may have changed `progress`.
     progress = json.loads(encode_record(progress))
-    lines = b"\n".join(output.list_settled_records())
+    records, tags = output.list_settled_records()
+    lines = b"\n".join(records)
     if len(lines) > _MAX_CHECKPOINT_BYTES:
         raise ValueError(
             f"the attempt's records have {len(lines)} bytes, but a checkpoint holds at most "
             f"{_MAX_CHECKPOINT_BYTES}; split the work into several activities"
         )
     activity.heartbeat(
-        {_VERSION_FIELD: 1, "progress": progress, "records": base64.b64encode(lines).decode()}
+        {
+            _VERSION_FIELD: 1,
+            "progress": progress,
+            "records": base64.b64encode(lines).decode(),
+            "tags": tags,
+        }
     )

@@ -1,9 +1,10 @@
 """Gives each try of a graph's task a savepoint, and restores the tasks that a resume skips."""
 
 import asyncio
+import operator
 from contextvars import ContextVar
 from typing import Any
-from uuid import UUID
+from uuid import UUID, uuid4
 
 from langchain_core.runnables import RunnableConfig, ensure_config
 from langgraph.checkpoint.base import BaseCheckpointSaver, CheckpointTuple
@@ -15,6 +16,7 @@ from ._tasks import ItemQueue, Task, current_task, get_graphs
 
 # The pending writes of a task without a result. Any other one makes a resume skip the task.
 _CONTROL_CHANNELS = ("__error__", "__error_source_node__", "__interrupt__", "__resume__")
+_UNKNOWN_STEP = -2
 
 current_graph: ContextVar["GraphRun | None"] = ContextVar("epochstream_graph", default=None)
 current_event_queue: ContextVar[ItemQueue | None] = ContextVar("epochstream_events", default=None)
@@ -32,8 +34,9 @@ class GraphRun:
     ) -> None:
         output.retain_records()
         self._output = output
-        self._shared = get_graphs(output)
-        self._savepoint = current_savepoint.get()
+        self.shared = get_graphs(output)
+        self._savepoint = output.create_lenient_savepoint(output.find_savepoint())
+        self._call = (graph, graph_input)
         self._parent = current_task.get()
         fields = {**(graph.config or {}).get("configurable", {})}
         fields |= ensure_config(config)["configurable"]
@@ -48,6 +51,7 @@ class GraphRun:
         self._unfinished_tasks: dict[UUID, Task] = {}
         self._skipped_task_ids: set[str] = set()
         self._call_round_counts: dict[Key, int] = {}
+        self._update_tasks: list[Task] = []
         self._step = -1
         self._has_started = False
         self._has_ended = False
@@ -57,13 +61,16 @@ class GraphRun:
         if parent and parent.log.saver is not None and parent.log.thread_id == thread_id:
             parent.graph_count += 1
             return parent.log, (*parent.key, str(parent.graph_count))
+        if saver is None and parent is not None:
+            saver = parent.log.saver
         key = ("" if parent else fields.get("checkpoint_ns", ""),)
         if isinstance(saver, BaseCheckpointSaver) and thread_id is not None:
-            log = TaskLog(saver, thread_id)
-            return self._shared.logs.setdefault((id(saver), thread_id), log), key
-        return TaskLog(None, thread_id), key
+            log = TaskLog(saver, thread_id, self._output.checkpoint_tags)
+            return self.shared.logs.setdefault((id(saver), thread_id), log), key
+        return TaskLog(None, thread_id, {}), key
 
     def enter_context(self) -> None:
+        self._output.set_unsettled(self._savepoint, True)
         current_graph.set(self)
         current_task.set(self._parent)
         current_savepoint.set(self._savepoint)
@@ -76,7 +83,7 @@ class GraphRun:
 
     def restore_tasks(self, checkpoint: CheckpointTuple | None) -> list[Change]:
         """Writes the output that led to `checkpoint` again, unless this attempt shows it."""
-        with self._shared.lock:
+        with self.shared.lock:
             self._has_started = True
             self._step = checkpoint.metadata["step"] + 1 if checkpoint else -1
             writes = checkpoint.pending_writes if checkpoint and not self._repeats_step else None
@@ -84,6 +91,13 @@ class GraphRun:
                 task_id for task_id, channel, _ in writes or () if channel not in _CONTROL_CHANNELS
             }
             changes: list[Change] = []
+            # The resume emits the checkpoint's values again.
+            value_keys = [
+                key
+                for key in self._list_hidden_keys(self._key)
+                if key[-1].startswith("values ") and self.log.outputs[key].step < self._step
+            ]
+            changes += self.log.drop_outputs(value_keys[-1:])
             for key in self._list_hidden_keys(self._key):
                 output = self.log.outputs[key]
                 is_skipped = output.task_id in self._skipped_task_ids
@@ -110,12 +124,15 @@ class GraphRun:
 
     def start_task(self, run_id: UUID, metadata: dict[str, Any]) -> list[Change]:
         """Makes the calling context's writes belong to the task."""
-        with self._shared.lock:
+        with self.shared.lock:
             # A graph that did not resume does not build on an earlier attempt's tasks.
-            changes = (
-                [] if self._has_started else self._drop_trees(self._list_hidden_keys(self._key))
-            )
+            changes: list[Change] = []
+            if not self._has_started:
+                self._withdraw_failed_run()
+                changes += self._drop_trees(self._list_hidden_keys(self._key))
             self._has_started = True
+            if metadata["langgraph_step"] > self._step and self._parent is not None:
+                changes += self._store_unread_updates()
             self._step, path = metadata["langgraph_step"], metadata["langgraph_path"]
             caller = current_task.get() if is_functional_task(metadata) else None
             # A retry in the same context finds the failed try there.
@@ -130,10 +147,16 @@ class GraphRun:
             self.log.outputs[key] = TaskOutput(caller.call_round if caller else self._step, task_id)
             task = self._create_task(key, caller)
             changes += self._restore_calls(task)
-            self._unfinished_tasks[run_id] = self._shared.tasks_by_run_id[str(run_id)] = task
+            self._unfinished_tasks[run_id] = self.shared.tasks_by_run_id[str(run_id)] = task
         current_task.set(task)
         current_savepoint.set(task.savepoint)
         return changes
+
+    def _withdraw_failed_run(self) -> None:
+        """A new run with the input of a failed one is its retry, as by `with_retry`."""
+        for call, savepoint in self.shared.failed_runs:
+            if all(map(operator.is_, call, self._call)):
+                self._output.close_savepoint(savepoint, roll_back=True)
 
     def _restore_calls(self, task: Task) -> list[Change]:
         """Restores the functional tasks that this try will skip.
@@ -161,7 +184,7 @@ class GraphRun:
 
     def end_task(self, run_id: UUID, error: BaseException | None) -> list[Change]:
         """Runs before LangGraph saves the task's result, or tries the task again."""
-        with self._shared.lock:
+        with self.shared.lock:
             if self._has_ended:
                 return []
             task = self._unfinished_tasks[run_id]
@@ -177,24 +200,35 @@ class GraphRun:
                 self._output.close_savepoint(task.savepoint, roll_back=True)
             return changes
 
-    def end_item(self) -> list[tuple[TaskLog, list[Change]]]:
-        item, saves = self.queue.end_item()
-        if item.task is not None or item.savepoint is None or not item.savepoint.list_ranges():
-            return saves
-        # The graph itself emitted the item, and yields it before it saves the step's checkpoint.
-        with self._shared.lock:
-            key = (*self._key, f"caller {self._step} {len(self.log.outputs)}")
-            output = self.log.outputs[key] = TaskOutput(self._step, "", item.savepoint)
-            task = Task(self.log, key, output, item.savepoint, self._parent, [], has_result=True)
-            return [(self.log, task.store(self._output))]
+    def create_step_task(self, item: Any) -> Task:
+        """Returns the owner of an item that the graph itself emits, such as an update."""
+        with self.shared.lock:
+            # A resume emits the values of its checkpoint, before it learns its step.
+            step = self._step if self._has_started else _UNKNOWN_STEP
+            key = (*self._key, f"{item[1]} {uuid4()}")
+            output = TaskOutput(step, "", self._output.create_lenient_savepoint(self._savepoint))
+            assert output.savepoint is not None
+            task = Task(self.log, key, output, output.savepoint, self._parent, self._queues, True)
+            if item[1] == "updates" and "__interrupt__" not in item[2]:
+                self._update_tasks.append(task)
+            return task
+
+    def _store_unread_updates(self) -> list[Change]:
+        """The graph may save a step before its caller has handled that step's updates."""
+        tasks, self._update_tasks = self._update_tasks, []
+        return [change for task in tasks for change in task.store(self._output)]
 
     def end_graph(self, error: BaseException | None) -> list[Change]:
         """A caller that stops the graph keeps the partial output. A failure withdraws it."""
-        with self._shared.lock:
+        with self.shared.lock:
             self._has_ended = True
+            self._output.set_unsettled(self._savepoint, False)
+            if isinstance(error, Exception) and not isinstance(error, GraphBubbleUp):
+                self.shared.failed_runs.append((self._call, self._savepoint))
             tasks = self._unfinished_tasks.values()
             # LangGraph keeps the result of a task that it cancels after its node has returned.
             changes = [change for task in tasks for change in task.store(self._output)]
+            changes += self._store_unread_updates()
             for task in () if _is_cancellation(error) else tasks:
                 self._output.close_savepoint(task.savepoint, roll_back=True)
             return changes

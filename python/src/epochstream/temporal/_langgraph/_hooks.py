@@ -8,12 +8,16 @@ from contextvars import ContextVar
 from typing import Any
 from uuid import UUID
 
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.runnables import Runnable
 from langgraph._internal._queue import AsyncQueue, SyncQueue  # type: ignore[attr-defined]
 from langgraph.callbacks import GraphCallbackHandler, GraphResumeEvent
 from langgraph.pregel import Pregel, main
 
-from .._activity_output import current_savepoint, find_output
+from ..._savepoint_tree import skip_expired
+from .._activity_output import ActivityOutput, current_savepoint, find_output
 from ._graph_run import GraphRun, current_event_queue, current_graph, is_functional_task
+from ._loops import WatchedAsyncGenerator, WatchedGenerator
 from ._task_log import Change
 from ._tasks import ItemQueue, Task, current_task, get_graphs
 
@@ -27,9 +31,11 @@ _END = object()
 def install_hooks() -> None:
     """`invoke` and `ainvoke` call `stream` and `astream`."""
     for owner, name, replacement in [
-        (Pregel, "stream", _wrap_method(Pregel.stream, _stream_graph)),
-        (Pregel, "astream", _wrap_method(Pregel.astream, _astream_graph)),
-        (Pregel, "astream_events", _wrap_method(Pregel.astream_events, _astream_events)),
+        (Pregel, "stream", _wrap_method(Pregel.stream, _watch_stream)),
+        (Pregel, "astream", _wrap_method(Pregel.astream, _watch_astream)),
+        (Runnable, "astream_events", _wrap_method(Runnable.astream_events, _watch_events)),
+        (Pregel, "astream_events", _refuse_version_3(Pregel.astream_events)),
+        (Pregel, "stream_events", _refuse_version_3(Pregel.stream_events)),
         (main, "SyncQueue", _TrackedSyncQueue),
         (main, "AsyncQueue", _TrackedAsyncQueue),
     ]:
@@ -46,6 +52,34 @@ def _wrap_method(method: Callable[..., Any], wrapper: Callable[..., Any]) -> Cal
     return call_method
 
 
+def _refuse_version_3(method: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(method)
+    def call_method(*arguments: Any, **options: Any) -> Any:
+        if options.get("version") == "v3" and (output := find_output()) is not None:
+            output.refusal = (
+                'cannot write after a graph has streamed events with version="v3", because the '
+                'output of its retried nodes would stay; use astream, or version="v2"'
+            )
+        return method(*arguments, **options)
+
+    return call_method
+
+
+def _watch_stream(stream: Any, output: Any, graph: Any, graph_input: Any, config: Any) -> Any:
+    run = GraphRun(output, graph, graph_input, config)
+    graph = graph.with_config(callbacks=[_SyncHandler(run), _ModelHandler(output)])
+    items = _stream_graph(run, stream(graph, graph_input, config))
+    return WatchedGenerator(items, run.queue.abandon_item)
+
+
+def _watch_astream(astream: Any, output: Any, graph: Any, graph_input: Any, config: Any) -> Any:
+    run = GraphRun(output, graph, graph_input, config)
+    handler = _AsyncHandler(run)
+    graph = graph.with_config(callbacks=[handler, _ModelHandler(output)])
+    items = _astream_graph(run, handler, astream(graph, graph_input, config))
+    return WatchedAsyncGenerator(items, run.queue.abandon_item)
+
+
 @contextlib.contextmanager
 def _restore_context() -> Iterator[None]:
     """A generator runs in its caller's context, and so does a step with a single task."""
@@ -58,12 +92,8 @@ def _restore_context() -> Iterator[None]:
             variable.set(value)
 
 
-def _stream_graph(
-    stream: Callable[..., Any], output: Any, graph: Any, graph_input: Any, config: Any
-) -> Generator[Any, None, None]:
-    run = GraphRun(output, graph, graph_input, config)
+def _stream_graph(run: GraphRun, items: Any) -> Generator[Any, None, None]:
     run.log.load()
-    items = stream(graph.with_config(callbacks=[_SyncHandler(run)]), graph_input, config)
     error: BaseException | None = None
     try:
         while True:
@@ -75,10 +105,11 @@ def _stream_graph(
             with _restore_context():
                 run.queue.start_item()
                 yield item
-            for log, changes in run.end_item():
+            for log, changes in run.queue.end_item():
                 log.save(changes)
     except BaseException as caught:
         error = caught
+        run.queue.abandon_item()
         raise
     finally:
         # Running threads cannot be canceled, and LangGraph saves their results.
@@ -87,12 +118,9 @@ def _stream_graph(
 
 
 async def _astream_graph(
-    astream: Callable[..., Any], output: Any, graph: Any, graph_input: Any, config: Any
+    run: GraphRun, handler: "_AsyncHandler", items: Any
 ) -> AsyncGenerator[Any, None]:
-    run = GraphRun(output, graph, graph_input, config)
     await run.log.aload()
-    handler = _AsyncHandler(run)
-    items = astream(graph.with_config(callbacks=[handler]), graph_input, config)
     error: BaseException | None = None
     try:
         while True:
@@ -104,10 +132,11 @@ async def _astream_graph(
             with _restore_context():
                 run.queue.start_item()
                 yield item
-            for log, changes in run.end_item():
+            for log, changes in run.queue.end_item():
                 await log.asave(changes)
     except BaseException as caught:
         error = caught
+        run.queue.abandon_item()
         raise
     finally:
         try:
@@ -116,20 +145,24 @@ async def _astream_graph(
             await asyncio.shield(handler.end_graph(asyncio.current_task(), error))
 
 
-def _astream_events(astream_events: Callable[..., Any], output: Any, *arguments: Any) -> Any:
+def _watch_events(astream_events: Callable[..., Any], output: Any, *arguments: Any) -> Any:
     events = astream_events(*arguments)
-    # The deprecated version 3 returns an awaitable.
-    return _attribute_events(events, output) if isinstance(events, AsyncGenerator) else events
-
-
-async def _attribute_events(events: Any, output: Any) -> AsyncGenerator[Any, None]:
-    """Takes the events as they occur, so that a finished task knows which ones are unread."""
+    if not isinstance(events, AsyncGenerator):
+        return events
     queue = ItemQueue(output)
+    return WatchedAsyncGenerator(_attribute_events(events, queue, output), queue.abandon_item)
+
+
+async def _attribute_events(
+    events: Any, queue: ItemQueue, output: Any
+) -> AsyncGenerator[Any, None]:
+    """Takes the events as they occur, so that a finished task knows which ones are unread."""
     has_changed = asyncio.Event()
     tasks, own_task = get_graphs(output).tasks_by_run_id, current_task.get()
 
     def add_event(event: Any, task: Task | None) -> None:
-        queue.add_item(event, None if task is own_task else task)
+        source = get_graphs(output).model_savepoints.get(event["run_id"])
+        queue.add_item(event, None if task is own_task else task, source)
         has_changed.set()
 
     async def collect_events() -> None:
@@ -151,10 +184,11 @@ async def _attribute_events(events: Any, output: Any) -> AsyncGenerator[Any, Non
                 continue
             with _restore_context():
                 yield queue.start_item()
-            for log, changes in queue.end_item()[1]:
+            for log, changes in queue.end_item():
                 await log.asave(changes)
         await collector
     finally:
+        queue.abandon_item()
         collector.cancel()
         await asyncio.gather(collector, return_exceptions=True)
 
@@ -165,17 +199,32 @@ class _QueueTracker:
     def __init__(self, run: GraphRun, put: Callable[[Any], object]) -> None:
         self.queue = run.queue
         self.queue.put_item = self._put_restored_item
+        self._graphs = run.shared
         self._put = put
 
     def add_item(self, item: Any) -> None:
         """Runs in the context that emitted `item`."""
-        self.queue.add_item(item, current_task.get() if item[1] in _TASK_STREAM_MODES else None)
+        graphs, emitter = self._graphs, current_graph.get()
+        if item[1] not in _TASK_STREAM_MODES:
+            self.queue.add_item(
+                item, emitter.create_step_task(item) if emitter else current_task.get()
+            )
+            return
+        # This call is deferred, so a savepoint that has expired in the normal way still counts.
+        source = current_savepoint.get()
+        if source in graphs.abandoned_savepoints:
+            source = skip_expired(source)
+        if item[1] == "messages":
+            _, source = graphs.token_savepoints.pop(id(item[2][0]), (None, source))
+        self.queue.add_item(item, current_task.get(), source)
 
     def _put_restored_item(self, item: Any, task: Task) -> None:
         # The checkpointer returns lists for tuples.
         namespace, mode, payload = item
         with _restore_context():
             current_task.set(task)
+            current_savepoint.set(task.savepoint)
+            current_graph.set(None)
             self._put((tuple(namespace), mode, tuple(payload) if mode == "messages" else payload))
 
 
@@ -216,6 +265,33 @@ class _TrackedAsyncQueue(AsyncQueue):  # type: ignore[misc]
         if self._tracker:
             self._tracker.queue.skip_to_item(item)
         return item
+
+
+class _ModelHandler(BaseCallbackHandler):
+    """Withdraws the tokens of a failed model call, which a middleware or a fallback may replace."""
+
+    run_inline = True
+    raise_error = True
+    ignore_chain = ignore_agent = ignore_retriever = ignore_retry = ignore_custom_event = True
+
+    def __init__(self, output: ActivityOutput[Any]) -> None:
+        self._output = output
+        self._graphs = get_graphs(output)
+
+    def on_chat_model_start(self, *_args: Any, run_id: UUID, **_fields: Any) -> None:
+        if str(run_id) not in self._graphs.model_savepoints:
+            savepoint = self._output.create_lenient_savepoint(self._output.find_savepoint())
+            self._graphs.model_savepoints[str(run_id)] = savepoint
+
+    def on_llm_new_token(self, *_args: Any, run_id: UUID, **fields: Any) -> None:
+        message = getattr(fields.get("chunk"), "message", None)
+        if savepoint := self._graphs.model_savepoints.get(str(run_id)):
+            self._graphs.token_savepoints[id(message)] = (message, savepoint)
+
+    def on_llm_error(self, error: BaseException, *, run_id: UUID, **_fields: Any) -> None:
+        savepoint = self._graphs.model_savepoints.get(str(run_id))
+        if savepoint is not None and isinstance(error, Exception):
+            self._output.close_savepoint(savepoint, roll_back=True)
 
 
 class _Handler(GraphCallbackHandler):
@@ -272,6 +348,8 @@ class _AsyncHandler(_Handler):
     async def on_chain_start(self, *_args: Any, run_id: UUID, **fields: Any) -> None:
         if self._is_task(fields):
             self._runners[run_id] = asyncio.current_task()
+            # Lets the previous step's updates reach the queue of an enclosing graph.
+            await asyncio.sleep(0)
             await self._run.log.asave(self._run.start_task(run_id, fields["metadata"]))
 
     async def on_chain_end(self, *_args: Any, run_id: UUID, **_fields: Any) -> None:

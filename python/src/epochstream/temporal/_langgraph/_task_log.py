@@ -48,9 +48,15 @@ class TaskLog:
     log return their changes, which the caller saves.
     """
 
-    def __init__(self, saver: BaseCheckpointSaver[Any] | None, thread_id: object) -> None:
+    def __init__(
+        self,
+        saver: BaseCheckpointSaver[Any] | None,
+        thread_id: object,
+        checkpoint_tags: dict[str, SavepointNode],
+    ) -> None:
         self.saver = saver
         self.thread_id = thread_id
+        self._checkpoint_tags = checkpoint_tags
         self.outputs: dict[Key, TaskOutput] = {}
         self._is_loaded = saver is None
         self._has_checkpoint = False
@@ -70,9 +76,12 @@ class TaskLog:
         unread_items: list[list[Any]],
         has_failed: bool,
     ) -> list[Change]:
+        if records and output.savepoint is not None:
+            self._checkpoint_tags[self._format_tag(key)] = output.savepoint
         is_unchanged = (records, unread_items) == (output.records, output.unread_items)
         if is_unchanged and (not output.is_stored or has_failed == output.has_failed):
             return []
+        self.outputs.setdefault(key, output)
         output.has_failed = has_failed
         kept_count = len(output.records) if records[: len(output.records)] == output.records else 0
         output.records, output.unread_items, output.is_stored = records, unread_items, True
@@ -123,7 +132,13 @@ class TaskLog:
             output.unread_items, output.has_failed = change["items"], change["has_failed"]
             # This attempt may have written it through another instance of the checkpointer.
             is_own = change["id"].startswith(_format_attempt()) and not output.has_failed
-            output.savepoint = SavepointNode() if is_own else None
+            output.savepoint = (
+                SavepointNode() if is_own else self._checkpoint_tags.get(self._format_tag(key))
+            )
+
+    def _format_tag(self, key: Key) -> str:
+        """Lets a heartbeat checkpoint say that it holds the task's records."""
+        return hash_text(repr((self.thread_id, key)))
 
     def _create_config(self, *, has_checkpoint_id: bool = True) -> RunnableConfig:
         info = activity.info()

@@ -24,6 +24,14 @@ class AttemptGraphs:
     lock: threading.RLock = field(default_factory=threading.RLock)
     logs: dict[tuple[int, object], TaskLog] = field(default_factory=dict)
     tasks_by_run_id: dict[str, "Task"] = field(default_factory=dict)
+    failed_runs: list[tuple[tuple[object, object], SavepointNode]] = field(default_factory=list)
+    """Each with its graph and input."""
+    model_savepoints: dict[str, SavepointNode] = field(default_factory=dict)
+    """By the run id of each model call."""
+    token_savepoints: dict[int, tuple[object, SavepointNode]] = field(default_factory=dict)
+    """By the `id` of each message chunk, which the value keeps alive."""
+    abandoned_savepoints: set[SavepointNode] = field(default_factory=set)
+    """Of the items at which a loop was left."""
 
 
 _graphs_by_output = weakref.WeakKeyDictionary[ActivityOutput[Any], AttemptGraphs]()
@@ -57,7 +65,7 @@ class Task:
         unread_items, partial_savepoints = [], []
         for index, queue in enumerate(self.queues):
             for item in queue.items:
-                source = item.task.savepoint if item.task else None
+                source = item.source
                 if source and source.is_within(self.savepoint) and not source.is_rolled_back:
                     partial_savepoints += [item.savepoint] if item.savepoint else []
                     unread_items.append([index, *_serialize_item(saver, item.value)])
@@ -82,6 +90,8 @@ class Task:
 class StreamItem:
     value: Any
     task: Task | None
+    source: SavepointNode | None
+    """The savepoint that emitted it, within `task`."""
     savepoint: SavepointNode | None = None
     """Holds what the caller writes for it."""
 
@@ -96,9 +106,11 @@ class ItemQueue:
         self.lock = get_graphs(output).lock
         self._output = output
 
-    def add_item(self, value: Any, task: Task | None) -> None:
+    def add_item(self, value: Any, task: Task | None, source: SavepointNode | None = None) -> None:
+        if task is None or source is None or not source.is_within(task.savepoint):
+            source = task.savepoint if task else None
         with self.lock:
-            self.items.append(StreamItem(value, task))
+            self.items.append(StreamItem(value, task, source))
 
     def skip_to_item(self, value: Any) -> None:
         """LangGraph does not yield every item that it takes from its queue."""
@@ -109,23 +121,32 @@ class ItemQueue:
     def start_item(self) -> Any:
         """Makes the calling context's writes belong to the first item, and returns its value."""
         item = self.items[0]
-        parent = item.task.savepoint if item.task else current_savepoint.get()
-        item.savepoint = self._output.create_lenient_savepoint(parent)
+        caller_savepoint = self._output.find_savepoint()
+        item.savepoint = self._output.create_lenient_savepoint(item.source or caller_savepoint)
+        item.savepoint.successor = caller_savepoint
         current_savepoint.set(item.savepoint)
         return item.value
 
-    def end_item(self) -> tuple[StreamItem, list[tuple[TaskLog, list[Change]]]]:
+    def abandon_item(self) -> None:
+        """The caller has left its loop, so its later writes have nothing to do with the item."""
+        if self.items and (savepoint := self.items[0].savepoint) is not None:
+            savepoint.has_expired = True
+            get_graphs(self._output).abandoned_savepoints.add(savepoint)
+
+    def end_item(self) -> list[tuple[TaskLog, list[Change]]]:
         """Once the caller has handled all items of a finished task, its records replace them."""
         with self.lock:
             item = self.items.popleft()
+            if item.savepoint is not None:
+                item.savepoint.has_expired = True
             task = item.task
             if task is None or not task.has_result or any(it.task is task for it in self.items):
-                return item, []
+                return []
             saves = []
             while task is not None and task.has_result:
                 saves.append((task.log, task.store(self._output)))
                 task = task.parent
-            return item, saves
+            return saves
 
 
 def _serialize_item(saver: BaseCheckpointSaver[Any], value: Any) -> tuple[str | None, object]:
