@@ -30,3 +30,11 @@ later runs found rarer ones. After these fixes, 5,000 runs passed.
   restored only if the checkpoint has such a write.
 - A canceled subgraph can leave tasks running, whose results LangGraph saves. The wrapper now cancels and awaits them.
 - A retry of an entrypoint runs its functional tasks again, whereas a resume skips them, because the call counter continues across tries.
+
+An independent model-run test of 80 programs then found more:
+
+- After a `break`, the caller's context kept the last item's savepoint, because Python finalizes a generator later. If that node failed, all later writes were discarded.
+  A loop is the only holder of its iterator, so the iterator's destructor now ends the item at once.
+- An item belonged to its task, but not to a savepoint or a failed model call within it. It now keeps the savepoint that emitted it.
+- A heartbeat checkpoint held the records of a running node, and restored them after the node had failed.
+- One bug remains: a resume writes a skipped functional task's records at its caller's start, because no callback announces the skipped call.

@@ -206,7 +206,9 @@ async def test_write_after_version_3_events_is_refused(create_node):
         await run_attempts(stream_events)
 
 
-@pytest.mark.xfail(reason="docs/known-issues.md: LangGraph does not announce a skipped call", strict=True)
+@pytest.mark.xfail(
+    reason="docs/known-issues.md: LangGraph does not announce a skipped call", strict=True
+)
 async def test_resume_keeps_the_order_of_an_entrypoint_and_its_tasks(create_node):
     plan, answer = task(create_node("Plan. ")), create_node("Canberra", 1)
 
