@@ -33,7 +33,8 @@ By arithmetic, the check misses a fork if both histories draw the same of 16,320
 It can also miss one after 64 more cold starts of the later history, against 8 in release 0.3.0. A wider skip would use up the 2^30 terms that a map version allows.
 Each skip adds about 6 bytes to a marker.
 
-A rebuild records only the end of its source's log. A replica that returns afterwards is kept if its last commit lies beyond that end. If old disks that nobody
-could detect have first written a longer log, the replica is deleted.
+A rebuild records the end and the history of each log that it compared. It first recorded only its source's end, and exempted its participants by node id, so participants that
+returned with snapshots from before the rebuild deleted their acknowledged writes. Now a participant's replica is deleted only if a compared log or the source contains its commits.
+A source from a backup or from quarantined files has no recorded history. If it ends in a later term and at a later index than another history's last commit, that replica is deleted.
 
 **Tests.** `RestoredVotersTest` and `CommitHistoryTest`.

@@ -28,7 +28,7 @@ public record CommitHistory(List<LogPosition> positions) {
   private static final int MAX_POSITION_COUNT = 128;
 
   /** Returns whether no log can contain both histories, so that each has a commit of its own. */
-  boolean contradicts(CommitHistory other) {
+  public boolean contradicts(CommitHistory other) {
     List<LogPosition> merged =
         Stream.concat(positions.stream(), other.positions.stream())
             .distinct()

@@ -1,5 +1,6 @@
 package io.epochstream.controller.metadata;
 
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.Membership;
 import java.util.ArrayList;
@@ -14,18 +15,24 @@ import java.util.List;
  * @param replacedIds the groups whose replicas were known, also those without a range
  * @param participantIds the nodes whose replicas were compared. Any other node may hold later
  *     commits
+ * @param comparedLogs the participants' logs of the replaced groups. A participant that returns
+ *     with an old disk can have another history
  * @param seed with {@code timeMs}, determines how the source of a group records its loss
  * @param groups have consecutive ids. A controller is the only group of its record
  */
 public record Rebuild(
     List<Integer> replacedIds,
     List<Integer> participantIds,
+    List<ComparedLog> comparedLogs,
     long seed,
     long timeMs,
     List<Group> groups)
     implements MetadataRecord {
   /** The log index of a rebuilt shard's first state. */
   public static final long STATE_INDEX = 1;
+
+  /** One sealed log of a replaced group, with its end and its commits. */
+  public record ComparedLog(int groupId, LogPosition last, CommitHistory history) {}
 
   /** Where the first state of a group comes from. */
   public enum SourceKind {
@@ -118,6 +125,11 @@ public record Rebuild(
     return Version.INITIAL;
   }
 
+  /** Returns whether this record declares a restore, which discards all later writes unseen. */
+  public boolean declaresRestore() {
+    return replacedIds.isEmpty();
+  }
+
   /** Returns a copy whose groups have the ids from {@code firstId} on. */
   public Rebuild withFirstId(int firstId) {
     List<Group> numbered = new ArrayList<>();
@@ -133,6 +145,6 @@ public record Rebuild(
               group.source(),
               group.lossless()));
     }
-    return new Rebuild(replacedIds, participantIds, seed, timeMs, numbered);
+    return new Rebuild(replacedIds, participantIds, comparedLogs, seed, timeMs, numbered);
   }
 }

@@ -1,6 +1,7 @@
 package io.epochstream.controller.network;
 
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.LogSummary;
@@ -83,7 +84,8 @@ public record NodeSurvey(
       long markerIndex,
       LogLoss.Cause loss,
       List<Integer> awaitedNodeIds,
-      LogSummary log) {}
+      LogSummary log,
+      CommitHistory history) {}
 
   /** The progress of a node's salvage. */
   public enum SalvageState {

@@ -405,6 +405,15 @@ public final class RebuildRound {
     return new Rebuild(
         replacedIds,
         List.copyOf(survey.nodes.keySet()),
+        replacedIds.stream()
+            .flatMap(id -> survey.listReplicas(id).stream())
+            .map(ClusterSurvey.HostedReplica::replica)
+            .map(
+                replica ->
+                    new Rebuild.ComparedLog(
+                        replica.route().id(), replica.log().last(), replica.history()))
+            .distinct()
+            .toList(),
         context.loop().getRandom().nextLong(),
         context.loop().currentTimeMillis(),
         replacements.stream().map(Replacement::toGroup).toList());

@@ -49,7 +49,7 @@ public final class RestoredPlacement {
     int firstId = sources.stream().mapToInt(BackupSource::groupId).reduce(0, Math::max) + 1;
     List<Integer> nodeIds = empty.streamMembers().map(NodeRecord::id).toList();
     map.mergeRecord(
-        new Rebuild(List.of(), nodeIds, seed, wallClockMs, groups).withFirstId(firstId));
+        new Rebuild(List.of(), nodeIds, List.of(), seed, wallClockMs, groups).withFirstId(firstId));
     return map;
   }
 }

@@ -52,6 +52,7 @@ final class PlannerFixture {
         new Rebuild(
             List.of(),
             voters,
+            List.of(),
             0,
             0,
             List.of(new Rebuild.Group(groupId, 0, 0, voters, List.of(), 0, source, true))));

@@ -132,7 +132,8 @@ final class NodeSurveyor {
         replacer.getMarkerIndex(groupId),
         lostLog.getLoss(groupId).cause(),
         status.awaitedNodeIds(),
-        replacer.summarizeLog(groupId));
+        replacer.summarizeLog(groupId),
+        context.replication().getCommitHistory(groupId));
   }
 
   private NodeSurvey.Condition getCondition(GroupStatus status) {

@@ -6,6 +6,7 @@ import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.GroupReplacer;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.LogPosition;
@@ -121,24 +122,44 @@ final class RebuildExecutor {
       return false;
     }
     LogPosition last = replacer.summarizeLog(groupId).last();
-    // A rebuild from undetected old disks can lack these commits although it reports no loss.
-    LogPosition committed = context.replication().getCommittedPosition(groupId);
+
     for (Rebuild rebuild : map.getRebuilds()) {
       for (Rebuild.Group group : rebuild.groups()) {
         if (group.id() > groupId
             && group.toDescriptor().toRoute().containsHash(shard.getRoute().startHash())) {
-          boolean isCovered =
-              group.source().groupId() == groupId
-                  && !replacer.hasDiverged(groupId)
-                  && group.source().last().mayFollow(committed)
-                  && (group.lossless() || group.source().last().isAtLeast(last));
-          return !isCovered
-              && last.index() > 0
-              && !rebuild.participantIds().contains(context.nodeId());
+          return last.index() > 0 && !isCovered(groupId, rebuild, group);
         }
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether {@code successor} has the commits of the local replica of {@code groupId}, or
+   * the operator has discarded them. Undetected old disks, among the rebuild's or on this node, can
+   * have another history.
+   */
+  private boolean isCovered(int groupId, Rebuild rebuild, Rebuild.Group successor) {
+    LogPosition committed = context.replication().getCommittedPosition(groupId);
+    CommitHistory history = context.replication().getCommitHistory(groupId);
+    List<Rebuild.ComparedLog> logs =
+        rebuild.comparedLogs().stream().filter(log -> log.groupId() == groupId).toList();
+    boolean wasCompared =
+        logs.stream()
+            .anyMatch(
+                log -> log.last().mayFollow(committed) && !log.history().contradicts(history));
+    if (rebuild.participantIds().contains(context.nodeId())
+        && (wasCompared || rebuild.declaresRestore())) {
+      return true;
+    }
+    Rebuild.Source source = successor.source();
+    return source.groupId() == groupId
+        && !replacer.hasDiverged(groupId)
+        && source.last().mayFollow(committed)
+        && logs.stream()
+            .noneMatch(
+                log -> log.last().equals(source.last()) && log.history().contradicts(history))
+        && (successor.lossless() || source.last().isAtLeast(replacer.summarizeLog(groupId).last()));
   }
 
   boolean isReplaced(int groupId) {

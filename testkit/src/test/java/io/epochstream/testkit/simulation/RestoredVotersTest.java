@@ -407,6 +407,47 @@ class RestoredVotersTest {
     }
   }
 
+  /** Nodes 1 and 2 take part in the rebuild. Node 3 does not, and each restart skips terms. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void restoredWritesSurviveARebuildOfTheLaterHistory(int coldStartCount) {
+    try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      client.createStream(ScriptedClient.STREAM, Expiry.UNSET);
+      List<SimulatedNode> restoredNodes = List.copyOf(cluster.nodes);
+      List<NodeStorage> backups = takeBackup(cluster);
+      SimulatedNode laterNode = addNodes(cluster, 1).get(0);
+      for (int i = 0; i < coldStartCount; i++) {
+        cluster.nodes.forEach(SimulatedNode::kill);
+        cluster.nodes.forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+      }
+      IntStream.range(0, 30).forEach(index -> client.createStream("later" + index, Expiry.UNSET));
+      restoredNodes.forEach(SimulatedNode::cutPower);
+      cluster.getNode(2).replaceStorage(NodeStorage.createEmpty());
+      restoredNodes.subList(0, 2).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(5));
+      ClusterFixture.rebuildCluster(cluster, laterNode, 3);
+      shutDownNodes(cluster, List.of(cluster.getNode(1), cluster.getNode(2), laterNode));
+      restoreBackup(cluster, backups);
+      client.commitRecord(1);
+      assertThat(restoredNodes).allMatch(RestoredVotersTest::hasRestoredLog);
+
+      laterNode.start();
+      cluster.runFor(Duration.ofSeconds(15));
+
+      assertThat(restoredNodes)
+          .as(cluster.describeReplicas())
+          .allMatch(
+              node ->
+                  node.findStatus(SHARD_ID)
+                      .filter(status -> status.role() == GroupStatus.Role.SEALED)
+                      .isPresent())
+          .allMatch(RestoredVotersTest::hasRestoredLog)
+          .noneMatch(SimulatedNode::isReady);
+    }
+  }
+
   @Test
   void copiedMajorityWaitsForADeclaredRestore() {
     try (SimulatedCluster cluster = startCluster(3, SimulationSettings.FIXED_PLACEMENT)) {
