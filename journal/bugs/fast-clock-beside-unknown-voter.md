@@ -30,7 +30,8 @@ is valid in the first case and a zombie in the second, so no rule on these readi
 
 **Check.** A model-run review by another author found that the argument needs the clock to be unknown to every running voter. If only the leader had restarted, its
 follower still knew the dead voter's clock, so a better design existed. A node now reports the clocks of unreachable nodes to each new session (`FailoverTest`). It sends offsets from
-its own clock, so a delay of the message adds no error. Storing them on disk would not help after a joint restart: the fast clock may have been corrected, and the other one set back, during the downtime.
+its own clock, so a delay of the message adds no error. Storing them on disk does not help after a joint reboot: the fast clock may have been corrected, and the other one set back, during the downtime.
+That argument was first applied to restarts of processes too, but their machine's monotonic clock keeps running. `PeerClockFile` now stores the offsets from it, valid for one boot id (`PeerClockRestartTest`).
 
 The review also checked the [delayed zombie](future-start-after-delete.md). A request that carried its age instead of a date would need no wall clock, but any delay after the age is computed makes it look younger.
 Only an identity that the engine assigns separates the two, which is what a generation has.

@@ -223,6 +223,12 @@ final class PeerTransport {
     return clock == null ? 0 : clock.estimateTimeMs().orElse(0);
   }
 
+  void forEachEstimatedClock(BiConsumer<Integer, Long> action) {
+    for (Peer peer : peers.values()) {
+      peer.clock.estimateTimeMs().ifPresent(timeMs -> action.accept(peer.id, timeMs));
+    }
+  }
+
   void forEachPeerClock(BiConsumer<Integer, Long> action) {
     for (Peer peer : peers.values()) {
       if (peer.clock.isMeasured()) {
@@ -345,7 +351,7 @@ final class PeerTransport {
     }
   }
 
-  private PeerClock getClock(int nodeId) {
+  PeerClock getClock(int nodeId) {
     return clocks.computeIfAbsent(nodeId, unused -> new PeerClock(loop));
   }
 

@@ -540,6 +540,16 @@ public final class ReplicationService {
     node.transport().forEachPeerClock(action);
   }
 
+  /** Like {@link #forEachPeerClock}, and also passes the reported and the restored clocks. */
+  public void forEachEstimatedClock(BiConsumer<Integer, Long> action) {
+    node.transport().forEachEstimatedClock(action);
+  }
+
+  /** Sets the wall clock of {@code nodeId} as an earlier process has estimated it. */
+  public void restorePeerClock(int nodeId, long timeMs) {
+    node.transport().getClock(nodeId).recordReport(timeMs);
+  }
+
   /** Keeps a session with {@code peerId} for the next 30 s, even if it shares no group. */
   public void retainPeer(int peerId) {
     node.transport().retainPeer(peerId);

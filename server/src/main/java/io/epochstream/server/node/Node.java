@@ -50,6 +50,7 @@ public final class Node {
    */
   public Node(
       NodeEnvironment environment,
+      MachineClock machineClock,
       NodeSettings settings,
       NodeIdentity identity,
       SalvageFiles salvageFiles,
@@ -93,6 +94,7 @@ public final class Node {
                 () -> environment.store().write(List.of(mutation)),
                 () -> {}));
 
+    new PeerClockFile(environment, machineClock, replication).start();
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);

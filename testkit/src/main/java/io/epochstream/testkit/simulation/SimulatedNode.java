@@ -21,6 +21,7 @@ import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.epochstream.server.node.ControlPlane;
 import io.epochstream.server.node.EnlistmentFile;
+import io.epochstream.server.node.MachineClock;
 import io.epochstream.server.node.Node;
 import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
@@ -48,6 +49,7 @@ final class SimulatedNode {
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final NodeInfo info;
+  private int powerLossCount;
   private NodeStorage storage = NodeStorage.createEmpty();
   private NodeSettings settings;
   private SimulatedProcess process;
@@ -224,6 +226,7 @@ final class SimulatedNode {
 
   /** Stops the machine silently. Unsynced writes are dropped or torn. */
   void cutPower() {
+    powerLossCount++;
     cluster.network.setPoweredOn(getHost(), false);
     cluster.network.discardConnections(getHost());
     kill();
@@ -348,9 +351,11 @@ final class SimulatedNode {
   private Node openNode(EventLoop loop, Network network, NodeIdentity identity) {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
+    MachineClock machineClock = new MachineClock(getHost() + "/" + powerLossCount, scheduler::getNowNanos);
     try {
       return new Node(
           environment,
+          machineClock,
           settings,
           identity,
           new SimulatedSalvageFiles(cluster, storage),
@@ -363,6 +368,7 @@ final class SimulatedNode {
       storage = storage.copyWithoutReplicas();
       return new Node(
           createEnvironment(loop, network),
+          machineClock,
           settings,
           identity,
           new SimulatedSalvageFiles(cluster, storage),

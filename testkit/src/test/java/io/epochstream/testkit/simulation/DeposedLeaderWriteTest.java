@@ -96,10 +96,24 @@ class DeposedLeaderWriteTest {
     assertThat(cluster.nodes).noneMatch(DeposedLeaderWriteTest::isRecordOnDisk);
   }
 
+  @Test
+  void writeAfterTheLeaseDoesNotAwaitAStalledDisk() {
+    openFirstAttempt();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(isAppendStoredAfterDiskStall()).isFalse();
+  }
+
   /** The limit of the guarantee: the leader accepts this append before the higher open. */
   @Test
   void writeThatAwaitsAStalledDiskIsStoredAfterTheFence() {
     openFirstAttempt();
+
+    assertThat(isAppendStoredAfterDiskStall()).isTrue();
+  }
+
+  /** Cuts the leader off, and stalls its disk until a successor has acknowledged a higher open. */
+  private boolean isAppendStoredAfterDiskStall() {
     leader.getProcess().setDiskStalled(true);
     cluster.nodes.stream()
         .filter(node -> !node.equals(leader))
@@ -114,8 +128,7 @@ class DeposedLeaderWriteTest {
 
     leader.getProcess().setDiskStalled(false);
     cluster.runFor(Duration.ofSeconds(2));
-
-    assertThat(isRecordOnDisk(leader)).isTrue();
+    return isRecordOnDisk(leader);
   }
 
   /** Returns as soon as the open is acknowledged, so that the leader's lease is valid. */
