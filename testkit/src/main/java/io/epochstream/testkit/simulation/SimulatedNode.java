@@ -351,7 +351,8 @@ final class SimulatedNode {
   private Node openNode(EventLoop loop, Network network, NodeIdentity identity) {
     // No fault damages a store, so an exception from opening it fails the run.
     NodeEnvironment environment = createEnvironment(loop, network);
-    MachineClock machineClock = new MachineClock(getHost() + "/" + powerLossCount, scheduler::getNowNanos);
+    MachineClock machineClock =
+        new MachineClock(getHost() + "/" + powerLossCount, scheduler::getNowNanos);
     try {
       return new Node(
           environment,

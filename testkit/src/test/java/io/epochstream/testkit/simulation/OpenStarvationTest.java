@@ -73,7 +73,9 @@ class OpenStarvationTest {
         "the workflows did not finish",
         () -> {
           assertThat(failure).isNull();
-          assertThat(slowerDiskResult.isPassed()).isTrue();
+          assertThat(slowerDiskResult.isPassed())
+              .as("the workflows did not finish: %s", slowerDiskResult)
+              .isTrue();
         });
   }
 
