@@ -34,6 +34,9 @@ claim reads the owner back. A prefix takes 3,500 writes a second, and answers 50
   canceled. A store that is always that slow would accept nothing, so the timeout is 30 s.
 - A replay first stopped listing at the first object that was complete after `--until`, as the plan does. In the simulation a timed-out write then took effect between the plan
   and the replay, with fewer entries and a later time, and the restore waited forever. The replay now follows the planned index.
+- A model-run test found a gap after ordinary moves. The new leader started from a snapshot and uploaded first, so the former leader saw nothing left to do, or its replica was already deleted. Small shards got a new base
+  at once, which hid that from the simulation. A former leader now fills such a gap, and its deletion waits up to 12 s.
+- The same test made a rebuild wait forever for one altered object, with all other shards of that node behind it. A rebuild now reads the objects that it would use, and a failed replay lets the others go first.
 - A child looked for its ancestor's base among four neighbors. After repeated splits the ancestor is further away, and the lag reported a gap that did not exist.
 
 ## Cost

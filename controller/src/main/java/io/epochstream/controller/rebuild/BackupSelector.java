@@ -59,6 +59,11 @@ final class BackupSelector {
     return hashes;
   }
 
+  /** Returns whether {@code backup} would replace a source of {@code planned}. */
+  static boolean isUseful(BackupSource backup, List<Replacement> planned, boolean keepsDamagedShards) {
+    return planned.stream().anyMatch(replacement -> replacement.range().startHash() < backup.endHash() && backup.startHash() < replacement.range().endHash() && isBetter(backup, replacement, keepsDamagedShards));
+  }
+
   private static Range<Long> getHashes(Replacement replacement) {
     return Range.closedOpen(replacement.range().startHash(), replacement.range().endHash());
   }
@@ -72,7 +77,7 @@ final class BackupSelector {
         .asMapOfRanges()
         .forEach(
             (hashes, backup) -> {
-              if (!planned.lossless() && isBetter(backup, planned.candidate())) {
+              if (isBetter(backup, planned, keepsDamagedShards)) {
                 sources.put(hashes, backup.toSource(planned.voters().nodeIds().get(0)));
               }
             });
@@ -93,8 +98,9 @@ final class BackupSelector {
   }
 
   /** A backup has only committed entries, so a log that lacks its last one lacks a commit. */
-  private boolean isBetter(BackupSource backup, SourceSelector.@Nullable Candidate candidate) {
-    if (candidate == null
+  private static boolean isBetter(BackupSource backup, Replacement planned, boolean keepsDamagedShards) {
+ SourceSelector.Candidate candidate = planned.candidate();
+ if (planned.lossless()) { return false; } else if (candidate == null
         || candidate.trust() == SourceSelector.Trust.REPLACED
         || (!keepsDamagedShards && !candidate.damagedStreams().isEmpty())) {
       return true;

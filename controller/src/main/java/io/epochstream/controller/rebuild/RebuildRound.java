@@ -285,7 +285,7 @@ public final class RebuildRound {
       }
       salvage.notes().forEach(note -> notes.add("Node %d: %s".formatted(node.getKey(), note)));
     }
-    List<Replacement> replacements = addBackupSources(planShards(survey, ranges));
+    List<Replacement> replacements = addBackupSources(planShards(survey, ranges), notes);
     if (replacements == null) {
       return;
     }
@@ -335,12 +335,12 @@ public final class RebuildRound {
   }
 
   /** Returns null after ending the round, if the backup has not been read. */
-  private @Nullable List<Replacement> addBackupSources(List<Replacement> planned) {
+  private @Nullable List<Replacement> addBackupSources(List<Replacement> planned, List<String> notes) {
     RangeSet<Long> hashes = BackupSelector.listLossyHashes(planned);
     if (request.ignoresBackup() || hashes.isEmpty()) {
       return planned;
     }
-    BackupSourceFinder.Result found = backupSources.pollSources(hashes);
+    BackupSourceFinder.Result found = backupSources.pollSources(hashes, source -> BackupSelector.isUseful(source, planned, request.keepsDamagedShards()));
     if (found == null) {
       reportProgress("reading the backup");
       return null;
@@ -350,7 +350,8 @@ public final class RebuildRound {
               .formatted(found.failure()));
       return null;
     }
-    BackupSelector selector =
+    found.notes().forEach(note -> notes.add("Backup: " + note));
+BackupSelector selector =
         new BackupSelector(map, found.sources(), request.keepsDamagedShards());
     List<Replacement> replacements = new ArrayList<>();
     planned.forEach(replacement -> replacements.addAll(selector.selectSources(replacement)));

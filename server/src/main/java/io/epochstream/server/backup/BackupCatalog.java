@@ -39,11 +39,11 @@ final class BackupCatalog {
   }
 
   /** Returns the chains within {@code [startHash, endHash)} in hash order. They may omit hashes. */
-  List<LogChain> listChains(long startHash, long endHash) {
+  List<LogChain> listChains(long startHash, long endHash, LogChain.ObjectFilter filter) {
     List<LogChain> chains = new ArrayList<>();
     for (long nextHash = startHash; nextHash < endHash; ) {
       long hash = nextHash;
-      LogChain chain = LogChain.findChain(store, bases, hash, untilMs);
+      LogChain chain = LogChain.findChain(store, bases, hash, untilMs, filter);
       if (chain != null) {
         chains.add(chain);
       }
@@ -67,12 +67,14 @@ final class BackupCatalog {
       throw new BackupException(
           "the backup retains only the states since " + Instant.ofEpochMilli(horizonMs));
     }
-    List<LogChain> chains = listChains(0, StreamHash.END);
+    List<LogChain> chains = listChains(0, StreamHash.END, LogChain.ObjectFilter.ALL);
     long nextHash = 0;
     for (LogChain chain : chains) {
       if (chain.startHash() == nextHash) {
         nextHash = chain.endHash();
-        checkEnd(chain);
+        if (endsAtLostObject(chain)) {
+ throw new BackupException("the log object of shard %d with index %d is missing".formatted(chain.shardId(), chain.getLastPosition().index() + 1)).withLastIntactTime(chain.getTimeMs());
+}
       }
     }
     if (nextHash < StreamHash.END) {
@@ -87,17 +89,21 @@ final class BackupCatalog {
     return chains;
   }
 
-  private void checkEnd(LogChain chain) {
+  /** Returns whether {@code chain} lacks entries that were uploaded. */
+boolean endsAtLostObject(LogChain chain) {
     long lastIndex = chain.getLastPosition().index();
     ShardHead head = heads.get(chain.shardId());
     boolean hasLaterEntries =
-        head != null ? head.lastIndex() > lastIndex : chain.nextObject() != null;
-    if (hasLaterEntries && !chain.endsAtGap() && chain.getTimeMs() < untilMs) {
-      throw new BackupException(
-              "the log object of shard %d with index %d is missing"
-                  .formatted(chain.shardId(), lastIndex + 1))
-          .withLastIntactTime(chain.getTimeMs());
-    }
+        head != null ? head.lastIndex() > lastIndex : chain.nextObject() != null || endsAtLostChild(chain);
+    return hasLaterEntries && !chain.endsAtGap() && chain.getTimeMs() < untilMs;
+  }
+
+  /** Lists the heads again, because a running cluster may have split since they were read. */
+  private boolean endsAtLostChild(LogChain chain) {
+    List<LogObject> objects = chain.objects();
+    return !objects.isEmpty()
+        && objects.get(objects.size() - 1).childId() == chain.shardId()
+        && !store.listShardIds().contains(chain.shardId());
   }
 
   /** Describes those of {@code chains} whose hashes have later commits, which await a base. */

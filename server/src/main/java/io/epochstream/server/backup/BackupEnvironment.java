@@ -28,14 +28,14 @@ public record BackupEnvironment(
    * to {@code failureHandler} and does not stop the node.
    */
   public <T> void submit(
-      Supplier<T> operation, Consumer<T> callback, Consumer<String> failureHandler) {
+      Supplier<T> operation, Consumer<T> callback, Consumer<RuntimeException> failureHandler) {
     executor.<Runnable>submit(
         () -> {
           try {
             T result = operation.get();
             return () -> callback.accept(result);
           } catch (UncheckedIOException | BackupException e) {
-            return () -> failureHandler.accept(String.valueOf(e.getMessage()));
+            return () -> failureHandler.accept(e);
           }
         },
         Runnable::run);

@@ -1,5 +1,10 @@
 package io.epochstream.server.backup;
 
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
@@ -22,6 +27,7 @@ public final class BackupSearch implements BackupSourceFinder {
   private final BackupStore store;
   private RangeSet<Long> searchedHashes = TreeRangeSet.create();
   private boolean searching;
+private DamageFilter filter = new DamageFilter();
   private @Nullable Result result;
   private long finishNanos;
 
@@ -32,7 +38,7 @@ public final class BackupSearch implements BackupSourceFinder {
   }
 
   @Override
-  public @Nullable Result pollSources(RangeSet<Long> hashes) {
+  public @Nullable Result pollSources(RangeSet<Long> hashes, Predicate<BackupSource> isUseful) {
     Result finished = result;
     result = null;
     if (finished != null
@@ -43,10 +49,11 @@ public final class BackupSearch implements BackupSourceFinder {
     if (!searching) {
       searching = true;
       searchedHashes = hashes;
-      environment.submit(
-          () -> listSources(hashes),
-          sources -> finishSearch(new Result(sources, null)),
-          reason -> finishSearch(new Result(List.of(), reason)));
+      if (loop.nanoTime() - finishNanos >= MAX_RESULT_AGE_NANOS) {
+ filter = new DamageFilter();
+}
+DamageFilter usedFilter = filter;
+environment.submit(() -> searchBackup(hashes, isUseful, usedFilter), this::finishSearch, failure -> finishSearch(new Result(List.of(), List.of(), String.valueOf(failure.getMessage()))));
     }
     return null;
   }
@@ -57,16 +64,58 @@ public final class BackupSearch implements BackupSourceFinder {
     finishNanos = loop.nanoTime();
   }
 
-  private List<BackupSource> listSources(RangeSet<Long> hashes) {
+  private Result searchBackup(RangeSet<Long> hashes, Predicate<BackupSource> isUseful, DamageFilter filter) {
     store.claimStore();
     BackupCatalog catalog = new BackupCatalog(store, Long.MAX_VALUE);
     List<BackupSource> sources = new ArrayList<>();
+    List<String> notes = new ArrayList<>();
     for (Range<Long> range : hashes.asRanges()) {
-      for (LogChain chain : catalog.listChains(range.lowerEndpoint(), range.upperEndpoint())) {
-        RestorePlanner.checkBase(store, chain.base(), /* readsObjects= */ false);
-        sources.add(chain.toSource(requireNonNull(environment.url()), Long.MAX_VALUE));
+      for (LogChain listed : catalog.listChains(range.lowerEndpoint(), range.upperEndpoint(), LogChain.ObjectFilter.ALL)) {
+        List<LogChain> chains = isUseful.test(toSource(listed)) ? catalog.listChains(listed.startHash(), listed.endHash(), filter) : List.of(listed);
+        for (LogChain chain : chains) {
+          sources.add(toSource(chain));
+          if (catalog.endsAtLostObject(chain)) {
+            notes.add("the log of shard %d is usable only until %s, because the object with index %d is missing or damaged".formatted(chain.shardId(), Instant.ofEpochMilli(chain.getTimeMs()), chain.getLastPosition().index() + 1));
+          } else {
+            notes.addAll(catalog.describeStaleChains(List.of(chain)));
+          }
+        }
       }
     }
-    return sources;
+    notes.addAll(filter.problems);
+    return new Result(sources, notes, null);
+  }
+
+  private BackupSource toSource(LogChain chain) {
+    return chain.toSource(requireNonNull(environment.url()), Long.MAX_VALUE);
+  }
+
+  /** Reads each intact object once for all rounds of a rebuild. One search at a time uses it. */
+  private final class DamageFilter implements LogChain.ObjectFilter {
+    private final Set<Record> intactObjects = new HashSet<>();
+    private final Set<String> problems = new LinkedHashSet<>();
+
+    @Override
+    public boolean isUsable(BaseId base) {
+      return isIntact(base, () -> RestorePlanner.readBase(store, base, /* readsObjects= */ true));
+    }
+
+    @Override
+    public boolean isUsable(LogObject object) {
+      return isIntact(object, () -> { var unused = store.readEntries(object); });
+    }
+
+    private boolean isIntact(Record id, Runnable reader) {
+      try {
+        if (!intactObjects.contains(id)) {
+          reader.run();
+          intactObjects.add(id);
+        }
+        return true;
+      } catch (BackupException e) {
+        problems.add(String.valueOf(e.getMessage()));
+        return false;
+      }
+    }
   }
 }

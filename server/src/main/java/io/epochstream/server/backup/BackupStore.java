@@ -220,8 +220,12 @@ public final class BackupStore {
     return entries;
   }
 
-  /** Returns the stored size. */
+  /** Returns the stored size. A split follows its child's head, so that a lost child shows. */
   long writeEntries(LogObject object, List<byte[]> entries) {
+  if (object.childId() != 0) {
+    String key = getKey(Kind.HEADS, Integer.toString(object.childId()));
+    objects.putObjectIfAbsent(key, encodeJson(key, ShardHead.createEmpty(object.childId(), object.splitHash())));
+  }
     List<byte[]> blocks = new ArrayList<>();
     ByteBuf block = Unpooled.buffer();
     for (int i = 0; i < entries.size(); i++) {
@@ -257,8 +261,10 @@ public final class BackupStore {
   }
 
   private void writeJson(String key, Object value) {
-    try {
-      var unused = writeBlocks(key, List.of(MAPPER.writeValueAsBytes(value)));
+ objects.putObject(key, encodeJson(key, value));
+}
+
+private static byte[] encodeJson(String key, Object value) { try { return BlockFormat.encodeObject(key, List.of(MAPPER.writeValueAsBytes(value)));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("cannot encode " + value, e);
     }

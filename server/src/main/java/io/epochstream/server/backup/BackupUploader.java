@@ -56,6 +56,12 @@ public final class BackupUploader {
         uploaders.values().stream().mapToLong(LogUploader::getLagNanos).reduce(0, Math::max));
   }
 
+  /** Returns whether the deletion of a removed replica should wait. That takes at most 12 s. */
+  public boolean needsLog(int shardId) {
+    LogUploader uploader = uploaders.get(shardId);
+    return uploader != null && uploader.needsLog();
+  }
+
   /**
    * Uploads the entries that are committed now, for at most 2 s, and then runs {@code callback}.
    */

@@ -68,6 +68,12 @@ final class HeadWriter {
     }
   }
 
+  /** Returns whether the log continues after {@code index}, but not with the next entry. */
+  boolean hasGapAfter(long index) {
+    List<LogObject> objects = store.listLog(shardId, index);
+    return !objects.isEmpty() && objects.stream().allMatch(object -> object.firstIndex() > index + 1);
+  }
+
   /**
    * Stores {@code entries} as {@code object}, and returns the new head. Stores nothing if the head
    * is no longer {@code expected}, because another replica uploads too or the store has changed.

@@ -1,5 +1,6 @@
 package io.epochstream.server.backup;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -26,11 +27,28 @@ public record LogChain(
     List<LogObject> objects,
     int shardId,
     @Nullable LogObject nextObject) {
+  /** Lets a chain avoid damaged objects. It is asked only about those that the chain would use. */
+  interface ObjectFilter {
+    ObjectFilter ALL = new ObjectFilter() {};
+
+    default boolean isUsable(BaseId base) {
+      return true;
+    }
+
+    default boolean isUsable(LogObject object) {
+      return true;
+    }
+  }
+
   /**
    * Follows the log from {@code base}, for {@code startHash}, until it has all commits before
    * {@code untilMs}. Blocks.
    */
   public static LogChain followLog(BackupStore store, BaseId base, long startHash, long untilMs) {
+ return followLog(store, base, startHash, untilMs, ObjectFilter.ALL);
+}
+
+private static LogChain followLog(BackupStore store, BaseId base, long startHash, long untilMs, ObjectFilter filter) {
     long timeMs = base.timeMs();
     List<LogObject> objects = new ArrayList<>();
     long endHash = base.endHash();
@@ -43,7 +61,7 @@ public record LogChain(
       if (object.firstIndex() > index + 1) {
         // A later object may overlap this one, and start earlier.
         nextObject = requireNonNullElse(nextObject, object);
-      } else if (object.lastIndex() > index) {
+      } else if (object.lastIndex() > index && filter.isUsable(object)) {
         objects.add(object);
         index = object.lastIndex();
         timeMs = object.timeMs();
@@ -61,16 +79,16 @@ public record LogChain(
 
   /** Returns the chain from the latest of {@code bases} that has {@code hash}, or null. Blocks. */
   static @Nullable LogChain findChain(
-      BackupStore store, List<BaseId> bases, long hash, long untilMs) {
+      BackupStore store, List<BaseId> bases, long hash, long untilMs, ObjectFilter filter) {
     BaseId base =
         bases.stream()
             .filter(other -> other.containsHash(hash))
-            .max(BaseId::compareTo)
+            .sorted(Comparator.reverseOrder()).filter(filter::isUsable).findFirst()
             .orElse(null);
     if (base == null) {
       return null;
     }
-    LogChain chain = followLog(store, base, hash, untilMs);
+    LogChain chain = followLog(store, base, hash, untilMs, filter);
     long endHash =
         bases.stream()
             .filter(later -> later.compareTo(base) > 0 && later.startHash() > hash)

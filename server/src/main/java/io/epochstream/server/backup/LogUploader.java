@@ -1,5 +1,6 @@
 package io.epochstream.server.backup;
 
+import java.util.Map;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.CommittedLog;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
  */
 final class LogUploader {
   private static final Logger LOG = LoggerFactory.getLogger(LogUploader.class);
-  private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END, List.of());
+  private static final int MAX_REMOVAL_INTERVALS = 3;
+private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END, List.of());
 
   final ShardReplica shard;
   final CommittedLog log;
@@ -38,6 +40,9 @@ final class LogUploader {
 
   /** The index through which this replica must upload, although it may not lead. */
   private long targetIndex;
+
+  /** Whether this replica has led, and the backup may lack entries that only it has. */
+  private boolean wasLeader;
 
   private boolean leads;
   private boolean leaderless;
@@ -69,11 +74,13 @@ final class LogUploader {
   void runTick(int leaderId) {
     long nowNanos = context.loop().nanoTime();
     if (!isActive() && !busy) {
+wasLeader = false;
       head = null;
       dueNanos = nowNanos;
       completeNanos = nowNanos;
     }
     if (leads && !shard.isLeader()) {
+wasLeader = true;
       dueNanos = nowNanos;
     }
     if (leads || shard.isLeader() || (leaderless && leaderId == 0)) {
@@ -121,6 +128,11 @@ final class LogUploader {
     return isActive() && uploadedIndex < commitIndex;
   }
 
+  /** Returns whether the replica should outlive its removal a little, to upload its last entries. */
+  boolean needsLog() {
+    return isActive() && getLagNanos() < MAX_REMOVAL_INTERVALS * getIntervalNanos();
+  }
+
   /** Returns for how long the next cycle has been due, which is negative if it is not. */
   long getOverdueNanos() {
     return busy || !isActive() ? -1 : context.loop().nanoTime() - dueNanos;
@@ -165,11 +177,21 @@ final class LogUploader {
       return;
     }
     synchronizationDueNanos = nowNanos + context.settings().getCheckInterval().toNanos();
+    long ownIndex = uploadedIndex;
+    boolean mayFillGap = wasLeader && !leads && ownIndex > 0 && ownIndex >= log.getBaseIndex();
     context.submit(
-        writer::synchronizeHead,
-        current -> {
-          adoptHead(current);
-          new Cycle(current, finish).start();
+        () -> {
+          // Any gap that the head shows is then in the listing too.
+          ShardHead current = writer.synchronizeHead();
+          return Map.entry(current, mayFillGap && writer.hasGapAfter(ownIndex));
+        },
+        result -> {
+          if (result.getValue()) {
+            new Cycle(result.getKey(), finish).fillGap(ownIndex);
+          } else {
+            adoptHead(result.getKey());
+            new Cycle(result.getKey(), finish).start();
+          }
         },
         () -> handleFailure(finish));
   }
@@ -196,7 +218,8 @@ final class LogUploader {
     private final long timeMs = shard.isLeader() ? log.getMajorityWallClockMs() : 0;
     private final long commitIndex = log.getCommitIndex();
     private final List<byte[]> payloads = new ArrayList<>();
-    private long firstIndex;
+    private long previousIndex;
+private long firstIndex;
     private long lastTerm;
     private long sizeBytes;
     private @Nullable ShardRoute child;
@@ -206,8 +229,17 @@ final class LogUploader {
       this.callback = callback;
     }
 
+    /** Uploads the entries after {@code index}, which a successor lacked. The head stays. */
+    void fillGap(long index) {
+      head = null;
+      previousIndex = index;
+      firstIndex = index + 1;
+      readEntries();
+    }
+
     void start() {
-      firstIndex = Math.max(previous.lastIndex(), log.getBaseIndex()) + 1;
+    previousIndex = previous.lastIndex();
+    firstIndex = Math.max(previous.lastIndex(), log.getBaseIndex()) + 1;
       if (log.contradicts(new LogPosition(previous.lastTerm(), previous.lastIndex()))) {
         // The gap keeps a restore from joining the two histories.
         firstIndex = previous.getStoredIndex() + 2;
@@ -249,6 +281,7 @@ final class LogUploader {
 
     private void writeObject() {
       if (payloads.isEmpty()) {
+wasLeader = false;
         callback.run();
         return;
       }
@@ -257,12 +290,21 @@ final class LogUploader {
           new LogObject(
               previous.shardId(),
               lastIndex,
-              firstIndex,
-              previous.lastIndex(),
-              lastTerm,
+              firstIndex, previousIndex, lastTerm,
               lastIndex == commitIndex ? timeMs : 0,
               child == null ? 0 : child.id(),
               child == null ? 0 : child.startHash());
+      if (previousIndex < previous.lastIndex()) {
+        context.submit(
+            () -> context.store().writeEntries(object, payloads),
+            unused -> {
+              uploadedIndex = lastIndex;
+              dueNanos = context.loop().nanoTime();
+              callback.run();
+            },
+            () -> handleFailure(callback));
+        return;
+      }
       context.submit(
           () -> writer.appendEntries(previous, object, payloads),
           result -> {

@@ -13,9 +13,10 @@ public final class RestorePlanner {
    * What a restore will load.
    *
    * @param clusterId that of the cluster which wrote the backup
-   * @param warnings for the operator: the ranges whose state is older than requested
+   * @param timeMs the requested time, or that of the backup's last upload if that is earlier
+* @param warnings for the operator: the ranges whose state is older than requested
    */
-  public record Plan(String clusterId, List<BackupSource> sources, List<String> warnings) {}
+  public record Plan(String clusterId, List<BackupSource> sources, long timeMs, List<String> warnings) {}
 
   /**
    * Throws a {@link BackupException} if an object that the restore needs is missing. Blocks.
@@ -38,20 +39,25 @@ public final class RestorePlanner {
     return new Plan(
         store.getClusterId(),
         chains.stream().map(chain -> chain.toSource(url, untilMs)).toList(),
-        catalog.describeStaleChains(chains));
+        Math.min(untilMs, chains.stream().mapToLong(LogChain::getTimeMs).reduce(0, Math::max)), catalog.describeStaleChains(chains));
   }
 
-  static void checkBase(BackupStore store, BaseId base, boolean readsObjects) {
+  private static void checkBase(BackupStore store, BaseId base, boolean readsObjects) {
     try {
-      Set<String> keys = store.listPageKeys(base.shardId());
-      int objectCount = store.readManifest(base).objectCount();
-      for (int index = 0; index < objectCount; index++) {
-        if (readsObjects || !keys.contains(store.getPagesKey(base, index))) {
-          var unused = store.readPages(base, index);
-        }
-      }
+      readBase(store, base, readsObjects);
     } catch (BackupException e) {
       throw e.withLastIntactTime(base.timeMs() - 1);
+    }
+  }
+
+  /** Throws if an object of {@code base} is missing, or if {@code readsObjects} and one is damaged. */
+  static void readBase(BackupStore store, BaseId base, boolean readsObjects) {
+    Set<String> listedKeys = readsObjects ? Set.of() : store.listPageKeys(base.shardId());
+    int objectCount = store.readManifest(base).objectCount();
+    for (int index = 0; index < objectCount; index++) {
+      if (!listedKeys.contains(store.getPagesKey(base, index))) {
+        var unused = store.readPages(base, index);
+      }
     }
   }
 

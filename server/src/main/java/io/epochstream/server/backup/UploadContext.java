@@ -52,10 +52,10 @@ final class UploadContext {
     environment.submit(
         operation,
         callback,
-        reason -> {
+        failure -> {
           if (loop().nanoTime() - nextWarningNanos >= 0) {
             nextWarningNanos = loop().nanoTime() + WARNING_INTERVAL_NANOS;
-            LOG.warn("The backup to {} is delayed: {}", environment.url(), reason);
+            LOG.warn("The backup to {} is delayed: {}", environment.url(), failure.getMessage());
           }
           failureHandler.run();
         });

@@ -136,7 +136,7 @@ public final class ControlPlane {
             identity.toStorageOwner(),
             salvageEnvironment.files(),
             environment.bulkReadExecutor());
-    reconciler = new ReplicaReconciler(context, replicas, mapFile, lostLog, rebuilds);
+    reconciler = new ReplicaReconciler(context, replicas, mapFile, lostLog, rebuilds, backup);
     relay.setAbsentVoterSource(
         () ->
             context.replication().getGroupStatuses().stream()

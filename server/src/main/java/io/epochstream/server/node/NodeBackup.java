@@ -44,6 +44,11 @@ final class NodeBackup {
     return uploader == null ? null : uploader.getLag();
   }
 
+  /** See {@link BackupUploader#needsLog}. */
+  boolean needsLog(int shardId) {
+    return uploader != null && uploader.needsLog(shardId);
+  }
+
   /** Uploads the last commits if the store answers in time, stops, and runs {@code callback}. */
   void shutDown(Runnable callback) {
     BackupUploader running = uploader;

@@ -39,6 +39,7 @@ final class ReplicaReconciler {
   private final PlanExecutor planExecutor;
 
   private final RebuildExecutor rebuilds;
+private final NodeBackup backup;
   private final UnlistedVoterNotifier voterNotifier;
 
   /** The groups that name this node in the map. */
@@ -59,7 +60,8 @@ final class ReplicaReconciler {
       LocalReplicas replicas,
       ClusterMapFile mapFile,
       LostLogFile lostLog,
-      RebuildExecutor rebuilds) {
+      RebuildExecutor rebuilds, NodeBackup backup) {
+this.backup = backup;
     this.rebuilds = rebuilds;
     this.context = context;
     this.replicas = replicas;
@@ -267,7 +269,7 @@ final class ReplicaReconciler {
             context.replication().recordDivergence(groupId, diverged.leaderId());
           } else if (reply instanceof ControlMessage.Accepted
               && !assignedGroups.containsKey(groupId)
-              && !context.replication().mayHoldLastCopy(groupId)) {
+              && !context.replication().mayHoldLastCopy(groupId) && !backup.needsLog(groupId)) {
             replicas.deleteReplica(groupId);
           }
         });

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import java.time.Instant;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.controller.rebuild.BackupSource;
@@ -48,8 +49,11 @@ public final class RestoreOptions {
       RestorePlanner.Plan plan =
           RestorePlanner.planRestore(objects, url, parseUntilMs(), readsObjects);
       System.out.printf(
-          "Restoring %d shards of cluster %s. Streams that were open end with data-lost, and later deletes and trims are undone. The workflow engine must not be older than this state.%n",
-          plan.sources().size(), plan.clusterId());
+          "Restoring %d shards of cluster %s, as of %s. Streams that were open end with data-lost, and later deletes and trims are undone. The workflow engine must not be older than this state.%n",
+          plan.sources().size(), plan.clusterId(), Instant.ofEpochMilli(plan.timeMs()));
+if (until != null && plan.timeMs() < parseUntilMs()) {
+ System.err.println("warning: the backup ends before --until " + until);
+}
       plan.warnings().forEach(warning -> System.err.println("warning: " + warning));
       return plan.sources();
     }

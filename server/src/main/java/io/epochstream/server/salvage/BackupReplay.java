@@ -1,5 +1,6 @@
 package io.epochstream.server.salvage;
 
+import io.epochstream.server.backup.BackupException;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.Rebuild;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Loads the source of one rebuilt group from a backup into a temporary store: a base, and then its
  * log. The replica keeps the base's range through splits, because later entries never concern the
- * other half. A download is retried until it succeeds. Owned by the shard loop.
+ * other half. A download is retried while the store fails. Owned by the shard loop.
  */
 final class BackupReplay {
   private static final Logger LOG = LoggerFactory.getLogger(BackupReplay.class);
@@ -52,6 +53,7 @@ final class BackupReplay {
   private final ShardRoute route;
   private final long untilMs;
   private final OperationScope scope;
+private final Consumer<RuntimeException> failureHandler;
   private final BlockingExecutor writeExecutor;
   private final BlockingExecutor readExecutor;
   private @Nullable ShardContext context;
@@ -61,7 +63,7 @@ final class BackupReplay {
   /** The objects to load. */
   private record Contents(BackupStore store, int pageObjectCount, List<LogObject> log) {}
 
-  /** {@code failureHandler} runs if the temporary store fails. */
+  /** {@code failureHandler} runs if an object is missing or damaged, or the temporary store fails. */
   BackupReplay(
       SalvageEnvironment environment,
       BackupEnvironment backup,
@@ -72,6 +74,7 @@ final class BackupReplay {
     this.backup = backup;
     this.files = files;
     this.group = group;
+this.failureHandler = failureHandler;
     loop = environment.context().loop();
     Rebuild.BackupLocation location = group.source().backup();
     objects = backup.storeOpener().apply(location.url());
@@ -156,9 +159,13 @@ final class BackupReplay {
             callback.accept(result);
           }
         },
-        reason -> {
-          if (isNeeded.getAsBoolean() && failureCount++ % RETRIES_PER_ERROR == 0) {
-            LOG.error("The restore of shard {} waits, because {}", group.id(), reason);
+        failure -> {
+ if (failure instanceof BackupException && isNeeded.getAsBoolean()) {
+   failureHandler.accept(failure);
+   return;
+ }
+ if (isNeeded.getAsBoolean() && failureCount++ % RETRIES_PER_ERROR == 0) {
+            LOG.error("The restore of shard {} waits, because {}", group.id(), failure.getMessage());
           }
           loop.schedule(RETRY_NANOS, () -> download(operation, callback, isNeeded));
         });

@@ -1,5 +1,7 @@
 package io.epochstream.server.salvage;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.Rebuild;
@@ -23,7 +25,11 @@ public final class BackupRestorer {
   private final BackupEnvironment backup;
   private final SalvageFiles files;
   private final EventLoop loop;
-  private @Nullable BackupReplay replay;
+  
+/** These groups wait for their retry, while the others are restored. */
+private final Set<Integer> failedGroupIds = new HashSet<>();
+
+private @Nullable BackupReplay replay;
   private boolean retained;
   private boolean closing;
 
@@ -40,9 +46,9 @@ public final class BackupRestorer {
    * Starts to restore {@code group} unless a replay runs, and returns its rows once it has them.
    */
   public Salvage.@Nullable Rows pollRows(Rebuild.Group group) {
-    if (replay == null && !closing) {
+    if (replay == null && !closing && !failedGroupIds.contains(group.id())) {
       BackupReplay started =
-          new BackupReplay(environment, backup, files, group, this::handleFailure);
+          new BackupReplay(environment, backup, files, group, failure -> handleFailure(group.id(), failure));
       replay = started;
       started.start();
       closeWhenReplaced(started);
@@ -53,7 +59,7 @@ public final class BackupRestorer {
   /** Keeps the result of {@link #pollRows} open until the returned task deletes it. */
   public Runnable retainRows() {
     retained = true;
-    return () -> closeReplay(0);
+    return () -> closeReplay();
   }
 
   private void closeWhenReplaced(BackupReplay checked) {
@@ -62,24 +68,26 @@ public final class BackupRestorer {
     }
     ShardDescriptor shard = environment.context().map().findShard(checked.group.id());
     if (shard == null || !shard.hasProvisionalVersion()) {
-      closeReplay(0);
+      closeReplay();
     } else {
       loop.schedule(CHECK_INTERVAL_NANOS, () -> closeWhenReplaced(checked));
     }
   }
 
-  private void handleFailure(RuntimeException failure) {
-    LOG.error("A restore from the backup has failed, and will start again: {}", failure.toString());
+  private void handleFailure(int groupId, RuntimeException failure) {
+    LOG.error("The restore of shard {} has failed, and will start again: {}", groupId, failure.getMessage());
     if (!retained) {
-      closeReplay(RETRY_NANOS);
+      failedGroupIds.add(groupId);
+loop.schedule(RETRY_NANOS, () -> failedGroupIds.remove(groupId));
+closeReplay();
     }
   }
 
-  private void closeReplay(long delayNanos) {
+  private void closeReplay() {
     BackupReplay closed = requireNonNull(replay);
     replay = null;
     retained = false;
     closing = true;
-    closed.close(() -> loop.schedule(delayNanos, () -> closing = false));
+    closed.close(() -> closing = false);
   }
 }

@@ -1,5 +1,8 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.controller.metadata.ShardDescriptor;
+import java.util.ArrayList;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -374,6 +377,76 @@ class ContinuousBackupTest {
     restoreCluster(Long.MAX_VALUE);
     names.forEach(client::describeStream);
     assertThat(client.sendRequest(new Query.Describe("lost"))).isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
+  void leaderThatMovesAwayLeavesNoGap() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.addNode("machine4");
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.objectStores.refuseWrites(key -> key.contains("/pages/"));
+    for (int i = 0; i < 8; i++) {
+      List<Integer> voters = new ArrayList<>(cluster.placement.map.findShard(1).membership().voters());
+      voters.set(0, 10 - voters.stream().reduce(0, Integer::sum));
+      ClusterFixture.moveGroup(cluster, 1, voters);
+      cluster.runFor(Duration.ofMillis(3100));
+    }
+    assertRestoreHasAllCommits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/log/1/, true", "/log/1/, false", "/pages/1/, true", "/pages/1/, false"})
+  void rebuildReportsAndAvoidsALostObject(String directory, boolean isDeleted) {
+    startCluster(SMALL_OBJECTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(3));
+    Map<String, Long> earlyCounts = ledger.getAcknowledgedCounts();
+    cluster.runFor(Duration.ofSeconds(3));
+    ledger.stop();
+    cluster.runFor(Duration.ofSeconds(5));
+    boolean isLog = directory.contains("log");
+    if (isLog) {
+      List<String> bases = listKeys("/bases/");
+      getStore().deleteObjects(bases.subList(1, bases.size()));
+    }
+    List<String> keys = listKeys(directory);
+    String key = keys.get(keys.size() - (isLog ? 2 : 1));
+    if (isDeleted) {
+      getStore().deleteObjects(List.of(key));
+    } else {
+      getStore().putObject(key, new byte[20]);
+    }
+    SimulatedNode node = eraseAllReplicas();
+
+    RebuildRequest preview = new RebuildRequest(List.of(), /* acceptsDataLoss= */ false, true, false, false, false, List.of());
+    assertThat(new SimulatedOperator(cluster).runRebuild(node, preview).notes())
+        .anyMatch(note -> note.contains(isLog ? "usable only until" : key));
+    ClusterFixture.rebuildCluster(cluster, node);
+    assertRecords(isLog ? earlyCounts : ledger.getAcknowledgedCounts());
+  }
+
+  @Test
+  void damagedShardDelaysTheRestoreOfNoOther() {
+    startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
+    ledger.stop();
+    cluster.runFor(Duration.ofSeconds(20));
+    List<BackupSource> sources = planRestore(Long.MAX_VALUE).sources();
+    assertThat(sources).hasSizeGreaterThan(3);
+    getStore().deleteObjects(listKeys("/pages/1/"));
+    cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    cluster.restoreOnNewNodes(3, sources);
+    cluster.runFor(MAX_LOSS);
+    assertThat(cluster.placement.map.getShards()).filteredOn(ShardDescriptor::hasProvisionalVersion).hasSize(1);
+  }
+
+  @Test
+  void verificationAndRestoreFindThatAllObjectsOfAChildAreMissing() {
+    startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
+    ledger.stop();
+    cluster.runFor(Duration.ofSeconds(20));
+    int childId = cluster.placement.map.getHighestGroupId();
+    getStore().deleteObjects(getStore().listAllKeys().stream().filter(key -> key.matches("[^/]+/\\w+/" + childId + "(/.*)?")).toList());
+    assertThat(listProblems(getStore())).singleElement().asString().contains("shard " + childId, "is missing");
+    assertThatThrownBy(() -> planRestore(Long.MAX_VALUE)).hasMessageContaining("is missing");
   }
 
   private void startCluster(BackupSettings settings, ControllerSettings controller) {
