@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces the lossy sources of a rebuild wherever a backup has a later state. */
 final class BackupSelector {
@@ -60,8 +59,14 @@ final class BackupSelector {
   }
 
   /** Returns whether {@code backup} would replace a source of {@code planned}. */
-  static boolean isUseful(BackupSource backup, List<Replacement> planned, boolean keepsDamagedShards) {
-    return planned.stream().anyMatch(replacement -> replacement.range().startHash() < backup.endHash() && backup.startHash() < replacement.range().endHash() && isBetter(backup, replacement, keepsDamagedShards));
+  static boolean isUseful(
+      BackupSource backup, List<Replacement> planned, boolean keepsDamagedShards) {
+    return planned.stream()
+        .anyMatch(
+            replacement ->
+                replacement.range().startHash() < backup.endHash()
+                    && backup.startHash() < replacement.range().endHash()
+                    && isBetter(backup, replacement, keepsDamagedShards));
   }
 
   private static Range<Long> getHashes(Replacement replacement) {
@@ -98,9 +103,12 @@ final class BackupSelector {
   }
 
   /** A backup has only committed entries, so a log that lacks its last one lacks a commit. */
-  private static boolean isBetter(BackupSource backup, Replacement planned, boolean keepsDamagedShards) {
- SourceSelector.Candidate candidate = planned.candidate();
- if (planned.lossless()) { return false; } else if (candidate == null
+  private static boolean isBetter(
+      BackupSource backup, Replacement planned, boolean keepsDamagedShards) {
+    SourceSelector.Candidate candidate = planned.candidate();
+    if (planned.lossless()) {
+      return false;
+    } else if (candidate == null
         || candidate.trust() == SourceSelector.Trust.REPLACED
         || (!keepsDamagedShards && !candidate.damagedStreams().isEmpty())) {
       return true;

@@ -1,8 +1,8 @@
 package io.epochstream.controller.rebuild;
 
-import java.util.function.Predicate;
 import com.google.common.collect.RangeSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Searches the cluster's own backup for a rebuild. Owned by the shard loop. */
@@ -22,7 +22,8 @@ public interface BackupSourceFinder {
    * Starts a search for {@code hashes} unless one runs, and returns null until it has finished. A
    * search can take longer than a round, so a later round gets its result.
    *
-   * @param isUseful thread-safe; selects the sources whose objects are read, and which end before any damage
+   * @param isUseful thread-safe; selects the sources whose objects are read, and which end before
+   *     any damage
    */
   @Nullable Result pollSources(RangeSet<Long> hashes, Predicate<BackupSource> isUseful);
 }

@@ -335,12 +335,16 @@ public final class RebuildRound {
   }
 
   /** Returns null after ending the round, if the backup has not been read. */
-  private @Nullable List<Replacement> addBackupSources(List<Replacement> planned, List<String> notes) {
+  private @Nullable List<Replacement> addBackupSources(
+      List<Replacement> planned, List<String> notes) {
     RangeSet<Long> hashes = BackupSelector.listLossyHashes(planned);
     if (request.ignoresBackup() || hashes.isEmpty()) {
       return planned;
     }
-    BackupSourceFinder.Result found = backupSources.pollSources(hashes, source -> BackupSelector.isUseful(source, planned, request.keepsDamagedShards()));
+    BackupSourceFinder.Result found =
+        backupSources.pollSources(
+            hashes,
+            source -> BackupSelector.isUseful(source, planned, request.keepsDamagedShards()));
     if (found == null) {
       reportProgress("reading the backup");
       return null;
@@ -351,7 +355,7 @@ public final class RebuildRound {
       return null;
     }
     found.notes().forEach(note -> notes.add("Backup: " + note));
-BackupSelector selector =
+    BackupSelector selector =
         new BackupSelector(map, found.sources(), request.keepsDamagedShards());
     List<Replacement> replacements = new ArrayList<>();
     planned.forEach(replacement -> replacements.addAll(selector.selectSources(replacement)));

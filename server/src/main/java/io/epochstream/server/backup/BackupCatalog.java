@@ -73,8 +73,11 @@ final class BackupCatalog {
       if (chain.startHash() == nextHash) {
         nextHash = chain.endHash();
         if (endsAtLostObject(chain)) {
- throw new BackupException("the log object of shard %d with index %d is missing".formatted(chain.shardId(), chain.getLastPosition().index() + 1)).withLastIntactTime(chain.getTimeMs());
-}
+          throw new BackupException(
+                  "the log object of shard %d with index %d is missing"
+                      .formatted(chain.shardId(), chain.getLastPosition().index() + 1))
+              .withLastIntactTime(chain.getTimeMs());
+        }
       }
     }
     if (nextHash < StreamHash.END) {
@@ -90,11 +93,13 @@ final class BackupCatalog {
   }
 
   /** Returns whether {@code chain} lacks entries that were uploaded. */
-boolean endsAtLostObject(LogChain chain) {
+  boolean endsAtLostObject(LogChain chain) {
     long lastIndex = chain.getLastPosition().index();
     ShardHead head = heads.get(chain.shardId());
     boolean hasLaterEntries =
-        head != null ? head.lastIndex() > lastIndex : chain.nextObject() != null || endsAtLostChild(chain);
+        head != null
+            ? head.lastIndex() > lastIndex
+            : chain.nextObject() != null || endsAtLostChild(chain);
     return hasLaterEntries && !chain.endsAtGap() && chain.getTimeMs() < untilMs;
   }
 

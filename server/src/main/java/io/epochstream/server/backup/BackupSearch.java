@@ -1,10 +1,5 @@
 package io.epochstream.server.backup;
 
-import java.time.Instant;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
@@ -13,8 +8,13 @@ import com.google.common.collect.TreeRangeSet;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
 import io.epochstream.runtime.EventLoop;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the sources of a rebuild in the node's own object store. Owned by the shard loop. */
@@ -27,7 +27,7 @@ public final class BackupSearch implements BackupSourceFinder {
   private final BackupStore store;
   private RangeSet<Long> searchedHashes = TreeRangeSet.create();
   private boolean searching;
-private DamageFilter filter = new DamageFilter();
+  private DamageFilter filter = new DamageFilter();
   private @Nullable Result result;
   private long finishNanos;
 
@@ -50,10 +50,14 @@ private DamageFilter filter = new DamageFilter();
       searching = true;
       searchedHashes = hashes;
       if (loop.nanoTime() - finishNanos >= MAX_RESULT_AGE_NANOS) {
- filter = new DamageFilter();
-}
-DamageFilter usedFilter = filter;
-environment.submit(() -> searchBackup(hashes, isUseful, usedFilter), this::finishSearch, failure -> finishSearch(new Result(List.of(), List.of(), String.valueOf(failure.getMessage()))));
+        filter = new DamageFilter();
+      }
+      DamageFilter usedFilter = filter;
+      environment.submit(
+          () -> searchBackup(hashes, isUseful, usedFilter),
+          this::finishSearch,
+          failure ->
+              finishSearch(new Result(List.of(), List.of(), String.valueOf(failure.getMessage()))));
     }
     return null;
   }
@@ -64,18 +68,29 @@ environment.submit(() -> searchBackup(hashes, isUseful, usedFilter), this::finis
     finishNanos = loop.nanoTime();
   }
 
-  private Result searchBackup(RangeSet<Long> hashes, Predicate<BackupSource> isUseful, DamageFilter filter) {
+  private Result searchBackup(
+      RangeSet<Long> hashes, Predicate<BackupSource> isUseful, DamageFilter filter) {
     store.claimStore();
     BackupCatalog catalog = new BackupCatalog(store, Long.MAX_VALUE);
     List<BackupSource> sources = new ArrayList<>();
     List<String> notes = new ArrayList<>();
     for (Range<Long> range : hashes.asRanges()) {
-      for (LogChain listed : catalog.listChains(range.lowerEndpoint(), range.upperEndpoint(), LogChain.ObjectFilter.ALL)) {
-        List<LogChain> chains = isUseful.test(toSource(listed)) ? catalog.listChains(listed.startHash(), listed.endHash(), filter) : List.of(listed);
+      for (LogChain listed :
+          catalog.listChains(
+              range.lowerEndpoint(), range.upperEndpoint(), LogChain.ObjectFilter.ALL)) {
+        List<LogChain> chains =
+            isUseful.test(toSource(listed))
+                ? catalog.listChains(listed.startHash(), listed.endHash(), filter)
+                : List.of(listed);
         for (LogChain chain : chains) {
           sources.add(toSource(chain));
           if (catalog.endsAtLostObject(chain)) {
-            notes.add("the log of shard %d is usable only until %s, because the object with index %d is missing or damaged".formatted(chain.shardId(), Instant.ofEpochMilli(chain.getTimeMs()), chain.getLastPosition().index() + 1));
+            notes.add(
+                "the log of shard %d is usable only until %s, because the object with index %d is missing or damaged"
+                    .formatted(
+                        chain.shardId(),
+                        Instant.ofEpochMilli(chain.getTimeMs()),
+                        chain.getLastPosition().index() + 1));
           } else {
             notes.addAll(catalog.describeStaleChains(List.of(chain)));
           }
@@ -102,7 +117,11 @@ environment.submit(() -> searchBackup(hashes, isUseful, usedFilter), this::finis
 
     @Override
     public boolean isUsable(LogObject object) {
-      return isIntact(object, () -> { var unused = store.readEntries(object); });
+      return isIntact(
+          object,
+          () -> {
+            var unused = store.readEntries(object);
+          });
     }
 
     private boolean isIntact(Record id, Runnable reader) {

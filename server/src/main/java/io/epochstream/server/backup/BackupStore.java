@@ -222,10 +222,11 @@ public final class BackupStore {
 
   /** Returns the stored size. A split follows its child's head, so that a lost child shows. */
   long writeEntries(LogObject object, List<byte[]> entries) {
-  if (object.childId() != 0) {
-    String key = getKey(Kind.HEADS, Integer.toString(object.childId()));
-    objects.putObjectIfAbsent(key, encodeJson(key, ShardHead.createEmpty(object.childId(), object.splitHash())));
-  }
+    if (object.childId() != 0) {
+      String key = getKey(Kind.HEADS, Integer.toString(object.childId()));
+      objects.putObjectIfAbsent(
+          key, encodeJson(key, ShardHead.createEmpty(object.childId(), object.splitHash())));
+    }
     List<byte[]> blocks = new ArrayList<>();
     ByteBuf block = Unpooled.buffer();
     for (int i = 0; i < entries.size(); i++) {
@@ -261,10 +262,12 @@ public final class BackupStore {
   }
 
   private void writeJson(String key, Object value) {
- objects.putObject(key, encodeJson(key, value));
-}
+    objects.putObject(key, encodeJson(key, value));
+  }
 
-private static byte[] encodeJson(String key, Object value) { try { return BlockFormat.encodeObject(key, List.of(MAPPER.writeValueAsBytes(value)));
+  private static byte[] encodeJson(String key, Object value) {
+    try {
+      return BlockFormat.encodeObject(key, List.of(MAPPER.writeValueAsBytes(value)));
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException("cannot encode " + value, e);
     }

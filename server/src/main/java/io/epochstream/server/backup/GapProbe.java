@@ -71,7 +71,9 @@ final class GapProbe {
         bases.addAll(store.listBases(shardId));
       }
     }
-    LogChain chain = LogChain.findChain(store, bases, head.startHash(), Long.MAX_VALUE, LogChain.ObjectFilter.ALL);
+    LogChain chain =
+        LogChain.findChain(
+            store, bases, head.startHash(), Long.MAX_VALUE, LogChain.ObjectFilter.ALL);
     return chain != null
         && chain.shardId() == head.shardId()
         && chain.getLastPosition().index() >= head.gapIndex();

@@ -71,7 +71,8 @@ final class HeadWriter {
   /** Returns whether the log continues after {@code index}, but not with the next entry. */
   boolean hasGapAfter(long index) {
     List<LogObject> objects = store.listLog(shardId, index);
-    return !objects.isEmpty() && objects.stream().allMatch(object -> object.firstIndex() > index + 1);
+    return !objects.isEmpty()
+        && objects.stream().allMatch(object -> object.firstIndex() > index + 1);
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.epochstream.server.backup;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterables;
@@ -8,6 +7,7 @@ import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.replication.LogPosition;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +45,11 @@ public record LogChain(
    * {@code untilMs}. Blocks.
    */
   public static LogChain followLog(BackupStore store, BaseId base, long startHash, long untilMs) {
- return followLog(store, base, startHash, untilMs, ObjectFilter.ALL);
-}
+    return followLog(store, base, startHash, untilMs, ObjectFilter.ALL);
+  }
 
-private static LogChain followLog(BackupStore store, BaseId base, long startHash, long untilMs, ObjectFilter filter) {
+  private static LogChain followLog(
+      BackupStore store, BaseId base, long startHash, long untilMs, ObjectFilter filter) {
     long timeMs = base.timeMs();
     List<LogObject> objects = new ArrayList<>();
     long endHash = base.endHash();
@@ -83,7 +84,9 @@ private static LogChain followLog(BackupStore store, BaseId base, long startHash
     BaseId base =
         bases.stream()
             .filter(other -> other.containsHash(hash))
-            .sorted(Comparator.reverseOrder()).filter(filter::isUsable).findFirst()
+            .sorted(Comparator.reverseOrder())
+            .filter(filter::isUsable)
+            .findFirst()
             .orElse(null);
     if (base == null) {
       return null;

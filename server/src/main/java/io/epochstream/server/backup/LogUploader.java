@@ -1,6 +1,5 @@
 package io.epochstream.server.backup;
 
-import java.util.Map;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.CommittedLog;
@@ -10,6 +9,7 @@ import io.epochstream.shard.ShardReplica;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class LogUploader {
   private static final Logger LOG = LoggerFactory.getLogger(LogUploader.class);
   private static final int MAX_REMOVAL_INTERVALS = 3;
-private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END, List.of());
+  private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END, List.of());
 
   final ShardReplica shard;
   final CommittedLog log;
@@ -74,13 +74,13 @@ private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END
   void runTick(int leaderId) {
     long nowNanos = context.loop().nanoTime();
     if (!isActive() && !busy) {
-wasLeader = false;
+      wasLeader = false;
       head = null;
       dueNanos = nowNanos;
       completeNanos = nowNanos;
     }
     if (leads && !shard.isLeader()) {
-wasLeader = true;
+      wasLeader = true;
       dueNanos = nowNanos;
     }
     if (leads || shard.isLeader() || (leaderless && leaderId == 0)) {
@@ -128,7 +128,9 @@ wasLeader = true;
     return isActive() && uploadedIndex < commitIndex;
   }
 
-  /** Returns whether the replica should outlive its removal a little, to upload its last entries. */
+  /**
+   * Returns whether the replica should outlive its removal a little, to upload its last entries.
+   */
   boolean needsLog() {
     return isActive() && getLagNanos() < MAX_REMOVAL_INTERVALS * getIntervalNanos();
   }
@@ -219,7 +221,7 @@ wasLeader = true;
     private final long commitIndex = log.getCommitIndex();
     private final List<byte[]> payloads = new ArrayList<>();
     private long previousIndex;
-private long firstIndex;
+    private long firstIndex;
     private long lastTerm;
     private long sizeBytes;
     private @Nullable ShardRoute child;
@@ -238,8 +240,8 @@ private long firstIndex;
     }
 
     void start() {
-    previousIndex = previous.lastIndex();
-    firstIndex = Math.max(previous.lastIndex(), log.getBaseIndex()) + 1;
+      previousIndex = previous.lastIndex();
+      firstIndex = Math.max(previous.lastIndex(), log.getBaseIndex()) + 1;
       if (log.contradicts(new LogPosition(previous.lastTerm(), previous.lastIndex()))) {
         // The gap keeps a restore from joining the two histories.
         firstIndex = previous.getStoredIndex() + 2;
@@ -281,7 +283,7 @@ private long firstIndex;
 
     private void writeObject() {
       if (payloads.isEmpty()) {
-wasLeader = false;
+        wasLeader = false;
         callback.run();
         return;
       }
@@ -290,7 +292,9 @@ wasLeader = false;
           new LogObject(
               previous.shardId(),
               lastIndex,
-              firstIndex, previousIndex, lastTerm,
+              firstIndex,
+              previousIndex,
+              lastTerm,
               lastIndex == commitIndex ? timeMs : 0,
               child == null ? 0 : child.id(),
               child == null ? 0 : child.startHash());

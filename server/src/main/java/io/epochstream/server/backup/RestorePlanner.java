@@ -14,9 +14,10 @@ public final class RestorePlanner {
    *
    * @param clusterId that of the cluster which wrote the backup
    * @param timeMs the requested time, or that of the backup's last upload if that is earlier
-* @param warnings for the operator: the ranges whose state is older than requested
+   * @param warnings for the operator: the ranges whose state is older than requested
    */
-  public record Plan(String clusterId, List<BackupSource> sources, long timeMs, List<String> warnings) {}
+  public record Plan(
+      String clusterId, List<BackupSource> sources, long timeMs, List<String> warnings) {}
 
   /**
    * Throws a {@link BackupException} if an object that the restore needs is missing. Blocks.
@@ -39,7 +40,8 @@ public final class RestorePlanner {
     return new Plan(
         store.getClusterId(),
         chains.stream().map(chain -> chain.toSource(url, untilMs)).toList(),
-        Math.min(untilMs, chains.stream().mapToLong(LogChain::getTimeMs).reduce(0, Math::max)), catalog.describeStaleChains(chains));
+        Math.min(untilMs, chains.stream().mapToLong(LogChain::getTimeMs).reduce(0, Math::max)),
+        catalog.describeStaleChains(chains));
   }
 
   private static void checkBase(BackupStore store, BaseId base, boolean readsObjects) {
@@ -50,7 +52,9 @@ public final class RestorePlanner {
     }
   }
 
-  /** Throws if an object of {@code base} is missing, or if {@code readsObjects} and one is damaged. */
+  /**
+   * Throws if an object of {@code base} is missing, or if {@code readsObjects} and one is damaged.
+   */
   static void readBase(BackupStore store, BaseId base, boolean readsObjects) {
     Set<String> listedKeys = readsObjects ? Set.of() : store.listPageKeys(base.shardId());
     int objectCount = store.readManifest(base).objectCount();

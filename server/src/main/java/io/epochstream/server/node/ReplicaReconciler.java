@@ -39,7 +39,7 @@ final class ReplicaReconciler {
   private final PlanExecutor planExecutor;
 
   private final RebuildExecutor rebuilds;
-private final NodeBackup backup;
+  private final NodeBackup backup;
   private final UnlistedVoterNotifier voterNotifier;
 
   /** The groups that name this node in the map. */
@@ -60,8 +60,9 @@ private final NodeBackup backup;
       LocalReplicas replicas,
       ClusterMapFile mapFile,
       LostLogFile lostLog,
-      RebuildExecutor rebuilds, NodeBackup backup) {
-this.backup = backup;
+      RebuildExecutor rebuilds,
+      NodeBackup backup) {
+    this.backup = backup;
     this.rebuilds = rebuilds;
     this.context = context;
     this.replicas = replicas;
@@ -269,7 +270,8 @@ this.backup = backup;
             context.replication().recordDivergence(groupId, diverged.leaderId());
           } else if (reply instanceof ControlMessage.Accepted
               && !assignedGroups.containsKey(groupId)
-              && !context.replication().mayHoldLastCopy(groupId) && !backup.needsLog(groupId)) {
+              && !context.replication().mayHoldLastCopy(groupId)
+              && !backup.needsLog(groupId)) {
             replicas.deleteReplica(groupId);
           }
         });

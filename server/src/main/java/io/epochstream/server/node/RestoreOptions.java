@@ -1,12 +1,12 @@
 package io.epochstream.server.node;
 
-import java.time.Instant;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
@@ -51,9 +51,9 @@ public final class RestoreOptions {
       System.out.printf(
           "Restoring %d shards of cluster %s, as of %s. Streams that were open end with data-lost, and later deletes and trims are undone. The workflow engine must not be older than this state.%n",
           plan.sources().size(), plan.clusterId(), Instant.ofEpochMilli(plan.timeMs()));
-if (until != null && plan.timeMs() < parseUntilMs()) {
- System.err.println("warning: the backup ends before --until " + until);
-}
+      if (until != null && plan.timeMs() < parseUntilMs()) {
+        System.err.println("warning: the backup ends before --until " + until);
+      }
       plan.warnings().forEach(warning -> System.err.println("warning: " + warning));
       return plan.sources();
     }

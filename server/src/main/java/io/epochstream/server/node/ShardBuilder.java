@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.metadata.Version;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupReplacer;
@@ -45,6 +46,8 @@ final class ShardBuilder {
 
   /** The new groups that are being written, and the sealed replicas that become such groups. */
   private final Set<Integer> busyGroupIds = new HashSet<>();
+
+  private final Set<Integer> reportedGroupIds = new HashSet<>();
 
   ShardBuilder(
       ControlContext context,
@@ -108,6 +111,7 @@ final class ShardBuilder {
   /** Starts on each group of {@code rebuild} whose source is ready and whose range is free. */
   void buildShards(Rebuild rebuild) {
     for (Rebuild.Group group : rebuild.groups()) {
+      reportAbandonedRestore(group);
       if (isBusy(group.id()) || !isBuilding(group)) {
         continue;
       }
@@ -123,6 +127,21 @@ final class ShardBuilder {
             group.source().kind() == Rebuild.SourceKind.SALVAGE ? salvages.findRows(group) : null;
         copyRows(rebuild, group, source, salvages.retainRows());
       }
+    }
+  }
+
+  /** A node that has lost its log may have built the shard before, so it must not do so again. */
+  private void reportAbandonedRestore(Rebuild.Group group) {
+    ShardDescriptor shard = context.map().findShard(group.id());
+    if (group.source().kind() == Rebuild.SourceKind.BACKUP
+        && group.source().nodeIds().contains(context.nodeId())
+        && shard != null
+        && shard.version().equals(Version.INITIAL)
+        && !replacer.hasLog(group.id())
+        && reportedGroupIds.add(group.id())) {
+      LOG.error(
+          "This node has lost its files while it restored shard {}. If that shard stays unavailable, run 'epochstream cluster rebuild --accept-data-loss', which restores it again",
+          group.id());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.epochstream.server.salvage;
 
-import io.epochstream.server.backup.BackupException;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.Rebuild;
@@ -8,6 +7,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.backup.BackupEnvironment;
+import io.epochstream.server.backup.BackupException;
 import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.backup.BaseId;
 import io.epochstream.server.backup.LogChain;
@@ -53,7 +53,7 @@ final class BackupReplay {
   private final ShardRoute route;
   private final long untilMs;
   private final OperationScope scope;
-private final Consumer<RuntimeException> failureHandler;
+  private final Consumer<RuntimeException> failureHandler;
   private final BlockingExecutor writeExecutor;
   private final BlockingExecutor readExecutor;
   private @Nullable ShardContext context;
@@ -63,7 +63,9 @@ private final Consumer<RuntimeException> failureHandler;
   /** The objects to load. */
   private record Contents(BackupStore store, int pageObjectCount, List<LogObject> log) {}
 
-  /** {@code failureHandler} runs if an object is missing or damaged, or the temporary store fails. */
+  /**
+   * {@code failureHandler} runs if an object is missing or damaged, or the temporary store fails.
+   */
   BackupReplay(
       SalvageEnvironment environment,
       BackupEnvironment backup,
@@ -74,7 +76,7 @@ private final Consumer<RuntimeException> failureHandler;
     this.backup = backup;
     this.files = files;
     this.group = group;
-this.failureHandler = failureHandler;
+    this.failureHandler = failureHandler;
     loop = environment.context().loop();
     Rebuild.BackupLocation location = group.source().backup();
     objects = backup.storeOpener().apply(location.url());
@@ -160,12 +162,13 @@ this.failureHandler = failureHandler;
           }
         },
         failure -> {
- if (failure instanceof BackupException && isNeeded.getAsBoolean()) {
-   failureHandler.accept(failure);
-   return;
- }
- if (isNeeded.getAsBoolean() && failureCount++ % RETRIES_PER_ERROR == 0) {
-            LOG.error("The restore of shard {} waits, because {}", group.id(), failure.getMessage());
+          if (failure instanceof BackupException && isNeeded.getAsBoolean()) {
+            failureHandler.accept(failure);
+            return;
+          }
+          if (isNeeded.getAsBoolean() && failureCount++ % RETRIES_PER_ERROR == 0) {
+            LOG.error(
+                "The restore of shard {} waits, because {}", group.id(), failure.getMessage());
           }
           loop.schedule(RETRY_NANOS, () -> download(operation, callback, isNeeded));
         });

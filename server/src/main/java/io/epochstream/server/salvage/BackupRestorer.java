@@ -1,13 +1,13 @@
 package io.epochstream.server.salvage;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.backup.BackupEnvironment;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,11 +25,11 @@ public final class BackupRestorer {
   private final BackupEnvironment backup;
   private final SalvageFiles files;
   private final EventLoop loop;
-  
-/** These groups wait for their retry, while the others are restored. */
-private final Set<Integer> failedGroupIds = new HashSet<>();
 
-private @Nullable BackupReplay replay;
+  /** These groups wait for their retry, while the others are restored. */
+  private final Set<Integer> failedGroupIds = new HashSet<>();
+
+  private @Nullable BackupReplay replay;
   private boolean retained;
   private boolean closing;
 
@@ -48,7 +48,8 @@ private @Nullable BackupReplay replay;
   public Salvage.@Nullable Rows pollRows(Rebuild.Group group) {
     if (replay == null && !closing && !failedGroupIds.contains(group.id())) {
       BackupReplay started =
-          new BackupReplay(environment, backup, files, group, failure -> handleFailure(group.id(), failure));
+          new BackupReplay(
+              environment, backup, files, group, failure -> handleFailure(group.id(), failure));
       replay = started;
       started.start();
       closeWhenReplaced(started);
@@ -75,11 +76,14 @@ private @Nullable BackupReplay replay;
   }
 
   private void handleFailure(int groupId, RuntimeException failure) {
-    LOG.error("The restore of shard {} has failed, and will start again: {}", groupId, failure.getMessage());
+    LOG.error(
+        "The restore of shard {} has failed, and will start again: {}",
+        groupId,
+        failure.getMessage());
     if (!retained) {
       failedGroupIds.add(groupId);
-loop.schedule(RETRY_NANOS, () -> failedGroupIds.remove(groupId));
-closeReplay();
+      loop.schedule(RETRY_NANOS, () -> failedGroupIds.remove(groupId));
+      closeReplay();
     }
   }
 

@@ -1,8 +1,5 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.controller.metadata.ShardDescriptor;
-import java.util.ArrayList;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.google.common.collect.Streams;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
@@ -30,6 +28,7 @@ import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
@@ -41,6 +40,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scripted cases of the continuous backup, with the default upload interval. */
@@ -385,12 +385,16 @@ class ContinuousBackupTest {
     cluster.addNode("machine4");
     cluster.runFor(Duration.ofSeconds(2));
     cluster.objectStores.refuseWrites(key -> key.contains("/pages/"));
+    // The successor then sometimes uploads first.
+    cluster.objectStores.setConditions(0, 500 * Scheduler.MILLISECOND);
     for (int i = 0; i < 8; i++) {
-      List<Integer> voters = new ArrayList<>(cluster.placement.map.findShard(1).membership().voters());
+      List<Integer> voters =
+          new ArrayList<>(cluster.placement.map.findShard(1).membership().voters());
       voters.set(0, 10 - voters.stream().reduce(0, Integer::sum));
       ClusterFixture.moveGroup(cluster, 1, voters);
-      cluster.runFor(Duration.ofMillis(3100));
+      cluster.runFor(Duration.ofMillis(1100 + 700 * i));
     }
+    cluster.objectStores.healStores();
     assertRestoreHasAllCommits();
   }
 
@@ -417,7 +421,9 @@ class ContinuousBackupTest {
     }
     SimulatedNode node = eraseAllReplicas();
 
-    RebuildRequest preview = new RebuildRequest(List.of(), /* acceptsDataLoss= */ false, true, false, false, false, List.of());
+    RebuildRequest preview =
+        new RebuildRequest(
+            List.of(), /* acceptsDataLoss= */ false, true, false, false, false, List.of());
     assertThat(new SimulatedOperator(cluster).runRebuild(node, preview).notes())
         .anyMatch(note -> note.contains(isLog ? "usable only until" : key));
     ClusterFixture.rebuildCluster(cluster, node);
@@ -435,7 +441,9 @@ class ContinuousBackupTest {
     cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
     cluster.restoreOnNewNodes(3, sources);
     cluster.runFor(MAX_LOSS);
-    assertThat(cluster.placement.map.getShards()).filteredOn(ShardDescriptor::hasProvisionalVersion).hasSize(1);
+    assertThat(cluster.placement.map.getShards())
+        .filteredOn(ShardDescriptor::hasProvisionalVersion)
+        .hasSize(1);
   }
 
   @Test
@@ -444,8 +452,15 @@ class ContinuousBackupTest {
     ledger.stop();
     cluster.runFor(Duration.ofSeconds(20));
     int childId = cluster.placement.map.getHighestGroupId();
-    getStore().deleteObjects(getStore().listAllKeys().stream().filter(key -> key.matches("[^/]+/\\w+/" + childId + "(/.*)?")).toList());
-    assertThat(listProblems(getStore())).singleElement().asString().contains("shard " + childId, "is missing");
+    getStore()
+        .deleteObjects(
+            getStore().listAllKeys().stream()
+                .filter(key -> key.matches("[^/]+/\\w+/" + childId + "(/.*)?"))
+                .toList());
+    assertThat(listProblems(getStore()))
+        .singleElement()
+        .asString()
+        .contains("shard " + childId, "is missing");
     assertThatThrownBy(() -> planRestore(Long.MAX_VALUE)).hasMessageContaining("is missing");
   }
 
