@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Feature;
@@ -40,6 +41,7 @@ public final class ShardContext {
 
   final ReplicaSettings settings;
   final LoopDelayProbe loopDelayProbe;
+  final CpuPressure cpuPressure;
   final CachePrefetcher prefetcher = new CachePrefetcher();
   final ObjectPool<AttemptOperation> operationPool =
       new ObjectPool<>(AttemptOperation::new, MAX_SPARE_OPERATIONS);
@@ -108,6 +110,8 @@ public final class ShardContext {
     this.bulkReadExecutor = bulkReadExecutor;
     this.settings = settings;
     loopDelayProbe = new LoopDelayProbe(loop);
+    cpuPressure = new CpuPressure(loop.nanoTime());
+    cpuPressure.monitorLoop(loop);
     this.freeDiskBytes = freeDiskBytes;
     residentLoads = new ResidentLoadQueue(loop, readExecutor, this::hasExcessResidentMemory);
     spaceReclaimer = new SpaceReclaimer(loop, store, readExecutor);
@@ -119,6 +123,11 @@ public final class ShardContext {
    */
   public double getDelayShare() {
     return delayShare;
+  }
+
+  /** May be called on any thread. */
+  public CpuPressure getCpuPressure() {
+    return cpuPressure;
   }
 
   public long getAppliedOperationCount() {

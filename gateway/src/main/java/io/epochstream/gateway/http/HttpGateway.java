@@ -10,7 +10,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -67,7 +67,7 @@ public final class HttpGateway {
   public HttpGateway(
       EventLoop loop,
       FlushScheduler flushScheduler,
-      SaturationMonitor saturation,
+      CpuPressure pressure,
       ClusterChannel channel,
       ClusterChannel tailChannel,
       HttpSettings settings) {
@@ -81,7 +81,7 @@ public final class HttpGateway {
     TailRegistry tails =
         new TailRegistry(
             loop, tailChannel, outputBudget.getPageScheduler(), settings.maxOutputBytes() / 4);
-    SseContext sseContext = new SseContext(loop, flushScheduler, saturation, outputBudget);
+    SseContext sseContext = new SseContext(loop, flushScheduler, pressure, outputBudget);
     EventEncoder encoder = new EventEncoder(loop);
 
     AttemptEndpoint attempts =

@@ -1,22 +1,23 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.LoadMeter;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 
 /** How long one loop holds a provisional event, so that later ones share its socket write. */
 final class ProvisionalDelay {
-  private final SaturationMonitor saturation;
+  private final CpuPressure pressure;
   private final LoadMeter events;
 
-  ProvisionalDelay(SaturationMonitor saturation, long nowNanos) {
-    this.saturation = saturation;
+  ProvisionalDelay(CpuPressure pressure, long nowNanos) {
+    this.pressure = pressure;
     events = new LoadMeter(nowNanos);
   }
 
   /**
    * Counts an event and returns its delay, which is 0 on a lightly loaded loop and grows with the
-   * loop's rate of events and its saturation.
+   * loop's rate of events and the CPU pressure.
    *
    * @param gapNanos the time since its connection's previous one. After a long gap no second event
    *     is likely to join it, and a delay would save nothing.
@@ -28,7 +29,7 @@ final class ProvisionalDelay {
         (long)
             Math.max(
                 DelayBudget.EVENT_HOLD_NANOS * events.getDelayShare(nowNanos),
-                DelayBudget.SATURATED_EVENT_HOLD_NANOS * saturation.getEventDelayShare(nowNanos));
+                DelayBudget.SATURATED_EVENT_HOLD_NANOS * pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, nowNanos));
     if (!held) {
       return gapNanos < delayNanos * 3 / 2 ? delayNanos : 0;
     }

@@ -4,7 +4,7 @@ import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.ObjectPool;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;
@@ -32,12 +32,12 @@ final class SseContext {
   SseContext(
       EventLoop loop,
       FlushScheduler flushScheduler,
-      SaturationMonitor saturation,
+      CpuPressure pressure,
       OutputBudget outputBudget) {
     this.outputBudget = outputBudget;
     this.dataEncoder = new StreamDataEncoder(loop);
     this.flushScheduler = flushScheduler;
-    this.provisionalDelay = new ProvisionalDelay(saturation, loop.nanoTime());
+    this.provisionalDelay = new ProvisionalDelay(pressure, loop.nanoTime());
     this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);
   }
 

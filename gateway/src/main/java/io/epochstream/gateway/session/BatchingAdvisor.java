@@ -1,10 +1,11 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.runtime.DeferrableWork;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.LoadMeter;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 
@@ -16,7 +17,7 @@ import java.util.function.DoubleSupplier;
  * outcomes. It grows only while they alone cause too many frames, and never beyond the time that a
  * request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
  *
- * <p>A {@link SaturationMonitor} may lengthen the advised linger and merge window further, but no
+ * <p>The {@link CpuPressure} may lengthen the advised linger and merge window further, but no
  * delay that an outcome waits for.
  */
 final class BatchingAdvisor {
@@ -39,7 +40,7 @@ final class BatchingAdvisor {
 
   final MergeWindow mergeWindow = new MergeWindow();
 
-  private final SaturationMonitor saturation;
+  private final CpuPressure pressure;
   private DoubleSupplier delayShareSource = () -> 0;
 
   /** The advice that the rates alone call for. */
@@ -53,8 +54,8 @@ final class BatchingAdvisor {
   private long totalResponseNanos;
   private long responseMs;
 
-  BatchingAdvisor(SaturationMonitor saturation, long nowNanos) {
-    this.saturation = saturation;
+  BatchingAdvisor(CpuPressure pressure, long nowNanos) {
+    this.pressure = pressure;
 
     windowStartNanos = nowNanos;
   }
@@ -72,7 +73,7 @@ final class BatchingAdvisor {
   }
 
   /**
-   * Returns the advice without the effect of saturation, from which the loop's own delays follow.
+   * Returns the advice without the effect of the CPU pressure, from which the loop's own delays follow.
    */
   BatchingAdvice getBaseAdvice() {
     return baseAdvice;
@@ -110,7 +111,7 @@ final class BatchingAdvisor {
     long intervalMs = computeFrameIntervalMs(lingerMs, mergeWindowMs, elapsedNanos);
 
     baseAdvice = new BatchingAdvice((int) lingerMs, (int) intervalMs, mergeWindowMs);
-    advice = lengthenAdvice(saturation.getAppendDelayShare(nowNanos));
+    advice = lengthenAdvice(pressure.getDeferralShare(DeferrableWork.APPENDS, nowNanos));
     windowStartNanos = nowNanos;
     urgentFrameCount = 0;
     responseCount = 0;

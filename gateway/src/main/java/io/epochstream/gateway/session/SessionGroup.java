@@ -19,7 +19,7 @@ import io.epochstream.runtime.Network;
 import io.epochstream.shard.ShardService;
 import io.epochstream.shard.overload.AttemptRateLimiter;
 import io.epochstream.shard.overload.LoopDelayProbe;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,14 +68,13 @@ public final class SessionGroup {
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
-  private final SaturationMonitor saturation;
   private final LoopDelayProbe loopDelayProbe;
   private final AttemptRateLimiter rateLimiter;
   private @Nullable RoutingTable table;
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
-      EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits) {
+      EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits, CpuPressure pressure) {
     this.ioLoop = ioLoop;
     this.loopDelayProbe = new LoopDelayProbe(ioLoop);
     this.rateLimiter = new AttemptRateLimiter(ioLoop.nanoTime());
@@ -83,8 +82,8 @@ public final class SessionGroup {
     this.limits = limits;
     this.validator = new RequestValidator(limits);
     this.flushScheduler = new FlushScheduler(ioLoop);
-    this.saturation = new SaturationMonitor(List.of(ioLoop, shardLoop), ioLoop.nanoTime());
-    this.advisor = new BatchingAdvisor(saturation, ioLoop.nanoTime());
+    pressure.monitorLoop(ioLoop);
+    this.advisor = new BatchingAdvisor(pressure, ioLoop.nanoTime());
     PrefetchingRunner runner = new PrefetchingRunner();
     this.toShardLoop = new BatchingExecutor(ioLoop, shardLoop, runner::runOnShardLoop);
     this.toIoLoop = new BatchingExecutor(shardLoop, ioLoop, runner::runOnIoLoop);
@@ -97,10 +96,6 @@ public final class SessionGroup {
     return flushScheduler;
   }
 
-  /** Returns the I/O loop's monitor, which its event streams must share. */
-  public SaturationMonitor getSaturationMonitor() {
-    return saturation;
-  }
 
   /**
    * Returns a channel for tails, which uses {@code leaderChannel} only where no local replica

@@ -12,7 +12,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -36,7 +36,7 @@ abstract class HttpConnectionFixture {
       new HttpGateway(
           cluster,
           new FlushScheduler(cluster),
-          new SaturationMonitor(List.of(), 0),
+          new CpuPressure(0),
           cluster,
           cluster,
           SETTINGS);

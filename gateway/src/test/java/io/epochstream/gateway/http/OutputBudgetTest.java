@@ -14,7 +14,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -45,7 +45,7 @@ class OutputBudgetTest {
       new HttpGateway(
           cluster,
           new FlushScheduler(cluster),
-          new SaturationMonitor(List.of(), 0),
+          new CpuPressure(0),
           cluster,
           cluster,
           HttpSettings.withLimits(Limits.DEFAULT).withMaxOutputBytes(LIMIT_BYTES));

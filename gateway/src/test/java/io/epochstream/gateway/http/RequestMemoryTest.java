@@ -17,7 +17,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.ReceiveBudget;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -54,7 +54,7 @@ class RequestMemoryTest {
       new HttpGateway(
           cluster,
           new FlushScheduler(cluster),
-          new SaturationMonitor(List.of(), 0),
+          new CpuPressure(0),
           cluster,
           cluster,
           HttpSettings.withLimits(Limits.DEFAULT).withMaxOutputBytes(OUTPUT_BYTES));

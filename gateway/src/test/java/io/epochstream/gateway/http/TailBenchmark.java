@@ -15,7 +15,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.PortListener;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +66,7 @@ final class TailBenchmark implements ClusterChannel {
         new HttpGateway(
             loop,
             new FlushScheduler(loop),
-            new SaturationMonitor(List.of(loop), loop.nanoTime()),
+            new CpuPressure(loop.nanoTime()),
             this,
             this,
             HttpSettings.withLimits(Limits.DEFAULT));

@@ -3,7 +3,7 @@ package io.epochstream.gateway.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.wire.BatchingAdvice;
-import io.epochstream.shard.overload.SaturationMonitor;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +17,9 @@ class BatchingAdvisorTest {
   @Test
   void saturationDelaysAppendsButNoOutcome() {
     ManualLoop loop = new ManualLoop();
-    var advisor = new BatchingAdvisor(new SaturationMonitor(List.of(loop), 0), 0);
+    var pressure = new CpuPressure(0);
+pressure.monitorLoop(loop);
+var advisor = new BatchingAdvisor(pressure, 0);
     for (int window = 0; window < 2 * WINDOWS_PER_SECOND; window++) {
       loop.simulateLoad(TimeUnit.SECONDS.toNanos(1) / WINDOWS_PER_SECOND, 1);
       advisor.updateAdvice(loop.nanoTime());
@@ -30,7 +32,7 @@ class BatchingAdvisorTest {
   @ParameterizedTest
   @CsvSource({"0, 0", "0.4, 14", "1, 35"})
   void lingerFollowsTheDelayShare(double delayShare, int expectedLingerMs) {
-    var advisor = new BatchingAdvisor(new SaturationMonitor(List.of(), 0), 0);
+    var advisor = new BatchingAdvisor(new CpuPressure(0), 0);
     advisor.setDelayShareSource(() -> delayShare);
 
     advisor.updateAdvice(TimeUnit.SECONDS.toNanos(1));

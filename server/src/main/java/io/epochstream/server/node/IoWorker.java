@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import io.epochstream.runtime.CpuPressure;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
@@ -53,7 +54,8 @@ final class IoWorker implements AutoCloseable {
       RuntimeDecorator decorator) {
     this.loop = loop;
     this.security = security;
-    sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits);
+    CpuPressure pressure = node.getShardContext().getCpuPressure();
+    sessions = new SessionGroup(loop, shardLoop, node.getDirectory(), limits, pressure);
     sessions.setDelayShareSource(node.getShardContext()::getDelayShare);
     sessions.setSharedPayloadBudget(payloadBudget);
     long maxOutputBytes = NODE_OUTPUT_BYTES / options.getSocketLoopCount();
@@ -70,7 +72,7 @@ final class IoWorker implements AutoCloseable {
         new HttpGateway(
             loop,
             sessions.getFlushScheduler(),
-            sessions.getSaturationMonitor(),
+            pressure,
             channel,
             sessions.createTailChannel(channel),
             HttpSettings.withLimits(limits).withMaxOutputBytes(maxOutputBytes));

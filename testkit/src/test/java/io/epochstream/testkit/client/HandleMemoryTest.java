@@ -2,6 +2,7 @@ package io.epochstream.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -27,7 +28,7 @@ class HandleMemoryTest implements Connection {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
   private final ConnectionHandler session =
-      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT)
+      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT, new CpuPressure(0))
           .acceptConnection(this);
   private final ClientMessageEncoder encoder =
       new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));

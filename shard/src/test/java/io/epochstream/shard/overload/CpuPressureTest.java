@@ -2,19 +2,28 @@ package io.epochstream.shard.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.runtime.CpuPressure;
+import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.testsupport.ManualLoop;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class SaturationMonitorTest {
+class CpuPressureTest {
+  private static final long WINDOW_NANOS = 100_000_000;
+
   private final ManualLoop loop = new ManualLoop();
-  private final SaturationMonitor monitor =
-      new SaturationMonitor(List.of(new ManualLoop(), loop), 0);
+  private final CpuPressure pressure =
+      new CpuPressure(0);
+
+  CpuPressureTest() {
+    pressure.monitorLoop(new ManualLoop());
+    pressure.monitorLoop(loop);
+  }
 
   @Test
   void neitherAPauseNorAShortBurstChangesADelay() {
-    loop.simulateLoad(50 * SaturationMonitor.WINDOW_NANOS, 1);
-    assertThat(monitor.getEventDelayShare(loop.nanoTime())).isZero();
+    loop.simulateLoad(50 * WINDOW_NANOS, 1);
+    assertThat(pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime())).isZero();
     assertThat(runWindows(100, 0.85)).isZero();
     assertThat(runWindows(2, 1)).isZero();
   }
@@ -22,10 +31,10 @@ class SaturationMonitorTest {
   @Test
   void saturationOfEitherLoopDelaysEventsBeforeAppends() {
     assertThat(runWindows(4, 1)).isPositive();
-    assertThat(monitor.getAppendDelayShare(loop.nanoTime())).isZero();
+    assertThat(pressure.getDeferralShare(DeferrableWork.APPENDS, loop.nanoTime())).isZero();
 
     assertThat(runWindows(20, 1)).isOne();
-    assertThat(monitor.getAppendDelayShare(loop.nanoTime())).isOne();
+    assertThat(pressure.getDeferralShare(DeferrableWork.APPENDS, loop.nanoTime())).isOne();
   }
 
   @Test
@@ -38,16 +47,16 @@ class SaturationMonitorTest {
   @Test
   void firstEventAfterAnIdlePeriodIsNotDelayed() {
     runWindows(20, 1);
-    loop.simulateLoad(10 * SaturationMonitor.WINDOW_NANOS, 0);
-    assertThat(monitor.getEventDelayShare(loop.nanoTime())).isZero();
+    loop.simulateLoad(10 * WINDOW_NANOS, 0);
+    assertThat(pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime())).isZero();
   }
 
   /** Returns the event delay share after the last window. */
   private double runWindows(int count, double utilization) {
     double share = 0;
     for (int i = 0; i < count; i++) {
-      loop.simulateLoad(SaturationMonitor.WINDOW_NANOS, utilization);
-      share = monitor.getEventDelayShare(loop.nanoTime());
+      loop.simulateLoad(WINDOW_NANOS, utilization);
+      share = pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime());
     }
     return share;
   }

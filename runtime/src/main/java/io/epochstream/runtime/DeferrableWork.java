@@ -1,0 +1,24 @@
+package io.epochstream.runtime;
+
+/**
+ * The work that yields to commits as the {@link CpuPressure} rises, with the levels between which
+ * its deferral grows. The lowest levels defer nothing, so that a burst or a pause changes no delay.
+ */
+public enum DeferrableWork {
+  /** Events of one reader merge into fewer writes. That acts at once, and leaves no backlog. */
+  PROVISIONAL_EVENTS(2, CpuPressure.MAX_LEVEL),
+
+  /** Clients merge appends into fewer frames and commands. */
+  APPENDS(4, CpuPressure.MAX_LEVEL),
+
+  /** Connecting readers and their catch-up wait, down to a guaranteed rate. */
+  NEW_READERS(5, CpuPressure.MAX_LEVEL);
+
+  final int startLevel;
+  final int fullLevel;
+
+  DeferrableWork(int startLevel, int fullLevel) {
+    this.startLevel = startLevel;
+    this.fullLevel = fullLevel;
+  }
+}
