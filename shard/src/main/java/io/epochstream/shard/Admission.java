@@ -68,7 +68,7 @@ public final class Admission {
     if (context.isDiskFull()) {
       return Pressure.DISK_FULL;
     }
-    return context.loopDelayProbe.isCongested(context.loop.nanoTime())
+    return context.cpuPressure.isOverloaded(context.loop.nanoTime())
             || checkNodeMemory(context, /* exemptBytes= */ 0, OPEN_LIMIT_PERCENT) != null
         ? Pressure.BUSY
         : Pressure.NONE;
@@ -114,7 +114,7 @@ public final class Admission {
       markedCount = admittedCount;
       markNanos = nowNanos;
     }
-    return context.loopDelayProbe.isCongested(nowNanos)
+    return context.cpuPressure.isOverloaded(nowNanos)
         || nowNanos - markNanos > CONGESTED_DELAY_NANOS
         || group.getFollowerPressure() == Pressure.BUSY;
   }

@@ -3,6 +3,8 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.CommittedRecords;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.epochstream.core.Attempt;
@@ -41,6 +43,9 @@ final class QueryHandler {
   /** Bounds the memory of reads in progress, yet keeps the threads busy while the loop is slow. */
   private static final int MAX_RUNNING_READS = 6;
 
+  /** Copying more from memory would delay the shard loop. */
+  private static final int MAX_INLINE_READ_BYTES = 64 << 10;
+
   private static final int MAX_RUNNING_SCANS = 2;
   private static final int SCANNED_STREAMS_PER_TASK = 256;
 
@@ -49,7 +54,10 @@ final class QueryHandler {
   private final BlockingExecutor readExecutor;
   private final SlicedIteration slices;
   private final TailedStreamIndex tailedStreams;
-  private final ReadScheduler reads = new ReadScheduler(MAX_RUNNING_READS);
+  private final ReadScheduler historyReads = new ReadScheduler(MAX_RUNNING_READS);
+
+  /** Separate, because the commits of caught-up readers must not wait for other readers. */
+  private final ReadScheduler liveReads = new ReadScheduler(MAX_RUNNING_READS);
 
   /** Separate, because a scan lasts for many loop tasks and readers must not wait behind it. */
   private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS);
@@ -109,11 +117,11 @@ final class QueryHandler {
    *     current can give the reason
    */
   void readColdAttempt(Query.ReadStaged query, Consumer<Response> callback, Runnable onMiss) {
-    queueStagedRead(
-        query,
+    ReadScheduler scheduler = selectScheduler(query);
+    scheduler.queueRead(
         () ->
             submitRead(
-                reads,
+                scheduler,
                 () -> readStoredRecords(query),
                 response -> response.ifPresentOrElse(callback, onMiss)));
   }
@@ -137,19 +145,33 @@ final class QueryHandler {
         .filter(page -> page.records().getRecordCount() > 0);
   }
 
-  private void queueStagedRead(Query.ReadStaged query, Runnable read) {
+  private ReadScheduler selectScheduler(Query.Read query) {
+    return query.live() ? liveReads : historyReads;
+  }
+
+  private ReadScheduler selectScheduler(Query.ReadStaged query) {
     // A reader that has a prefix of the attempt was at the tail, and awaits the commit.
-    reads.queueRead(/* live= */ query.sequence() > 0, read);
+    return query.sequence() > 0 ? liveReads : historyReads;
   }
 
   /** {@code stream} must stay pinned until {@code callback} has run. */
   void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {
-      reads.queueRead(read.live(), () -> readCommitted(read, stream, callback));
+      Response response = read.live() ? readCommittedInline(read, stream) : null;
+      if (response != null) {
+        callback.accept(response);
+      } else {
+        selectScheduler(read).queueRead(() -> readCommitted(read, stream, callback));
+      }
     } else if (query instanceof Query.ReadStaged read) {
-      queueStagedRead(read, () -> readStaged(read, stream, callback));
+      Response response = readStagedInline(read, stream);
+      if (response != null) {
+        callback.accept(response);
+      } else {
+        selectScheduler(read).queueRead(() -> readStaged(read, stream, callback));
+      }
     } else if (query instanceof Query.ListCommits list) {
-      reads.queueRead(/* live= */ false, () -> listCommits(list, stream, callback));
+      historyReads.queueRead(() -> listCommits(list, stream, callback));
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
     } else {
@@ -191,7 +213,7 @@ final class QueryHandler {
               ErrorCode.INVALID_REQUEST, "the cursor does not come from an earlier page"));
       return;
     }
-    scans.queueRead(/* live= */ false, () -> scanPage(query, callback));
+    scans.queueRead(() -> scanPage(query, callback));
   }
 
   void close() {
@@ -298,6 +320,46 @@ final class QueryHandler {
         () -> scans.releaseSlot(() -> callback.accept(scan.createPage())));
   }
 
+  /** Returns null unless the first records are in memory, and all unwritten ones are small. */
+  private @Nullable Response readCommittedInline(Query.Read query, CachedStream stream) {
+    if (checkOffset(stream.getState(), query.incarnation(), query.offset()) != null) {
+      return null;
+    }
+    List<RecordReader.BufferedRow> rows =
+        copyUnwrittenCommits(stream, query.offset(), MAX_INLINE_READ_BYTES);
+    if (rows.stream().mapToLong(RecordReader.BufferedRow::getSizeBytes).sum() > MAX_INLINE_READ_BYTES) {
+      return null;
+    }
+    List<CommittedRecords> ranges =
+        RecordReader.createWithoutStore(stream.getId(), Math.min(query.maxBytes(), MAX_INLINE_READ_BYTES))
+            .readCommitted(query.offset(), query.offset(), rows);
+    return ranges.isEmpty() ? null : new Response.Records(getInfo(stream.getState()), ranges);
+  }
+
+  /** Returns null unless the requested records are in memory, and all buffered ones are small. */
+  private @Nullable Response readStagedInline(Query.ReadStaged query, CachedStream stream) {
+    Attempt attempt = stream.getState().findAttempt(query.producer(), query.epoch());
+    if (attempt == null || checkIncarnation(stream.getState(), query.incarnation()) != null) {
+      return null;
+    }
+    BufferedRecords buffered =
+        requireNonNull(state.cache.findAttempt(attempt.getNumber())).copyRecords();
+    if (buffered.getUnpackedBytes() > MAX_INLINE_READ_BYTES) {
+      return null;
+    }
+    RecordBatch records =
+        RecordReader.createWithoutStore(stream.getId(), query.maxBytes())
+            .readAttempt(
+                attempt.getNumber(),
+                query.sequence(),
+                attempt.getRecordCount(),
+                attempt.getWithdrawnSequences(),
+                buffered);
+    return records.getRecordCount() == 0
+        ? null
+        : new Response.StagedRecords(records, attempt.getRollbackCount());
+  }
+
   private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
     Response refusal = checkOffset(stream.getState(), query.incarnation(), query.offset());
     if (refusal != null) {
@@ -314,7 +376,7 @@ final class QueryHandler {
     long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).offset();
     RecordReader reader = new RecordReader(store, stream.getId(), maxBytes);
     submitRead(
-        reads,
+        selectScheduler(query),
         () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
         ranges -> {
           if (!ranges.isEmpty()) {
@@ -356,7 +418,7 @@ final class QueryHandler {
     long storedEndOffset = rows.isEmpty() ? info.nextOffset() : rows.get(0).offset();
     RecordReader reader = new RecordReader(store, stream.getId(), MAX_COMMIT_PAGE_BYTES);
     submitRead(
-        reads,
+        historyReads,
         () -> reader.listCommits(offset, storedEndOffset, rows),
         commits -> {
           if (!commits.isEmpty() || offset == info.nextOffset()) {
@@ -416,7 +478,7 @@ final class QueryHandler {
     RecordReader reader =
         new RecordReader(store, stream.getId(), Math.min(query.maxBytes(), MAX_READ_BYTES));
     submitRead(
-        reads,
+        selectScheduler(query),
         () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, withdrawn, buffered),
         records -> {
           if (records.getRecordCount() == 0 && reader.hasReachedLostRow()) {

@@ -11,7 +11,6 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.ObjectPool;
-import io.epochstream.shard.overload.LoopDelayProbe;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,6 @@ public final class ShardContext {
   final BlockingExecutor bulkReadExecutor;
 
   final ReplicaSettings settings;
-  final LoopDelayProbe loopDelayProbe;
   final CpuPressure cpuPressure;
   final CachePrefetcher prefetcher = new CachePrefetcher();
   final ObjectPool<AttemptOperation> operationPool =
@@ -109,7 +107,6 @@ public final class ShardContext {
     this.readExecutor = readExecutor;
     this.bulkReadExecutor = bulkReadExecutor;
     this.settings = settings;
-    loopDelayProbe = new LoopDelayProbe(loop);
     cpuPressure = new CpuPressure(loop.nanoTime());
     cpuPressure.monitorLoop(loop);
     this.freeDiskBytes = freeDiskBytes;

@@ -288,8 +288,29 @@ class LeaderTest {
   }
 
   @Test
+  void readOfUnwrittenRecordsNeedsNoReadThread() {
+    shard.execute(first.writeAll("a"));
+    TestAttempt second = new TestAttempt("chat", 2, 1);
+    shard.execute(second.open(shard.nowMs, 0));
+    shard.execute(second.append(0, "b"));
+    shard.getLeader().loop.readsStalled = true;
+
+    List<Response> committed = shard.submit(new Query.Read("chat", 0, 0, 1_000, /* live= */ true));
+    List<Response> staged =
+        shard.submit(
+second.readStaged(0));
+    shard.runUntilIdle();
+
+    assertThat(((Response.Records) committed.get(0)).ranges().get(0).records())
+        .isEqualTo(RecordBatch.ofStrings("a"));
+    assertThat(((Response.StagedRecords) staged.get(0)).records())
+        .isEqualTo(RecordBatch.ofStrings("b"));
+  }
+
+  @Test
   void liveReadPrecedesQueuedReadsOfHistory() {
     shard.execute(first.writeAll("a"));
+    shard.writeCheckpoints();
     shard.getLeader().loop.readsStalled = true;
     List<Boolean> answeredLiveFlags = new ArrayList<>();
     for (int i = 0; i <= 50; i++) {
@@ -301,7 +322,7 @@ class LeaderTest {
     shard.runUntilIdle();
 
     assertThat(answeredLiveFlags).hasSize(51);
-    assertThat(answeredLiveFlags.indexOf(true)).isBetween(0, 10);
+    assertThat(answeredLiveFlags.indexOf(true)).isBetween(0, 6);
   }
 
   @ParameterizedTest

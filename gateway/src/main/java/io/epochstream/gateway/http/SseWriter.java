@@ -327,7 +327,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     return writeInProgress ? nowNanos - blockedSinceNanos : 0;
   }
 
-  /** A reader takes silence for a failure, so an overdue write passes the loop's backlog. */
+  /** A reader takes silence for a failure, so an overdue write passes all but urgent ones. */
   private void checkKeepAlive() {
     long nowNanos = loop.nanoTime();
     long dueNanos = lastFlushNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos);
@@ -344,7 +344,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
       writeBytes(KEEP_ALIVE);
     }
     scheduleKeepAliveCheck(nowNanos + MAX_KEEP_ALIVE_DELAY_NANOS);
-    requestFlush(hasOutput ? FlushPriority.URGENT : FlushPriority.PROVISIONAL);
+    requestFlush(hasOutput ? FlushPriority.OVERDUE : FlushPriority.PROVISIONAL);
   }
 
   private void scheduleKeepAliveCheck(long deadlineNanos) {

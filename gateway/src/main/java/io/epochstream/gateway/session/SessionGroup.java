@@ -18,7 +18,6 @@ import io.epochstream.runtime.InputClock;
 import io.epochstream.runtime.Network;
 import io.epochstream.shard.ShardService;
 import io.epochstream.shard.overload.AttemptRateLimiter;
-import io.epochstream.shard.overload.LoopDelayProbe;
 import io.epochstream.runtime.CpuPressure;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -68,7 +67,7 @@ public final class SessionGroup {
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
-  private final LoopDelayProbe loopDelayProbe;
+  private final CpuPressure pressure;
   private final AttemptRateLimiter rateLimiter;
   private @Nullable RoutingTable table;
 
@@ -76,7 +75,7 @@ public final class SessionGroup {
   public SessionGroup(
       EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits, CpuPressure pressure) {
     this.ioLoop = ioLoop;
-    this.loopDelayProbe = new LoopDelayProbe(ioLoop);
+    this.pressure = pressure;
     this.rateLimiter = new AttemptRateLimiter(ioLoop.nanoTime());
     this.directory = directory;
     this.limits = limits;
@@ -140,7 +139,7 @@ public final class SessionGroup {
 
   /** Returns whether the I/O loop has time for one more attempt. */
   boolean tryAdmitAttempt(long nowNanos) {
-    return rateLimiter.tryAdmit(loopDelayProbe.isCongested(nowNanos), nowNanos);
+    return rateLimiter.tryAdmit(pressure.isOverloaded(nowNanos), nowNanos);
   }
 
   /** Updates the advice, and paces the I/O loop in proportion to the linger. */

@@ -32,10 +32,11 @@ abstract class HttpConnectionFixture {
 
   final EmbeddedChannel socket = new EmbeddedChannel();
   final ScriptedCluster cluster = new ScriptedCluster();
+  final FlushScheduler flushScheduler = new FlushScheduler(cluster);
   final HttpGateway gateway =
       new HttpGateway(
           cluster,
-          new FlushScheduler(cluster),
+          flushScheduler,
           new CpuPressure(0),
           cluster,
           cluster,

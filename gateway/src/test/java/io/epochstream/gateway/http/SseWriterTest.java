@@ -3,6 +3,9 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.gateway.flush.FlushTarget;
+import java.util.Collections;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -102,6 +105,53 @@ class SseWriterTest extends HttpConnectionFixture {
 
     assertThat(writtenStreams).hasSize(201);
     assertThat(writtenStreams.subList(0, 20)).contains("ordinary");
+  }
+
+  @Test
+  void overdueKeepAlivesPassProvisionalEventsButNoCommit() {
+    List<String> writes = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      EmbeddedChannel reader =
+          new EmbeddedChannel(
+              new ChannelOutboundHandlerAdapter() {
+                @Override
+                public void flush(ChannelHandlerContext context) {
+                  writes.add("keep-alive");
+                  context.flush();
+                }
+              });
+      gateway.installHandlers(reader.pipeline());
+      reader.writeInbound(
+          Unpooled.copiedBuffer("GET /v1/events?stream=s&keepAliveMs=100 HTTP/1.1\r\n\r\n", UTF_8));
+      cluster.sendResponse(new Response.Described(STREAM));
+    }
+    cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(STREAM, List.of()));
+    cluster.runUntilIdle();
+    writes.clear();
+    // Each of these writes takes 1 ms, so the keep-alives behind them become overdue.
+    for (int i = 0; i < 1000; i++) {
+      flushScheduler.scheduleFlush(createTarget("provisional", writes), FlushPriority.PROVISIONAL);
+    }
+    while (!writes.contains("keep-alive")) {
+      cluster.queueDueTimers();
+      cluster.runTasks(1);
+    }
+    flushScheduler.scheduleFlush(createTarget("commit", writes), FlushPriority.URGENT);
+    cluster.advanceTime(Duration.ZERO);
+
+    assertThat(Collections.frequency(writes.subList(0, writes.indexOf("commit")), "keep-alive"))
+        .isLessThan(20);
+    assertThat(Collections.frequency(writes.subList(0, 400), "keep-alive")).isGreaterThanOrEqualTo(100);
+  }
+
+  private FlushTarget createTarget(String name, List<String> writes) {
+    return new FlushTarget() {
+      @Override
+      protected void flushOutput(long nowNanos) {
+        writes.add(name);
+        cluster.advanceClocks(1_000_000);
+      }
+    };
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.epochstream.shard.store;
 
+import io.epochstream.storage.Table;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
@@ -23,6 +24,17 @@ public final class RecordReader {
   /** Each row may need a disk access, so a read of many small rows ends before its byte limit. */
   private static final int MAX_ROWS = 64;
 
+  private static final KeyValueReader EMPTY_STORE =
+      new KeyValueReader() {
+        @Override
+        public byte @Nullable [] get(Table table, byte[] key) {
+          return null;
+        }
+
+        @Override
+        public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {}
+      };
+
   private final KeyValueReader reader;
   private final StreamId stream;
   private long remainingBytes;
@@ -44,12 +56,21 @@ public final class RecordReader {
    *
    * @param firstRecords the unwritten chunks of the row's first commit
    */
-  public record BufferedRow(long offset, ScatteredBytes commits, BufferedRecords firstRecords) {}
+  public record BufferedRow(long offset, ScatteredBytes commits, BufferedRecords firstRecords) {
+    public long getSizeBytes() {
+      return commits.getSizeBytes() + firstRecords.getUnpackedBytes();
+    }
+  }
 
   public RecordReader(KeyValueReader reader, StreamId stream, int maxBytes) {
     this.reader = reader;
     this.stream = stream;
     this.remainingBytes = Math.max(1, maxBytes);
+  }
+
+  /** Returns a reader that never blocks. Its result ends before the first record in the store. */
+  public static RecordReader createWithoutStore(StreamId stream, int maxBytes) {
+    return new RecordReader(EMPTY_STORE, stream, maxBytes);
   }
 
   /**
