@@ -9,9 +9,9 @@ import java.util.List;
  * CPU, so that commits stay fast. See journal/order-of-priority.md. Thread-safe.
  *
  * <p>The <em>level</em> rises while a monitored loop has no idle time, faster if its tasks also
- * wait, and falls once all loops have some. Busy time includes the wait for a CPU, so the level also
- * reflects other threads and processes. Response time is not used, because deferring work does not
- * cure a slow disk or peer. The level is updated by its readers, so an idle node pays nothing.
+ * wait, and falls once all loops have some. Busy time includes the wait for a CPU, so the level
+ * also reflects other threads and processes. Response time is not used, because deferring work does
+ * not cure a slow disk or peer. The level is updated by its readers, so an idle node pays nothing.
  */
 public final class CpuPressure {
   static final int MAX_LEVEL = 10;
@@ -113,7 +113,9 @@ public final class CpuPressure {
       return busyNanos - previousNanos;
     }
 
-    /** Returns how long the probe has waited, if that began or continued since the previous call. */
+    /**
+     * Returns how long the probe has waited, if that began or continued since the previous call.
+     */
     long pollTaskDelayNanos(long nowNanos) {
       long delayNanos = probeDelayNanos;
       if (delayNanos == PENDING) {
@@ -129,7 +131,9 @@ public final class CpuPressure {
         probeStartNanos = nowNanos;
         probeDelayNanos = PENDING;
         loop.execute(
-            () -> loop.executeAfterPoll(() -> probeDelayNanos = Math.max(0, loop.nanoTime() - nowNanos)));
+            () ->
+                loop.executeAfterPoll(
+                    () -> probeDelayNanos = Math.max(0, loop.nanoTime() - nowNanos)));
       }
     }
   }

@@ -3,14 +3,14 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.protocol.RecordBatch;
-import io.epochstream.protocol.CommittedRecords;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamHash;
@@ -327,11 +327,13 @@ final class QueryHandler {
     }
     List<RecordReader.BufferedRow> rows =
         copyUnwrittenCommits(stream, query.offset(), MAX_INLINE_READ_BYTES);
-    if (rows.stream().mapToLong(RecordReader.BufferedRow::getSizeBytes).sum() > MAX_INLINE_READ_BYTES) {
+    if (rows.stream().mapToLong(RecordReader.BufferedRow::getSizeBytes).sum()
+        > MAX_INLINE_READ_BYTES) {
       return null;
     }
     List<CommittedRecords> ranges =
-        RecordReader.createWithoutStore(stream.getId(), Math.min(query.maxBytes(), MAX_INLINE_READ_BYTES))
+        RecordReader.createWithoutStore(
+                stream.getId(), Math.min(query.maxBytes(), MAX_INLINE_READ_BYTES))
             .readCommitted(query.offset(), query.offset(), rows);
     return ranges.isEmpty() ? null : new Response.Records(getInfo(stream.getState()), ranges);
   }

@@ -2,12 +2,12 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.runtime.CpuPressure;
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Feature;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.ObjectPool;

@@ -296,9 +296,7 @@ class LeaderTest {
     shard.getLeader().loop.readsStalled = true;
 
     List<Response> committed = shard.submit(new Query.Read("chat", 0, 0, 1_000, /* live= */ true));
-    List<Response> staged =
-        shard.submit(
-second.readStaged(0));
+    List<Response> staged = shard.submit(second.readStaged(0));
     shard.runUntilIdle();
 
     assertThat(((Response.Records) committed.get(0)).ranges().get(0).records())

@@ -1,9 +1,9 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.LoadMeter;
-import io.epochstream.runtime.CpuPressure;
 
 /** How long one loop holds a provisional event, so that later ones share its socket write. */
 final class ProvisionalDelay {
@@ -29,7 +29,8 @@ final class ProvisionalDelay {
         (long)
             Math.max(
                 DelayBudget.EVENT_HOLD_NANOS * events.getDelayShare(nowNanos),
-                DelayBudget.SATURATED_EVENT_HOLD_NANOS * pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, nowNanos));
+                DelayBudget.SATURATED_EVENT_HOLD_NANOS
+                    * pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, nowNanos));
     if (!held) {
       return gapNanos < delayNanos * 3 / 2 ? delayNanos : 0;
     }

@@ -2,9 +2,9 @@ package io.epochstream.gateway.http;
 
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.runtime.CoarseTimers;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.ObjectPool;
-import io.epochstream.runtime.CpuPressure;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.zip.Deflater;

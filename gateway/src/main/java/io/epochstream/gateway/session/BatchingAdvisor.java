@@ -1,11 +1,11 @@
 package io.epochstream.gateway.session;
 
-import io.epochstream.runtime.DeferrableWork;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.runtime.CpuPressure;
+import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.LoadMeter;
-import io.epochstream.runtime.CpuPressure;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 
@@ -17,8 +17,8 @@ import java.util.function.DoubleSupplier;
  * outcomes. It grows only while they alone cause too many frames, and never beyond the time that a
  * request spends on the node anyway. Only an open {@link MergeWindow} raises that bound.
  *
- * <p>The {@link CpuPressure} may lengthen the advised linger and merge window further, but no
- * delay that an outcome waits for.
+ * <p>The {@link CpuPressure} may lengthen the advised linger and merge window further, but no delay
+ * that an outcome waits for.
  */
 final class BatchingAdvisor {
 
@@ -73,7 +73,8 @@ final class BatchingAdvisor {
   }
 
   /**
-   * Returns the advice without the effect of the CPU pressure, from which the loop's own delays follow.
+   * Returns the advice without the effect of the CPU pressure, from which the loop's own delays
+   * follow.
    */
   BatchingAdvice getBaseAdvice() {
     return baseAdvice;

@@ -12,13 +12,13 @@ import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.InputClock;
 import io.epochstream.runtime.Network;
 import io.epochstream.shard.ShardService;
 import io.epochstream.shard.overload.AttemptRateLimiter;
-import io.epochstream.runtime.CpuPressure;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -73,7 +73,11 @@ public final class SessionGroup {
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
-      EventLoop ioLoop, EventLoop shardLoop, ShardDirectory directory, Limits limits, CpuPressure pressure) {
+      EventLoop ioLoop,
+      EventLoop shardLoop,
+      ShardDirectory directory,
+      Limits limits,
+      CpuPressure pressure) {
     this.ioLoop = ioLoop;
     this.pressure = pressure;
     this.rateLimiter = new AttemptRateLimiter(ioLoop.nanoTime());
@@ -94,7 +98,6 @@ public final class SessionGroup {
   public FlushScheduler getFlushScheduler() {
     return flushScheduler;
   }
-
 
   /**
    * Returns a channel for tails, which uses {@code leaderChannel} only where no local replica

@@ -34,13 +34,7 @@ abstract class HttpConnectionFixture {
   final ScriptedCluster cluster = new ScriptedCluster();
   final FlushScheduler flushScheduler = new FlushScheduler(cluster);
   final HttpGateway gateway =
-      new HttpGateway(
-          cluster,
-          flushScheduler,
-          new CpuPressure(0),
-          cluster,
-          cluster,
-          SETTINGS);
+      new HttpGateway(cluster, flushScheduler, new CpuPressure(0), cluster, cluster, SETTINGS);
 
   @BeforeEach
   void installHandlers() {

@@ -3,10 +3,9 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushTarget;
-import java.util.Collections;
-import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -17,6 +16,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -141,7 +141,8 @@ class SseWriterTest extends HttpConnectionFixture {
 
     assertThat(Collections.frequency(writes.subList(0, writes.indexOf("commit")), "keep-alive"))
         .isLessThan(20);
-    assertThat(Collections.frequency(writes.subList(0, 400), "keep-alive")).isGreaterThanOrEqualTo(100);
+    assertThat(Collections.frequency(writes.subList(0, 400), "keep-alive"))
+        .isGreaterThanOrEqualTo(100);
   }
 
   private FlushTarget createTarget(String name, List<String> writes) {

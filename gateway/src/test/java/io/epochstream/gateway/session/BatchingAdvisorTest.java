@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.testsupport.ManualLoop;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,8 +17,8 @@ class BatchingAdvisorTest {
   void saturationDelaysAppendsButNoOutcome() {
     ManualLoop loop = new ManualLoop();
     var pressure = new CpuPressure(0);
-pressure.monitorLoop(loop);
-var advisor = new BatchingAdvisor(pressure, 0);
+    pressure.monitorLoop(loop);
+    var advisor = new BatchingAdvisor(pressure, 0);
     for (int window = 0; window < 2 * WINDOWS_PER_SECOND; window++) {
       loop.simulateLoad(TimeUnit.SECONDS.toNanos(1) / WINDOWS_PER_SECOND, 1);
       advisor.updateAdvice(loop.nanoTime());

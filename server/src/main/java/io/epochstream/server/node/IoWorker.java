@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.runtime.CpuPressure;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
@@ -11,6 +10,7 @@ import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.InProcessConnection;
 import io.epochstream.runtime.Network;

@@ -1,11 +1,11 @@
 package io.epochstream.shard.store;
 
-import io.epochstream.storage.Table;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;

@@ -2,11 +2,10 @@ package io.epochstream.shard.overload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.testsupport.ManualLoop;
-import java.util.List;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class CpuPressureTest {
@@ -14,8 +13,7 @@ class CpuPressureTest {
 
   private final ManualLoop idleLoop = new ManualLoop();
   private final ManualLoop loop = new ManualLoop();
-  private final CpuPressure pressure =
-      new CpuPressure(0);
+  private final CpuPressure pressure = new CpuPressure(0);
 
   private long taskDelayNanos;
 
@@ -28,7 +26,8 @@ class CpuPressureTest {
   void neitherAPauseNorAShortBurstChangesADelay() {
     loop.simulateLoad(50 * WINDOW_NANOS, 1);
     idleLoop.advanceClocks(50 * WINDOW_NANOS);
-    assertThat(pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime())).isZero();
+    assertThat(pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime()))
+        .isZero();
     assertThat(runWindows(100, 0.85)).isZero();
     assertThat(runWindows(2, 1)).isZero();
   }
@@ -55,7 +54,8 @@ class CpuPressureTest {
     loop.advanceTime(Duration.ZERO);
     idleLoop.advanceTime(Duration.ZERO);
     loop.simulateLoad(10 * WINDOW_NANOS, 0);
-    assertThat(pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime())).isZero();
+    assertThat(pressure.getDeferralShare(DeferrableWork.PROVISIONAL_EVENTS, loop.nanoTime()))
+        .isZero();
   }
 
   @Test

@@ -286,7 +286,12 @@ final class SimulatedNode {
               .getReplication()
               .startWatchdog(watchdogLoop, cluster.network.createEndpoint(process, watchdogLoop));
           SessionGroup sessions =
-              new SessionGroup(ioLoop, loop, started.getDirectory(), Limits.DEFAULT, started.getShardContext().getCpuPressure());
+              new SessionGroup(
+                  ioLoop,
+                  loop,
+                  started.getDirectory(),
+                  Limits.DEFAULT,
+                  started.getShardContext().getCpuPressure());
           // Low enough for the simulated load to cause lingering, merging and relaying on some
           // nodes.
           sessions.setDelayShareSource(started.getShardContext()::getDelayShare);

@@ -2,7 +2,6 @@ package io.epochstream.testkit.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.runtime.CpuPressure;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -16,6 +15,7 @@ import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -28,7 +28,12 @@ class HandleMemoryTest implements Connection {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
   private final ConnectionHandler session =
-      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT, new CpuPressure(0))
+      new SessionGroup(
+              node.process.createLoop(),
+              node.process.createLoop(),
+              node,
+              Limits.DEFAULT,
+              new CpuPressure(0))
           .acceptConnection(this);
   private final ClientMessageEncoder encoder =
       new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, session::onFrame));

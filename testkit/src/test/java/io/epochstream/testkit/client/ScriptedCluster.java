@@ -3,7 +3,6 @@ package io.epochstream.testkit.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.runtime.CpuPressure;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.AsyncClient;
 import io.epochstream.client.OutcomeSource;
@@ -32,6 +31,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.Network;
@@ -240,7 +240,13 @@ final class ScriptedCluster {
       host = "node" + id;
       process = new SimulatedProcess(scheduler, host, 0);
       EventLoop ioLoop = process.createLoop();
-      sessions = new SessionGroup(ioLoop, process.createLoop(), this, Limits.DEFAULT, new CpuPressure(ioLoop.nanoTime()));
+      sessions =
+          new SessionGroup(
+              ioLoop,
+              process.createLoop(),
+              this,
+              Limits.DEFAULT,
+              new CpuPressure(ioLoop.nanoTime()));
       load = new LoadMeter(ioLoop.nanoTime());
       sessions.setDelayShareSource(() -> load.getDelayShare(ioLoop.nanoTime()));
       sessions.enableRelay(network.createEndpoint(process, ioLoop), HostAndPort.fromParts(host, 1));

@@ -4,7 +4,6 @@ import static io.epochstream.protocol.wire.WireProtocol.NO_PREDECESSOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.runtime.CpuPressure;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.AttemptId;
@@ -25,6 +24,7 @@ import io.epochstream.protocol.wire.Hello;
 import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -53,7 +53,12 @@ class SessionGuardTest implements Connection {
   private final ScriptedCluster cluster = new ScriptedCluster(1);
   private final ScriptedCluster.FakeNode node = cluster.nodes.get(0);
   private final SessionGroup group =
-      new SessionGroup(node.process.createLoop(), node.process.createLoop(), node, Limits.DEFAULT, new CpuPressure(0));
+      new SessionGroup(
+          node.process.createLoop(),
+          node.process.createLoop(),
+          node,
+          Limits.DEFAULT,
+          new CpuPressure(0));
   private final ConnectionHandler session = group.acceptConnection(this);
   private final List<String> sentFrames = new ArrayList<>();
   private long pendingBytes;
