@@ -37,4 +37,6 @@ An independent model-run test of 80 programs then found more:
   A loop is the only holder of its iterator, so the iterator's destructor now ends the item at once.
 - An item belonged to its task, but not to a savepoint or a failed model call within it. It now keeps the savepoint that emitted it.
 - A heartbeat checkpoint held the records of a running node, and restored them after the node had failed.
-- One bug remains: a resume writes a skipped functional task's records at its caller's start, because no callback announces the skipped call.
+- A skipped functional task's records came before its caller's earlier ones. No callback announces the skip, so the plugin wraps `accept_push` too.
+- The garbage collector finalized one activity's generator in another's context, and replaced that one's savepoint.
+- Some programs cannot be followed, such as a loop that hands its items to another task. If a node was retried or skipped, the activity now fails with the reason.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import contextvars
 import dataclasses
 
 import pytest
@@ -206,9 +207,6 @@ async def test_write_after_version_3_events_is_refused(create_node):
         await run_attempts(stream_events)
 
 
-@pytest.mark.xfail(
-    reason="docs/known-issues.md: LangGraph does not announce a skipped call", strict=True
-)
 async def test_resume_keeps_the_order_of_an_entrypoint_and_its_tasks(create_node):
     plan, answer = task(create_node("Plan. ")), create_node("Canberra", 1)
 
@@ -223,3 +221,63 @@ async def test_resume_keeps_the_order_of_an_entrypoint_and_its_tasks(create_node
         await write_items(answer_question.astream(graph_input, CONFIG, stream_mode="custom"))
 
     assert "".join(await run_attempts(stream_graph)) == "Hello. Plan. Canberra"
+
+
+async def test_failed_run_stays_if_its_input_runs_on_another_thread():
+    create_node = Scenario("ainvoke").create_node
+    steps = [{"plan": create_node("Plan. ")}, {"answer": create_node("Canberra", 1)}]
+    graph, graph_input = build_graph(*steps, checkpointer=InMemorySaver()), {"text": ""}
+
+    async def run_threads():
+        for thread_id in "12":
+            with contextlib.suppress(ConnectionError):
+                await graph.ainvoke(graph_input, {"configurable": {"thread_id": thread_id}})
+
+    assert "".join(await run_attempts(run_threads)) == "Plan. Plan. Canberra"
+
+
+async def test_writes_after_a_single_item_of_a_failed_node_are_refused(create_node):
+    async def read_one_item():
+        items = build_graph({"answer": create_node("Canberra", 1)}).astream(
+            {}, stream_mode="custom"
+        )
+        await anext(items)
+        await asyncio.sleep(0.05)
+        await write("after")
+        await items.aclose()
+
+    with pytest.raises(RuntimeError, match="stopped reading a graph"):
+        await run_attempts(read_one_item)
+
+
+async def test_items_that_another_task_writes_are_refused_after_a_retry(create_node):
+    graph = build_graph({"answer": create_node("Canberra", 1)}, retry_policy=RETRY)
+    queue = asyncio.Queue()
+
+    async def write_queue():
+        while (text := await queue.get()) is not None:
+            await write(text)
+
+    async def hand_over_items():
+        writer = asyncio.create_task(write_queue())
+        async for text in graph.astream({}, stream_mode="custom"):
+            queue.put_nowait(text)
+        queue.put_nowait(None)
+        await writer
+
+    with pytest.raises(RuntimeError, match="wrote outside the loop"):
+        await run_attempts(hand_over_items)
+
+
+async def test_finalizing_a_stream_elsewhere_keeps_that_context():
+    graph = build_graph({"plan": Scenario("stream").create_node("Plan. ")})
+
+    async def close_in_savepoint():
+        items = graph.stream({}, stream_mode="custom")
+        contextvars.copy_context().run(next, items)
+        with contextlib.suppress(ConnectionError), savepoint():
+            items.close()
+            await write("withdrawn")
+            raise ConnectionError
+
+    assert await run_attempts(close_in_savepoint) == []

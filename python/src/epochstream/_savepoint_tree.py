@@ -9,6 +9,8 @@ class SavepointNode:
         self.is_rolled_back: bool = parent is not None and parent.is_rolled_back
         self.is_lenient: bool = is_lenient or (parent is not None and parent.is_lenient)
         """Whether a write after the rollback is discarded, instead of being an error."""
+        self.has_writes = False
+        """Whether anything was written in it, even if that is withdrawn or discarded."""
         self.has_expired = False
         """Whether the contexts that still have this savepoint write to `successor` instead."""
         self.successor: SavepointNode | None = None
@@ -21,6 +23,12 @@ class SavepointNode:
     def check_writable(self) -> None:
         if self.is_rolled_back and not self.is_lenient:
             raise RuntimeError("cannot write to a savepoint after its rollback")
+
+    def mark_written(self) -> None:
+        if not self.has_writes:
+            self.has_writes = True
+            if self.parent is not None:
+                self.parent.mark_written()
 
     def add_sequence(self, sequence: int) -> None:
         is_adjacent = self._ranges and self._ranges[-1].stop == sequence

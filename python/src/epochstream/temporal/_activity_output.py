@@ -120,6 +120,8 @@ class ActivityOutput(Generic[AttemptType]):
         self.checkpoint_tags: dict[str, SavepointNode] = {}
         """Names of savepoints that a framework can restore too, unless a checkpoint has done so."""
         self._unsettled_savepoints: set[SavepointNode] = set()
+        self.return_checks: list[Callable[[], None]] = []
+        """Each raises an error if the activity's records may be wrong."""
         self.refusal: str | None = None
         """Why no further write can be right."""
 
@@ -133,6 +135,8 @@ class ActivityOutput(Generic[AttemptType]):
             for node in list(self._open_savepoints):
                 self.close_savepoint(node, roll_back=error_type is None)
             self._has_returned = True
+        for check in self.return_checks if error_type is None else ():
+            check()
 
     def find_savepoint(self) -> SavepointNode | None:
         """Returns the innermost savepoint of the calling task or thread."""
@@ -221,9 +225,11 @@ class ActivityOutput(Generic[AttemptType]):
         with _defer_thread_cancellation(), self._lock:
             if self._has_returned:
                 raise RuntimeError(f"write after the activity {name} returned")
-            if savepoint is not None and savepoint.is_rolled_back:
+            if savepoint is not None:
                 savepoint.check_writable()
-                return None
+                savepoint.mark_written()
+                if savepoint.is_rolled_back:
+                    return None
             if self.attempt is None:
                 self.attempt = self._start_attempt(self._info)
             capacity = self.attempt.append_record(encoded_record)

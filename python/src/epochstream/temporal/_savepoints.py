@@ -26,14 +26,16 @@ class SavepointBlock:
     def __enter__(self) -> Self:
         if self._node is not None:
             raise RuntimeError("a savepoint can be entered only once; call savepoint() again")
-        self._previous = current_savepoint.get()
         self._node = self._output.open_savepoint(self._output.find_savepoint())
+        self._previous = current_savepoint.get()
         current_savepoint.set(self._node)
         return self
 
     def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
         assert self._node is not None
-        current_savepoint.set(self._previous)
+        # The garbage collector closes a generator at any time, even in another activity's context.
+        if error_type is not GeneratorExit:
+            current_savepoint.set(self._previous)
         # A loop that leaves a generator is no failure, and its later writes are in the block too.
         self._output.close_savepoint(self._node, roll_back=error_type not in (None, GeneratorExit))
 

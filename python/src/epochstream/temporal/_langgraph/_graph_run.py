@@ -1,6 +1,7 @@
 """Gives each try of a graph's task a savepoint, and restores the tasks that a resume skips."""
 
 import asyncio
+import functools
 import operator
 from contextvars import ContextVar
 from typing import Any
@@ -49,12 +50,11 @@ class GraphRun:
         if (event_queue := current_event_queue.get()) and event_queue not in self._queues:
             self._queues.append(event_queue)
         self._unfinished_tasks: dict[UUID, Task] = {}
-        self._skipped_task_ids: set[str] = set()
-        self._call_round_counts: dict[Key, int] = {}
         self._update_tasks: list[Task] = []
         self._step = -1
         self._has_started = False
         self._has_ended = False
+        self._has_skipped_tasks = False
 
     def _select_log(self, saver: object, fields: dict[str, Any]) -> tuple[TaskLog, Key]:
         parent, thread_id = self._parent, fields.get("thread_id")
@@ -87,9 +87,10 @@ class GraphRun:
             self._has_started = True
             self._step = checkpoint.metadata["step"] + 1 if checkpoint else -1
             writes = checkpoint.pending_writes if checkpoint and not self._repeats_step else None
-            self._skipped_task_ids = {
+            skipped_task_ids = {
                 task_id for task_id, channel, _ in writes or () if channel not in _CONTROL_CHANNELS
             }
+            self._has_skipped_tasks = self._step > 1 or bool(skipped_task_ids)
             changes: list[Change] = []
             # The resume emits the checkpoint's values again.
             value_keys = [
@@ -100,7 +101,7 @@ class GraphRun:
             changes += self.log.drop_outputs(value_keys[-1:])
             for key in self._list_hidden_keys(self._key):
                 output = self.log.outputs[key]
-                is_skipped = output.task_id in self._skipped_task_ids
+                is_skipped = output.task_id in skipped_task_ids
                 if is_skipped or (output.step < self._step and not output.has_failed):
                     changes += self._create_task(key, None).restore(self._output)
                 elif output.step == self._step:
@@ -144,9 +145,8 @@ class GraphRun:
                     self._output.close_savepoint(replaced.savepoint, roll_back=True)
                 changes += self.log.drop_outputs([key])
             task_id = metadata["langgraph_checkpoint_ns"].rpartition(":")[2]
-            self.log.outputs[key] = TaskOutput(caller.call_round if caller else self._step, task_id)
+            self.log.outputs[key] = TaskOutput(self._step, task_id)
             task = self._create_task(key, caller)
-            changes += self._restore_calls(task)
             self._unfinished_tasks[run_id] = self.shared.tasks_by_run_id[str(run_id)] = task
         current_task.set(task)
         current_savepoint.set(task.savepoint)
@@ -154,29 +154,35 @@ class GraphRun:
 
     def _withdraw_failed_run(self) -> None:
         """A new run with the input of a failed one is its retry, as by `with_retry`."""
-        for call, savepoint in self.shared.failed_runs:
-            if all(map(operator.is_, call, self._call)):
+        for call, thread_id, savepoint in self.shared.failed_runs:
+            if all(map(operator.is_, call, self._call)) and thread_id == self.log.thread_id:
                 self._output.close_savepoint(savepoint, roll_back=True)
 
-    def _restore_calls(self, task: Task) -> list[Change]:
-        """Restores the functional tasks that this try will skip.
+    def restore_call(self, task_id: str) -> None:
+        """Restores a skipped functional task, behind what its caller has emitted so far."""
+        with self.shared.lock:
+            if (caller := current_task.get()) is None:
+                return
+            for key in self._list_hidden_keys(caller.key):
+                if self.log.outputs[key].task_id == task_id:
+                    task = self._create_task(key, caller)
+                    if task.output.has_items:
+                        self.queue.call_after_puts(
+                            functools.partial(self._queue_restore, task, caller)
+                        )
+                    else:
+                        task.restore(self._output)
 
-        LangGraph numbers the calls across all tries, so each try that calls has its own results.
-        """
-        task.call_round = self._call_round_counts.get(task.key, 0)
-        changes: list[Change] = []
-        for key in self._list_hidden_keys(task.key):
-            output = self.log.outputs[key]
-            if output.step == task.call_round and output.task_id in self._skipped_task_ids:
-                changes += self._create_task(key, task).restore(self._output)
-        return changes
+    def _queue_restore(self, task: Task, caller: Task) -> None:
+        restore = functools.partial(task.restore, self._output)
+        with self.shared.lock:
+            if not any(queue.try_defer(caller, restore) for queue in self._queues):
+                restore()
 
     def _create_task(self, key: Key, caller: Task | None) -> Task:
         output = self.log.outputs[key]
         parent_savepoint = caller.savepoint if caller else self._savepoint
         output.savepoint = self._output.create_lenient_savepoint(parent_savepoint)
-        if caller is not None:
-            self._call_round_counts[caller.key] = caller.call_round + 1
         return Task(self.log, key, output, output.savepoint, caller or self._parent, self._queues)
 
     def has_task(self, run_id: UUID) -> bool:
@@ -223,8 +229,11 @@ class GraphRun:
         with self.shared.lock:
             self._has_ended = True
             self._output.set_unsettled(self._savepoint, False)
+            if not self._savepoint.has_writes and not _is_cancellation(error):
+                for queue in self._queues if self._parent is None else ():
+                    queue.check_outside_writes(self._has_skipped_tasks)
             if isinstance(error, Exception) and not isinstance(error, GraphBubbleUp):
-                self.shared.failed_runs.append((self._call, self._savepoint))
+                self.shared.failed_runs.append((self._call, self.log.thread_id, self._savepoint))
             tasks = self._unfinished_tasks.values()
             # LangGraph keeps the result of a task that it cancels after its node has returned.
             changes = [change for task in tasks for change in task.store(self._output)]

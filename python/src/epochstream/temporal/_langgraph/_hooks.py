@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import AsyncGenerator, Callable, Generator, Iterator
+from collections.abc import AsyncGenerator, Callable, Generator
 from contextvars import ContextVar
 from typing import Any
 from uuid import UUID
@@ -13,6 +13,7 @@ from langchain_core.runnables import Runnable
 from langgraph._internal._queue import AsyncQueue, SyncQueue  # type: ignore[attr-defined]
 from langgraph.callbacks import GraphCallbackHandler, GraphResumeEvent
 from langgraph.pregel import Pregel, main
+from langgraph.pregel._loop import PregelLoop
 
 from ..._savepoint_tree import skip_expired
 from .._activity_output import ActivityOutput, current_savepoint, find_output
@@ -36,6 +37,7 @@ def install_hooks() -> None:
         (Runnable, "astream_events", _wrap_method(Runnable.astream_events, _watch_events)),
         (Pregel, "astream_events", _refuse_version_3(Pregel.astream_events)),
         (Pregel, "stream_events", _refuse_version_3(Pregel.stream_events)),
+        (PregelLoop, "accept_push", _watch_calls(PregelLoop.accept_push)),
         (main, "SyncQueue", _TrackedSyncQueue),
         (main, "AsyncQueue", _TrackedAsyncQueue),
     ]:
@@ -50,6 +52,19 @@ def _wrap_method(method: Callable[..., Any], wrapper: Callable[..., Any]) -> Cal
         return wrapper(functools.partial(method, **options), output, self, input, config)
 
     return call_method
+
+
+def _watch_calls(accept_push: Callable[..., Any]) -> Callable[..., Any]:
+    """No callback announces a functional task that LangGraph skips because it has a result."""
+
+    @functools.wraps(accept_push)
+    def accept_call(*arguments: Any, **options: Any) -> Any:
+        task = accept_push(*arguments, **options)
+        if task is not None and task.writes and (run := current_graph.get()) is not None:
+            run.restore_call(task.id)
+        return task
+
+    return accept_call
 
 
 def _refuse_version_3(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -69,7 +84,7 @@ def _watch_stream(stream: Any, output: Any, graph: Any, graph_input: Any, config
     run = GraphRun(output, graph, graph_input, config)
     graph = graph.with_config(callbacks=[_SyncHandler(run), _ModelHandler(output)])
     items = _stream_graph(run, stream(graph, graph_input, config))
-    return WatchedGenerator(items, run.queue.abandon_item)
+    return WatchedGenerator(items, run.queue.leave_loop)
 
 
 def _watch_astream(astream: Any, output: Any, graph: Any, graph_input: Any, config: Any) -> Any:
@@ -77,19 +92,21 @@ def _watch_astream(astream: Any, output: Any, graph: Any, graph_input: Any, conf
     handler = _AsyncHandler(run)
     graph = graph.with_config(callbacks=[handler, _ModelHandler(output)])
     items = _astream_graph(run, handler, astream(graph, graph_input, config))
-    return WatchedAsyncGenerator(items, run.queue.abandon_item)
+    return WatchedAsyncGenerator(items, run.queue.leave_loop)
 
 
-@contextlib.contextmanager
-def _restore_context() -> Iterator[None]:
+class _ContextRestorer:
     """A generator runs in its caller's context, and so does a step with a single task."""
-    variables: list[ContextVar[Any]] = [current_graph, current_task, current_savepoint]
-    values = [variable.get() for variable in variables]
-    try:
-        yield
-    finally:
-        for variable, value in zip(variables, values, strict=True):
-            variable.set(value)
+
+    def __enter__(self) -> None:
+        variables: list[ContextVar[Any]] = [current_graph, current_task, current_savepoint]
+        self._values = {variable: variable.get() for variable in variables}
+
+    def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
+        # The garbage collector closes a generator at any time, even in another activity's context.
+        if error_type is not GeneratorExit:
+            for variable, value in self._values.items():
+                variable.set(value)
 
 
 def _stream_graph(run: GraphRun, items: Any) -> Generator[Any, None, None]:
@@ -97,12 +114,12 @@ def _stream_graph(run: GraphRun, items: Any) -> Generator[Any, None, None]:
     error: BaseException | None = None
     try:
         while True:
-            with _restore_context():
+            with _ContextRestorer():
                 run.enter_context()
                 item = next(items, _END)
             if item is _END:
                 return
-            with _restore_context():
+            with _ContextRestorer():
                 run.queue.start_item()
                 yield item
             for log, changes in run.queue.end_item():
@@ -124,12 +141,12 @@ async def _astream_graph(
     error: BaseException | None = None
     try:
         while True:
-            with _restore_context():
+            with _ContextRestorer():
                 run.enter_context()
                 item = await anext(items, _END)
             if item is _END:
                 return
-            with _restore_context():
+            with _ContextRestorer():
                 run.queue.start_item()
                 yield item
             for log, changes in run.queue.end_item():
@@ -150,7 +167,7 @@ def _watch_events(astream_events: Callable[..., Any], output: Any, *arguments: A
     if not isinstance(events, AsyncGenerator):
         return events
     queue = ItemQueue(output)
-    return WatchedAsyncGenerator(_attribute_events(events, queue, output), queue.abandon_item)
+    return WatchedAsyncGenerator(_attribute_events(events, queue, output), queue.leave_loop)
 
 
 async def _attribute_events(
@@ -182,7 +199,7 @@ async def _attribute_events(
                 await has_changed.wait()
                 has_changed.clear()
                 continue
-            with _restore_context():
+            with _ContextRestorer():
                 yield queue.start_item()
             for log, changes in queue.end_item():
                 await log.asave(changes)
@@ -221,7 +238,7 @@ class _QueueTracker:
     def _put_restored_item(self, item: Any, task: Task) -> None:
         # The checkpointer returns lists for tuples.
         namespace, mode, payload = item
-        with _restore_context():
+        with _ContextRestorer():
             current_task.set(task)
             current_savepoint.set(task.savepoint)
             current_graph.set(None)
@@ -254,6 +271,8 @@ class _TrackedAsyncQueue(AsyncQueue):  # type: ignore[misc]
         self._tracker = run and _QueueTracker(
             run, lambda item: loop.call_soon_threadsafe(self.put_nowait, item)
         )
+        if run is not None:
+            run.queue.call_after_puts = loop.call_soon_threadsafe
 
     def put_nowait(self, item: Any) -> None:
         if self._tracker:

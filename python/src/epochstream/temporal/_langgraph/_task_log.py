@@ -25,12 +25,13 @@ _change_numbers = itertools.count()
 @dataclass
 class TaskOutput:
     step: int
-    """For a functional task, its caller's `call_round`."""
     task_id: str
     savepoint: SavepointNode | None = None
     """Holds the records in the current attempt, unless it is None or rolled back."""
     is_stored: bool = False
     has_failed: bool = False
+    has_items: bool = False
+    """Whether the task has emitted stream items."""
     records: list[bytes] = field(default_factory=list)
     unread_items: list[list[Any]] = field(default_factory=list)
     """The stream items that the graph's caller had yet to handle, which may become records."""
@@ -85,7 +86,12 @@ class TaskLog:
         output.has_failed = has_failed
         kept_count = len(output.records) if records[: len(output.records)] == output.records else 0
         output.records, output.unread_items, output.is_stored = records, unread_items, True
-        fields = {"step": output.step, "task_id": output.task_id, "has_failed": has_failed}
+        fields = {
+            "step": output.step,
+            "task_id": output.task_id,
+            "has_failed": has_failed,
+            "has_items": output.has_items,
+        }
         content = {"kept_count": kept_count, "records": records[kept_count:], "items": unread_items}
         return [_create_change(key, **fields, **content)]
 
@@ -129,6 +135,7 @@ class TaskLog:
                 key, TaskOutput(change["step"], change["task_id"], is_stored=True)
             )
             output.records[change["kept_count"] :] = change["records"]
+            output.has_items = change["has_items"]
             output.unread_items, output.has_failed = change["items"], change["has_failed"]
             # This attempt may have written it through another instance of the checkpointer.
             is_own = change["id"].startswith(_format_attempt()) and not output.has_failed

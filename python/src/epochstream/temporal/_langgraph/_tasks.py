@@ -1,5 +1,6 @@
 """A graph's tasks, and the stream items for which the graph's caller may write."""
 
+import asyncio
 import threading
 import weakref
 from collections import deque
@@ -24,8 +25,10 @@ class AttemptGraphs:
     lock: threading.RLock = field(default_factory=threading.RLock)
     logs: dict[tuple[int, object], TaskLog] = field(default_factory=dict)
     tasks_by_run_id: dict[str, "Task"] = field(default_factory=dict)
-    failed_runs: list[tuple[tuple[object, object], SavepointNode]] = field(default_factory=list)
-    """Each with its graph and input."""
+    failed_runs: list[tuple[tuple[object, object], object, SavepointNode]] = field(
+        default_factory=list
+    )
+    """Each with its graph and input, and its thread."""
     model_savepoints: dict[str, SavepointNode] = field(default_factory=dict)
     """By the run id of each model call."""
     token_savepoints: dict[int, tuple[object, SavepointNode]] = field(default_factory=dict)
@@ -53,8 +56,6 @@ class Task:
     queues: list["ItemQueue"]
     """The queues that its items can reach."""
     has_result: bool = False
-    call_round: int = 0
-    """The number of earlier tries that called a functional task."""
     graph_count: int = 0
 
     def store(self, activity_output: ActivityOutput[Any]) -> list[Change]:
@@ -94,6 +95,7 @@ class StreamItem:
     """The savepoint that emitted it, within `task`."""
     savepoint: SavepointNode | None = None
     """Holds what the caller writes for it."""
+    deferred_actions: list[Callable[[], object]] = field(default_factory=list)
 
 
 class ItemQueue:
@@ -103,12 +105,19 @@ class ItemQueue:
         self.items: deque[StreamItem] = deque()
         self.put_item: Callable[[Any, Task], object] = self.add_item
         """Hands a restored item to the caller."""
+        self.call_after_puts: Callable[[Callable[[], object]], object] = lambda action: action()
         self.lock = get_graphs(output).lock
         self._output = output
+        self._first_sequence: int | None = None
+        self._sources: set[SavepointNode] = set()
+        self._unended_savepoint: SavepointNode | None = None
+        self._runner: object = None
 
     def add_item(self, value: Any, task: Task | None, source: SavepointNode | None = None) -> None:
         if task is None or source is None or not source.is_within(task.savepoint):
             source = task.savepoint if task else None
+        if task is not None:
+            task.output.has_items = True
         with self.lock:
             self.items.append(StreamItem(value, task, source))
 
@@ -116,7 +125,20 @@ class ItemQueue:
         """LangGraph does not yield every item that it takes from its queue."""
         with self.lock:
             while self.items[0].value is not value:
-                self.items.popleft()
+                self._remove_item()
+
+    def try_defer(self, task: Task, action: Callable[[], object]) -> bool:
+        """Runs `action` after the last unread item of `task`, or returns False if it has none."""
+        item = next((item for item in reversed(self.items) if item.task is task), None)
+        if item is not None:
+            item.deferred_actions.append(action)
+        return item is not None
+
+    def _remove_item(self) -> StreamItem:
+        item = self.items.popleft()
+        for action in item.deferred_actions:
+            action()
+        return item
 
     def start_item(self) -> Any:
         """Makes the calling context's writes belong to the first item, and returns its value."""
@@ -125,7 +147,42 @@ class ItemQueue:
         item.savepoint = self._output.create_lenient_savepoint(item.source or caller_savepoint)
         item.savepoint.successor = caller_savepoint
         current_savepoint.set(item.savepoint)
+        if item.task is not None and item.task.output.task_id and item.source is not None:
+            self._sources.add(item.source)
+            if self._first_sequence is None:
+                self._first_sequence = self._output.next_sequence
+                self._output.return_checks.append(self._check_last_item)
+        self._unended_savepoint, self._runner = item.savepoint, _get_runner()
         return item.value
+
+    def leave_loop(self) -> None:
+        # Another runner is the finalizer of a generator around the loop, which comes too late.
+        if self._runner is _get_runner():
+            self._unended_savepoint = None
+        self.abandon_item()
+
+    def _check_last_item(self) -> None:
+        savepoint = self._unended_savepoint
+        if savepoint is not None and savepoint.has_writes and savepoint.is_rolled_back:
+            raise RuntimeError(
+                "the activity stopped reading a graph at an item of a node that failed, and it is "
+                "unknown which later writes belong to that item; read with a plain loop, and "
+                "close any generator around it with contextlib.aclosing"
+            )
+
+    def check_outside_writes(self, has_skipped_tasks: bool) -> None:
+        """For a graph without records. What was written meanwhile may stem from its items."""
+
+        def refuse_records() -> None:
+            raise RuntimeError(
+                "the activity wrote outside the loop over a graph that retried or skipped a node, "
+                "so the records may be wrong; call write in the loop's own task, or in the nodes"
+            )
+
+        has_writes = self._first_sequence not in (None, self._output.next_sequence)
+        is_affected = has_skipped_tasks or any(source.is_rolled_back for source in self._sources)
+        if has_writes and is_affected:
+            self._output.return_checks.append(refuse_records)
 
     def abandon_item(self) -> None:
         """The caller has left its loop, so its later writes have nothing to do with the item."""
@@ -136,7 +193,8 @@ class ItemQueue:
     def end_item(self) -> list[tuple[TaskLog, list[Change]]]:
         """Once the caller has handled all items of a finished task, its records replace them."""
         with self.lock:
-            item = self.items.popleft()
+            item = self._remove_item()
+            self._unended_savepoint = None
             if item.savepoint is not None:
                 item.savepoint.has_expired = True
             task = item.task
@@ -147,6 +205,13 @@ class ItemQueue:
                 saves.append((task.log, task.store(self._output)))
                 task = task.parent
             return saves
+
+
+def _get_runner() -> object:
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return threading.current_thread()
 
 
 def _serialize_item(saver: BaseCheckpointSaver[Any], value: Any) -> tuple[str | None, object]:
