@@ -39,6 +39,15 @@ class AttemptRateLimiterTest {
   }
 
   @Test
+  void burstIsAdmittedOnceCongestionOfAnotherCauseHasEnded() {
+    offerLoad(2, 2000);
+    delayMs = 1200;
+    assertThat(offerLoad(2, 1600)).isLessThan(2 * 1600);
+
+    assertThat(offerLoad(8, 2000)).isEqualTo(8 * 2000);
+  }
+
+  @Test
   void pausesDoNotLowerALimit() {
     offerLoad(2 * CAPACITY_PER_MS, 10_000);
     for (int pause = 0; pause < 10; pause++) {
