@@ -26,6 +26,9 @@ disk reads while an entry is applied. Interleaved records take 2 bytes of ranges
 The cost is one resend of the attempt per rollback and reader. A provisional position became ambiguous, because two records before a rollback are not the two after it,
 so it has a `rollbackCount`. An attempt with a rollback always commits as `records`. The final text therefore never depends on what a reader claims to hold.
 
+The simulation found one wrong answer: a reader resumed on a node whose shared feed lagged, and got a record again that had been rolled back. A cursor that resumes on an
+existing feed therefore takes each attempt's first records from a new read, until the feed delivers a commit that is newer than the cursor.
+
 On three local nodes of a busy machine, `withdraw` and the first remaining records arrived in one read in 90 of 90 rollbacks. From the call of `rollBack` until the reader had all of them:
 
 | Remaining records | p50 | Maximum of 30 |

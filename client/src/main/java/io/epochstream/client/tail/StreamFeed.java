@@ -33,9 +33,11 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   /**
    * The events that a read returned, or its refusal.
    *
+   * @param readNumber the feed's {@link #getReadCount} before the read was sent
    * @param rolledBackAttempts the committed attempts in {@code events} that had a rollback
    */
   record Page(
+      long readNumber,
       List<TailEvent> events,
       Set<AttemptKey> rolledBackAttempts,
       long sizeBytes,
@@ -65,6 +67,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private long incarnation;
   private long replacedIncarnation;
   private long snapshotCount;
+  private long readCount;
   private long nextOffset;
   private long estimatedBytes;
   private long chargedBytes;
@@ -121,6 +124,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
 
   long getSnapshotCount() {
     return snapshotCount;
+  }
+
+  long getReadCount() {
+    return readCount;
   }
 
   long getNextOffset() {
@@ -182,6 +189,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
         pendingReads.computeIfAbsent(query, unused -> new ArrayList<>());
     callbacks.add(callback);
     if (callbacks.size() == 1) {
+      long readNumber = readCount++;
       pageScheduler.sendQuery(
           channel,
           caller,
@@ -189,15 +197,15 @@ final class StreamFeed implements ClusterChannel.Subscriber {
           expectedBytes,
           response -> {
             pendingReads.remove(query);
-            Page page = createPage(query, response);
+            Page page = createPage(readNumber, query, response);
             callbacks.forEach(waiting -> waiting.accept(page));
           });
     }
   }
 
-  private Page createPage(Query query, Response response) {
+  private Page createPage(long readNumber, Query query, Response response) {
     if (response instanceof Response.Refused refusal) {
-      return new Page(List.of(), Set.of(), 0, refusal);
+      return new Page(readNumber, List.of(), Set.of(), 0, refusal);
     }
     if (query instanceof Query.ReadStaged read) {
       var page = (Response.StagedRecords) response;
@@ -211,6 +219,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
               records,
               page.rollbackCount());
       return new Page(
+          readNumber,
           records.getRecordCount() == 0 ? List.of() : List.of(event),
           Set.of(),
           records.getSizeBytes(),
@@ -219,7 +228,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     List<TailEvent> events = new ArrayList<>();
     if (response instanceof Response.ConversationPage page) {
       page.entries().forEach(entry -> events.add(new TailEvent.Conversation(stream, entry)));
-      return new Page(events, Set.of(), ResponseSize.estimateBytes(response), null);
+      return new Page(readNumber, events, Set.of(), ResponseSize.estimateBytes(response), null);
     }
     Set<AttemptKey> rolledBackAttempts = new HashSet<>();
     for (CommittedRecords range : ((Response.Records) response).ranges()) {
@@ -230,7 +239,8 @@ final class StreamFeed implements ClusterChannel.Subscriber {
         rolledBackAttempts.add(new AttemptKey(range.producer(), range.epoch()));
       }
     }
-    return new Page(events, rolledBackAttempts, ResponseSize.estimateBytes(response), null);
+    return new Page(
+        readNumber, events, rolledBackAttempts, ResponseSize.estimateBytes(response), null);
   }
 
   @Override

@@ -61,6 +61,15 @@ public final class TailCursor implements Cancellable {
    */
   private boolean mayBeAheadOfFeed;
 
+  /**
+   * Whether the feed's live events may precede a rollback or a withdrawal that the consumer got
+   * from its earlier cursor. An attempt's first records then come from a read, which is current.
+   */
+  private boolean feedMayBeStale;
+
+  /** The feed's earlier reads may precede the description, and so be stale too. */
+  private long firstCurrentReadNumber;
+
   private boolean caughtUp;
   private boolean paused;
   private boolean retryScheduled;
@@ -116,6 +125,7 @@ public final class TailCursor implements Cancellable {
   void joinFeed() {
     if (feed.hasCursors()) {
       mayBeAheadOfFeed = delivered.hasProvisionalRecords();
+      feedMayBeStale = resumed;
       findOmittedAttempts();
     }
     feed.addCursor(this);
@@ -128,6 +138,8 @@ public final class TailCursor implements Cancellable {
     describedSnapshotCount = 0;
     outcomesDelivered = false;
     mayBeAheadOfFeed = false;
+    feedMayBeStale = false;
+    firstCurrentReadNumber = 0;
     joinFeed();
   }
 
@@ -260,6 +272,7 @@ public final class TailCursor implements Cancellable {
     }
     if (!started) {
       started = true;
+      firstCurrentReadNumber = feedMayBeStale ? feed.getReadCount() : 0;
       initialTailOffset = info == null ? 0 : info.nextOffset();
       listener.onStart(info);
     }
@@ -293,7 +306,7 @@ public final class TailCursor implements Cancellable {
   void onStaged(TailEvent.Provisional event) {
     if (acceptsLiveEvents()
         && delivered.isContinuedBy(event)
-        && (outcomesDelivered || event.sequence() > 0)) {
+        && (event.sequence() > 0 || (outcomesDelivered && !feedMayBeStale))) {
       deliverProvisional(event);
     } else {
       advance();
@@ -302,6 +315,7 @@ public final class TailCursor implements Cancellable {
 
   void onCommitted(
       TailEvent.Commit commit, TailEvent.@Nullable Records records, boolean hasRollbacks) {
+    feedMayBeStale &= !started || commit.offset() < initialTailOffset;
     boolean contiguous = acceptsLiveEvents() && delivered.getOffset() == commit.offset();
     if (contiguous) {
       dropReplacedAttempts(commit);
@@ -605,6 +619,7 @@ public final class TailCursor implements Cancellable {
       long announcedCount =
           feed.getStagedCounts().getCount(key.producer(), key.epoch()) - staged.sequence();
       if (announcedCount > 0
+          && page.readNumber() >= firstCurrentReadNumber
           && staged.rollbackCount()
               == feed.getStagedCounts().getRollbackCount(key.producer(), key.epoch())
           && delivered.isContinuedBy(staged)) {

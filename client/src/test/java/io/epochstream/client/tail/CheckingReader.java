@@ -26,7 +26,7 @@ final class CheckingReader implements TailListener {
   final List<String> committed = new ArrayList<>();
   final Map<Epoch, List<String>> provisional = new HashMap<>();
   final TailView view;
-  private final TailHub hub;
+  private TailHub hub;
   private final Set<Epoch> decidedEpochs = new HashSet<>();
 
   /** Whether at most one of two attempts may be shown, because the later one replaces the other. */
@@ -38,6 +38,10 @@ final class CheckingReader implements TailListener {
   /** Runs after each provisional event, with all records that the reader holds of its attempt. */
   BiConsumer<TailEvent.Provisional, List<String>> provisionalCheck = (event, records) -> {};
 
+  /** If set, each reconnect changes to the other hub, whose feed may lag. */
+  TailHub otherHub;
+
+  private final Map<Epoch, Integer> seenRollbackCounts = new HashMap<>();
   TailCursor cursor;
   Response.Refused failure;
   long startOffset = -1;
@@ -53,6 +57,11 @@ final class CheckingReader implements TailListener {
 
   void reconnect() {
     cursor.cancel();
+    if (otherHub != null) {
+      TailHub previousHub = hub;
+      hub = otherHub;
+      otherHub = previousHub;
+    }
     if (!ended) {
       cursor =
           hub.resumeCursor(
@@ -93,6 +102,9 @@ final class CheckingReader implements TailListener {
           .hasSize(1);
       assertThat(staged.sequence()).isEqualTo(records.size());
       records.addAll(decodeRecords(staged.records()));
+      assertThat(seenRollbackCounts.merge(staged.epoch(), staged.rollbackCount(), Math::max))
+          .as("the highest rollback count that the reader has seen")
+          .isEqualTo(staged.rollbackCount());
       provisionalCheck.accept(staged, records);
     } else if (event instanceof TailEvent.Commit commit) {
       assertThat(commit.offset()).isEqualTo(nextOffset);

@@ -63,6 +63,7 @@ final class FakeStream implements ClusterChannel, EventLoop {
   private @Nullable String endReason;
   int firstOffset;
   boolean omitsFirstSnapshot;
+  boolean holdsFirstSubscription;
 
   FakeStream(long seed) {
     random = new SplittableRandom(seed);
@@ -167,7 +168,11 @@ final class FakeStream implements ClusterChannel, EventLoop {
 
   /** Runs one task or delivers one change, and returns whether there was one. */
   boolean runStep() {
-    List<Subscription> ready = subscriptions.stream().filter(s -> !s.changes().isEmpty()).toList();
+    List<Subscription> ready =
+        subscriptions.stream()
+            .skip(holdsFirstSubscription ? 1 : 0)
+            .filter(s -> !s.changes().isEmpty())
+            .toList();
     if (tasks.isEmpty() && ready.isEmpty()) {
       return false;
     }

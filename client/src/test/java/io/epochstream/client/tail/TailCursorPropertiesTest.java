@@ -24,10 +24,40 @@ class TailCursorPropertiesTest {
     checkConvergence(seed, /* hasRollbacks= */ true);
   }
 
+  @Property(tries = 50, seed = "3", shrinking = ShrinkingMode.OFF)
+  void readerThatResumesOnALaggingFeedGetsNoRolledBackRecord(@ForAll long seed) {
+    FakeStream stream = new FakeStream(seed);
+    stream.createStream();
+    TailHub laggingHub = new TailHub(stream, stream);
+    CheckingReader idleReader =
+        new CheckingReader(laggingHub, TailView.PROVISIONAL, TailPosition.START);
+    idleReader.cursor.pause();
+    stream.runUntilIdle();
+    stream.holdsFirstSubscription = true;
+    Epoch epoch = new Epoch(0, 1, 1);
+    stream.stageRecords(epoch, 20);
+    stream.rollBack(epoch);
+    CheckingReader reader =
+        new CheckingReader(new TailHub(stream, stream), TailView.PROVISIONAL, TailPosition.START);
+    // The fourth reconnect states no provisional position.
+    for (int index = 0; index < 4; index++) {
+      stream.runUntilIdle();
+      reader.otherHub = index == 3 ? laggingHub : null;
+      reader.reconnect();
+    }
+    stream.runUntilIdle();
+
+    stream.holdsFirstSubscription = false;
+    stream.runUntilIdle();
+
+    assertThat(reader.provisional).isEqualTo(stream.visible);
+  }
+
   private static void checkConvergence(long seed, boolean hasRollbacks) {
     FakeStream stream = new FakeStream(seed);
     RandomGenerator random = stream.getRandom();
     TailHub hub = new TailHub(stream, stream);
+    TailHub otherHub = hasRollbacks ? new TailHub(stream, stream) : null;
     List<CheckingReader> readers = new ArrayList<>();
     Epoch[] runningEpochs = {new Epoch(0, 0, 0), new Epoch(0, 1, 0), new Epoch(0, 2, 0)};
     int creationStep = random.nextInt(10);
@@ -52,6 +82,7 @@ class TailCursorPropertiesTest {
             (first, second) -> (first.task() - second.task()) % runningEpochs.length == 0;
         reader.hasRollbacks = epoch -> stream.getRollbackCount(epoch) > 0;
         reader.provisionalCheck = (event, records) -> checkPrefix(stream, event, records);
+        reader.otherHub = otherHub;
         readers.add(reader);
       }
       injectFault(stream, readers.get(random.nextInt(readers.size())));
