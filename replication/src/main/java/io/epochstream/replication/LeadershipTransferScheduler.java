@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,7 +48,7 @@ final class LeadershipTransferScheduler {
   /** How long the preferred leader must stay caught up before leadership returns to it. */
   private static final long CAUGHT_UP_NANOS = SECONDS.toNanos(2);
 
-  /** A node that starts under load compiles the follower's code before it runs the leader's. */
+  /** The {@link WarmUpMeter warm-up} before leadership returns to a node under load. */
   private static final int WARM_UP_WINDOWS = 3;
 
   /** Short, because a first saturation is often only the compilation of code for a new load. */
@@ -64,7 +65,8 @@ final class LeadershipTransferScheduler {
   private final LoopUtilization utilization;
   private final StarvationDetector starvation;
   private final long windowNanos;
-  private final long startNanos;
+  private final LoopUtilization processUtilization = new LoopUtilization();
+  private final WarmUpMeter warmUp;
 
   /** The groups that were offered since the previous sample. */
   private final Set<Integer> offeredGroupIds = new HashSet<>();
@@ -88,10 +90,26 @@ final class LeadershipTransferScheduler {
     this.replicas = replicas;
     this.utilization = utilization;
     windowNanos = node.settings().balanceWindow().toNanos();
-    startNanos = node.loop().nanoTime();
+    warmUp = new WarmUpMeter(windowNanos, Math.max(CAUGHT_UP_NANOS, WARM_UP_WINDOWS * windowNanos));
+    long startNanos = node.loop().nanoTime();
     lastSampleNanos = startNanos;
     lastMoveNanos = startNanos;
     lastShedNanos = startNanos;
+  }
+
+  void monitorProcess(LongSupplier cpuNanosPerCpu) {
+    processUtilization.addSource(cpuNanosPerCpu);
+  }
+
+  /** Unlike the loops' utilization, this includes the compiler, the collector and the store. */
+  private int getLoadPercent() {
+    return Math.max(utilization.getPercent(), processUtilization.getPercent());
+  }
+
+  private boolean isWarm() {
+    return processUtilization.getPercent() < SATURATED_PERCENT
+        && replicas.values().stream().noneMatch(Replica::isCatchingUp)
+        && !replicas.values().stream().allMatch(Replica::isQuorumUnreachable);
   }
 
   /** Returns whether this node is starved, and another one leads a group that prefers it. */
@@ -116,8 +134,10 @@ final class LeadershipTransferScheduler {
     if (nowNanos - lastSampleNanos < windowNanos / LoopUtilization.SAMPLES_PER_WINDOW) {
       return;
     }
-    lastSampleNanos = nowNanos;
     utilization.sampleLoops(nowNanos);
+    processUtilization.sampleLoops(nowNanos);
+    warmUp.recordSample(nowNanos - lastSampleNanos, isWarm());
+    lastSampleNanos = nowNanos;
     ledLastIndexes.keySet().retainAll(replicas.keySet());
     List<GroupStatus> requestable = new ArrayList<>();
     for (Replica replica : replicas.values()) {
@@ -144,7 +164,7 @@ final class LeadershipTransferScheduler {
   private void requestGroup(GroupStatus group) {
     requestedSinceShed = true;
     node.transport()
-        .send(group.leaderId(), group.shardId(), new LeadershipRequest(utilization.getPercent()));
+        .send(group.leaderId(), group.shardId(), new LeadershipRequest(getLoadPercent()));
   }
 
   void handleMessage(int peerId, Replica replica, BalanceMessage message) {
@@ -180,11 +200,11 @@ final class LeadershipTransferScheduler {
   }
 
   private List<GroupStatus> selectGroupsToRequest(List<GroupStatus> groups) {
-    long uptimeNanos = lastSampleNanos - startNanos;
+    long warmNanos = warmUp.getWarmNanos();
     long sinceShedNanos = lastSampleNanos - lastShedNanos;
-    int percent = utilization.getPercent();
+    int percent = getLoadPercent();
     if (percent >= SATURATED_PERCENT
-        || uptimeNanos < CAUGHT_UP_NANOS
+        || warmNanos < CAUGHT_UP_NANOS
         || isBackingOff()
         || starvation.isStarved()) {
       return List.of();
@@ -195,16 +215,19 @@ final class LeadershipTransferScheduler {
             .toList();
     List<GroupStatus> preferred =
         followed.stream().filter(group -> prefersThisNode(group.membership())).toList();
-    if (percent < IDLE_PERCENT && !preferred.isEmpty()) {
+    if (utilization.getPercent() < IDLE_PERCENT && !preferred.isEmpty()) {
       return preferred;
     } else if (!isWindowComplete()) {
       return List.of();
     }
-    boolean returnDue =
-        sinceShedNanos >= backoffNanos && uptimeNanos >= WARM_UP_WINDOWS * windowNanos;
+    boolean isWarmedUp = warmNanos >= WARM_UP_WINDOWS * windowNanos;
+    boolean returnDue = sinceShedNanos >= backoffNanos && isWarmedUp;
+    boolean hasHeadroom = percent < HEADROOM_PERCENT && warmNanos >= windowNanos;
     List<GroupStatus> candidates =
-        preferred.stream().filter(group -> returnDue || isOffered(group)).toList();
-    if (candidates.isEmpty() && percent < HEADROOM_PERCENT) {
+        preferred.stream()
+            .filter(group -> returnDue || (isOffered(group) && (isWarmedUp || hasHeadroom)))
+            .toList();
+    if (candidates.isEmpty() && hasHeadroom) {
       candidates = followed.stream().filter(this::isOffered).toList();
     }
     // The choice is random, so that a leader which keeps refusing blocks no other group.
@@ -232,7 +255,7 @@ final class LeadershipTransferScheduler {
     boolean returnDue =
         preferred
             && leadership.getCaughtUpNanos(peerId) > CAUGHT_UP_NANOS
-            && peerPercent < Math.max(HEADROOM_PERCENT, utilization.getPercent());
+            && peerPercent < Math.max(HEADROOM_PERCENT, getLoadPercent());
     // A saturated leader reads replies late, so no follower seems to stay caught up for long.
     boolean shedDue =
         isShedding()

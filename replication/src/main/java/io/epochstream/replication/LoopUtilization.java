@@ -1,34 +1,34 @@
 package io.epochstream.replication;
 
 import com.google.common.collect.EvictingQueue;
-import io.epochstream.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /**
  * The share of a sliding window for which the busiest event loop of a node had work. It rises with
- * load, with code that is not compiled yet, and with waiting for a CPU. Owned by the shard loop.
+ * load, with code that is not compiled yet, and with waiting for a CPU. A second instance measures the whole process. Owned by the shard loop.
  */
 final class LoopUtilization {
   static final int SAMPLES_PER_WINDOW = 12;
 
   private record Sample(long timeNanos, long busyNanos) {}
 
-  private record LoopSamples(EventLoop loop, Queue<Sample> samples) {}
+  private record LoopSamples(LongSupplier busyNanos, Queue<Sample> samples) {}
 
   private final List<LoopSamples> loops = new ArrayList<>();
   private int percent;
 
-  void addLoop(EventLoop loop) {
-    loops.add(new LoopSamples(loop, EvictingQueue.create(SAMPLES_PER_WINDOW)));
+  void addSource(LongSupplier busyNanos) {
+    loops.add(new LoopSamples(busyNanos, EvictingQueue.create(SAMPLES_PER_WINDOW)));
   }
 
   /** {@code nowNanos} must rise from call to call. */
   void sampleLoops(long nowNanos) {
     percent = 0;
     for (LoopSamples entry : loops) {
-      long busyNanos = entry.loop().getBusyNanos();
+      long busyNanos = entry.busyNanos().getAsLong();
       Sample oldest = entry.samples().peek();
       if (oldest != null) {
         long loopPercent = 100 * (busyNanos - oldest.busyNanos()) / (nowNanos - oldest.timeNanos());

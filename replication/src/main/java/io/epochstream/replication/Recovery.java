@@ -234,6 +234,10 @@ final class Recovery {
   }
 
   /** Returns whether this replica is a voter that is copying a snapshot. */
+  boolean isTransferring() {
+    return transfer != null;
+  }
+
   boolean isRebuildingVoter() {
     return transfer != null
         && !driver.hasState()

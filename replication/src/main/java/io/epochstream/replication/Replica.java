@@ -155,6 +155,18 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     return !started || driver.isReplaying();
   }
 
+  /** Returns whether this voter copies or applies a backlog. One that awaits a peer does not. */
+  boolean isCatchingUp() {
+    if (!log.getMembership().voters().contains(node.nodeId())) {
+      return false;
+    }
+    return recovery != null
+        ? recovery.isTransferring()
+        : consensus != null
+            && consensus.getLeaderId() != 0
+            && !(consensus.isCurrentVoter() && driver.isKeepingUp());
+  }
+
   boolean isRebuildingVoter() {
     return recovery != null && recovery.isRebuildingVoter();
   }

@@ -123,7 +123,7 @@ public final class ReplicationService {
     catchUpDeadlineNanos = lastTickNanos;
 
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
-    utilization.addLoop(loop);
+    utilization.addSource(loop::getBusyNanos);
     leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization, starvation);
     tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
@@ -197,7 +197,12 @@ public final class ReplicationService {
    * Adds a loop that serves clients. The node sheds leadership if it or the shard loop saturates.
    */
   public void monitorLoop(EventLoop loop) {
-    utilization.addLoop(loop);
+    utilization.addSource(loop::getBusyNanos);
+  }
+
+  /** Sets the source of the process's CPU time per CPU. Leadership comes only with spare CPU. */
+  public void monitorProcess(LongSupplier cpuNanosPerCpu) {
+    leadershipTransfers.monitorProcess(cpuNanosPerCpu);
   }
 
   /** Returns the share of the last 3 s for which the busiest monitored loop had work. */

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -154,6 +155,41 @@ class LeadershipBalanceTest {
     assertThat(countElections(3)).isEqualTo(1);
     assertThat(countElections(3)).isEqualTo(1);
     assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void warmUpStartsOnceTheProcessHasSpareCpu() {
+    utilization = nodeId -> 45 + 15 * countLedGroups(nodeId);
+    restartFirstNode();
+    TestNode node = cluster.getNode(1);
+    long compiledNanos = node.loop.nanoTime() + Duration.ofSeconds(30).toNanos();
+    node.service.monitorProcess(() -> Math.min(node.loop.nanoTime(), compiledNanos));
+
+    assertThat(countElections(33)).isZero();
+    countElections(15);
+    assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void warmUpStartsOnceEveryVoterHasCaughtUp() {
+    restartFirstNode();
+    DigestStateMachine laggingMachine = cluster.getNode(1).stateMachines.get(1);
+    laggingMachine.applyBacklogBytes = 4 << 20;
+    assertThat(countElections(20)).isZero();
+
+    laggingMachine.applyBacklogBytes = 0;
+    assertThat(countElections(8)).isZero();
+    assertThat(countElections(6)).isEqualTo(2);
+  }
+
+  @Test
+  void warmUpIsRepeatedAfterAPause() {
+    cluster.getNode(1).loop.pause(Duration.ofSeconds(10).toNanos());
+    assertThat(countElections(10)).isEqualTo(2);
+
+    assertThat(countElections(11)).isZero();
+    assertThat(countElections(3)).isEqualTo(1);
+    assertThat(countElections(3)).isEqualTo(1);
   }
 
   @Test
