@@ -8,7 +8,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The share of a sliding window for which the busiest event loop of a node had work. It rises with
- * load, with code that is not compiled yet, and with waiting for a CPU. A second instance measures the whole process. Owned by the shard loop.
+ * load, with code that is not compiled yet, and with waiting for a CPU. A second instance measures
+ * the whole process. Owned by the shard loop.
  */
 final class LoopUtilization {
   static final int SAMPLES_PER_WINDOW = 12;

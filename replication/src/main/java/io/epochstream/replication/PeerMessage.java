@@ -104,7 +104,10 @@ sealed interface PeerMessage {
    */
   record UrgentLeadershipOffer() implements BalanceMessage {}
 
-  /** A follower whose loops and process have at most this {@link LoopUtilization} asks to lead the group. */
+  /**
+   * A follower whose loops and process have at most this {@link LoopUtilization} asks to lead the
+   * group.
+   */
   record LeadershipRequest(int utilizationPercent) implements BalanceMessage {}
 
   /** A request that any replica answers, outside Raft. */

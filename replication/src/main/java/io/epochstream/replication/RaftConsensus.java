@@ -84,6 +84,9 @@ final class RaftConsensus implements Leadership.Listener {
   private List<Integer> reportedUnreachableIds = List.of();
   private long sinceReportNanos;
 
+  /** The first report replaces one that this replica sent before it copied a snapshot. */
+  private boolean hasReported;
+
   RaftConsensus(NodeContext node, ReplicaLog log, StateMachineDriver driver, Listener listener) {
     this.node = node;
     this.log = log;
@@ -223,7 +226,8 @@ final class RaftConsensus implements Leadership.Listener {
   private void reportReachability() {
     sinceReportNanos += FailureDetector.TICK_NANOS;
     if (leaderId == 0
-        || (reportedUnreachableIds.isEmpty()
+        || (hasReported
+            && reportedUnreachableIds.isEmpty()
             && !node.hasFailedOrSuspendedVoter(log.getConfiguration()))) {
       return;
     }
@@ -231,6 +235,7 @@ final class RaftConsensus implements Leadership.Listener {
     if (unreachableIds.equals(reportedUnreachableIds) && sinceReportNanos < REPORT_INTERVAL_NANOS) {
       return;
     }
+    hasReported = true;
     reportedUnreachableIds = unreachableIds;
     sinceReportNanos = 0;
     ReachabilityReport report =
