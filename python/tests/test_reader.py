@@ -3,9 +3,10 @@ from contextlib import aclosing
 
 import aiohttp
 import pytest
+from aiohttp import test_utils, web
 from attempts import commit_records, open_attempt, read_state, read_until
 
-from epochstream import EpochStreamError, StreamState, events
+from epochstream import Client, EpochStreamError, StreamState, events
 from epochstream._event_parser import EventParser
 
 
@@ -132,3 +133,31 @@ def test_parses_events_split_at_any_byte(chunk_size):
     chunks = [body[index : index + chunk_size] for index in range(0, len(body), chunk_size)]
     parsed_events = [fields for chunk in chunks for fields in parser.parse_chunk(chunk)]
     assert parsed_events == [{"id": "1", "event": "records", "data": data}, {}]
+
+
+@pytest.mark.parametrize("is_listed", [True, False])
+async def test_follows_a_move_only_to_a_listed_node(is_listed):
+    requests = []
+
+    async def send_events(request):
+        requests.append(request.url)
+        name, data = (
+            ("move", {"url": target_url})
+            if len(requests) == 1
+            else ("end", {"offset": 0, "reason": "completed"})
+        )
+        body = f"event: {name}\ndata: {json.dumps(data)}\nid: 7\n\n"
+        return web.Response(text=body, content_type="text/event-stream")
+
+    async with (
+        test_utils.RawTestServer(send_events) as first,
+        test_utils.RawTestServer(send_events) as second,
+        test_utils.RawTestServer(send_events) as target,
+    ):
+        *urls, target_url = (str(node.make_url("")) for node in (first, second, target))
+        async with Client([*urls, target_url] if is_listed else urls) as client:
+            reader = client.read_events("s", on_retry=lambda error: pytest.fail(str(error)))
+            assert [type(event) async for event in reader] == [events.End]
+        assert [url.port for url in requests] == [first.port, (target if is_listed else first).port]
+    assert ["movable" in url.query for url in requests] == [True, is_listed]
+    assert requests[1].query["lastEventId"] == "7"

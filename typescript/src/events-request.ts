@@ -13,6 +13,7 @@ export function createEventsRequest(
   provisional: ProvisionalPosition | undefined,
   options: ReadOptions,
   timeouts: ReaderTimeouts,
+  isMovable: boolean,
 ): { path: string; body?: string } {
   const query = createQuery(options, ["view", "offset", "last", "caughtUp", "conversation"]);
   const streams = position.listPositions().map(({ name, eventId, next }) => ({
@@ -27,9 +28,16 @@ export function createEventsRequest(
     const { stream, lastEventId, offset, provisional: attempts } = streams[0]!;
     const json = attempts && JSON.stringify(attempts.map((attempt) => ({ stream, ...attempt })));
     const fits = json !== undefined && encodeURIComponent(json).length <= MAX_PROVISIONAL_LENGTH;
-    const parameters = { stream, lastEventId, offset, provisional: fits ? json : undefined };
+    const parameters = {
+      stream,
+      lastEventId,
+      offset,
+      movable: isMovable ? "true" : undefined,
+      provisional: fits ? json : undefined,
+    };
     Object.entries(parameters).forEach(([name, value]) => value !== undefined && query.set(name, value));
   }
+  query.set("earlyHeaders", "true");
   query.set("keepAliveMs", String(timeouts.keepAliveMs));
   if (options.view === "provisional") {
     query.set("activeKeepAliveMs", String(timeouts.activeKeepAliveMs));

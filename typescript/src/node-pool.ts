@@ -56,6 +56,7 @@ export class NodePool {
   readonly #token: TokenCache | string | undefined;
   #lastLatencyMs = 0;
   #hasReachedNode = false;
+  #hasUnlistedNode = false;
 
   constructor({ urls, token, writeTimeoutMs = 30_000 }: ClientOptions) {
     this.#urls = [urls].flat().map(parseBaseUrl);
@@ -79,9 +80,24 @@ export class NodePool {
     return this.#urls.length;
   }
 
-  /** Returns the URL that follows the current one, if there are several. */
-  getNextUrl(): string | undefined {
-    return this.#urls[1];
+  /** Whether the nodes may move readers among `urls`. */
+  get acceptsMoves(): boolean {
+    return this.#urls.length > 1 && !this.#hasUnlistedNode;
+  }
+
+  /** Returns the first URL other than `url`, if there is one. */
+  getOtherUrl(url: string): string | undefined {
+    return this.#urls[this.#urls[0] === url ? 1 : 0];
+  }
+
+  /** Returns the entry of `urls` that a `move` event names. An unlisted node, as behind proxies, ends all moves. */
+  resolveMove(url: string | null | undefined): string | undefined {
+    if (!url) {
+      return undefined;
+    }
+    const listedUrl = this.#urls.find((candidate) => candidate === parseBaseUrl(url));
+    this.#hasUnlistedNode ||= listedUrl === undefined;
+    return listedUrl;
   }
 
   /** Records a node's answer, which proves that `urls` is right. */

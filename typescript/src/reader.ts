@@ -68,6 +68,8 @@ export async function* readEvents<T>(
   let error: EpochStreamError | undefined;
   let failureCount = 0;
   let failedUrl: string | undefined;
+  /** The node that a `move` event has named, which replaces the pool's until it fails. */
+  let movedUrl: string | undefined;
   connections: for (;;) {
     let isParsing = false;
     signal?.throwIfAborted();
@@ -75,6 +77,7 @@ export async function* readEvents<T>(
     try {
       target = await pool.getTarget(signal);
       signal?.throwIfAborted();
+      target.url = movedUrl ?? target.url;
       const headers = createHeaders(target, { Accept: "text/event-stream" });
       const retryLevel = getRetryLevel(failureCount, pool.urlCount);
       const responseTimeoutMs = getResponseTimeoutMs(
@@ -82,11 +85,11 @@ export async function* readEvents<T>(
         retryLevel,
         target.url === failedUrl,
       );
-      const hedge = { hedgeUrl: pool.getNextUrl(), hedgeDelayMs: HEDGE_DELAYS_MS[retryLevel] };
+      const hedge = { hedgeUrl: pool.getOtherUrl(target.url), hedgeDelayMs: HEDGE_DELAYS_MS[retryLevel] };
       const request = {
         target,
         ...hedge,
-        ...createEventsRequest(position, provisional, options, timeouts),
+        ...createEventsRequest(position, provisional, options, timeouts, pool.acceptsMoves),
         headers,
       };
       let lastEventType: string | undefined;
@@ -119,6 +122,11 @@ export async function* readEvents<T>(
           continue;
         }
 
+        if (fields.event === "move") {
+          movedUrl = pool.resolveMove((data as { url?: string | null }).url) ?? target.url;
+          continue connections;
+        }
+
         let event = { ...data, stream, type: fields.event } as StreamEvent<T>;
         if (event.type === "end" && event.reason === "superseded" && event.next !== undefined) {
           position.setPosition({ name: stream, next: event.next });
@@ -148,6 +156,7 @@ export async function* readEvents<T>(
       if (isParsing) {
         throw cause;
       }
+      movedUrl = undefined;
       error = pool.handleFailure(target, cause, error);
       failedUrl = error.problem.status === 401 ? undefined : target?.url;
       options.onRetry?.(error);

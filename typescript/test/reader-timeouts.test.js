@@ -87,3 +87,29 @@ test("a reader that has passed several failing nodes still hedges its request to
   expect(await readEventTypes(client, { onRetry })).toEqual(["end"]);
   expect(onRetry).toHaveBeenCalledTimes(3);
 });
+
+function createMove(url) {
+  return `event: move\ndata: ${JSON.stringify({ stream: "s", url })}\nid: 7\n\n`;
+}
+
+test("a move event resumes the read on the named node, without an event or a retry", async () => {
+  const target = await startNode(END);
+  const nodes = [await startNode(createMove(target.url)), await startNode(END), target];
+  const client = new EpochStreamClient({ urls: nodes.map((node) => node.url) });
+  expect(await readEventTypes(client)).toEqual(["end"]);
+  expect(nodes.map((node) => node.paths.length)).toEqual([1, 0, 1]);
+  expect(nodes[0].paths[0]).toContain("movable=true");
+  expect(target.paths[0]).toContain("lastEventId=7");
+});
+
+test("a reader stays with its own urls, and declines further moves after one to an unlisted node", async () => {
+  const [node, unlisted] = [await startNode(), await startNode(END)];
+  const types = readEventTypes(new EpochStreamClient({ urls: [node.url, (await startNode()).url] }));
+  await expect.poll(() => node.paths.length).toBe(1);
+  sendEvents(node.responses[0], createMove(unlisted.url));
+  await expect.poll(() => node.paths.length).toBe(2);
+  sendEvents(node.responses[1], END);
+  expect(await types).toEqual(["end"]);
+  expect(node.paths[1]).not.toContain("movable");
+  expect(unlisted.paths).toEqual([]);
+});

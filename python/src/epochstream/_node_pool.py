@@ -81,6 +81,8 @@ class NodePool:
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
         self._has_reached_node = False
+        # Whether the nodes may move readers among the URLs.
+        self.accepts_moves = len(self._urls) > 1
 
     async def close(self) -> None:
         self._is_closed = True
@@ -95,6 +97,15 @@ class NodePool:
             token = self._token_source()
             self._cached_token = await token if inspect.isawaitable(token) else token
         return Target(self._urls[0], self._cached_token, is_token_new)
+
+    def resolve_move(self, url: str | None) -> str | None:
+        """Returns the listed URL that a `move` event names. An unlisted one ends all moves."""
+        if url is None:
+            return None
+        if (base_url := _parse_base_url(url)) in self._urls:
+            return base_url
+        self.accepts_moves = False
+        return None
 
     async def start_request(
         self,

@@ -72,19 +72,25 @@ class Reader:
         self._position = ReadPosition(stream, last_event_id)
         self._record_type: type = object
         self._failure_count = 0
+        # The node that a `move` event has named, which replaces the pool's until it fails.
+        self._moved_url: str | None = None
+        self._is_moving = False
         self._response_timeout_seconds = options.idle_timeout_seconds
 
     async def read_events(self) -> AsyncGenerator[events.Event, None]:
         while True:
             target = await self._pool.get_target()
+            target.url = self._moved_url or target.url
+            self._is_moving = False
             try:
                 async with aclosing(self._read_response(target)) as response_events:
                     event = None
                     async for event in response_events:
                         yield event
-                if not isinstance(event, events.Superseded):
+                if not (self._is_moving or isinstance(event, events.Superseded)):
                     return
             except (EpochStreamError, *TRANSPORT_ERRORS) as cause:
+                self._moved_url = None
                 error = self._pool.handle_failure(target, cause)
                 if self._options.on_retry is not None:
                     self._options.on_retry(error)
@@ -92,7 +98,7 @@ class Reader:
                 self._failure_count += 1
 
     async def _read_response(self, target: Target) -> AsyncGenerator[events.Event, None]:
-        """Returns only at the end of the current generation. No timeout spans a `yield`."""
+        """Returns at a move, or at the end of the generation. No timeout spans a `yield`."""
         idle_timeout_seconds = self._options.idle_timeout_seconds
         try:
             async with apply_timeout(self._response_timeout_seconds):
@@ -115,8 +121,8 @@ class Reader:
                     event = self._decode_event(fields, target)
                     if event is not None:
                         yield event
-                        if fields["event"] == "end":
-                            return
+                    if fields.get("event") in ("end", "move"):
+                        return
         raise create_unavailable_error(f"the response of {target.url} ended before the end marker")
 
     def _decode_event(self, fields: dict[str, str], target: Target) -> events.Event | None:
@@ -133,6 +139,9 @@ class Reader:
             self._failure_count = 0
         if name == "content-type":
             self._record_type = get_record_type(data["contentType"])
+        elif name == "move":
+            self._moved_url = self._pool.resolve_move(data["url"]) or target.url
+            self._is_moving = True
         elif name == "superseded":
             data.setdefault("discarded", [])
         elif name == "end" and data["reason"] == "superseded" and data.get("next"):
@@ -156,6 +165,8 @@ class Reader:
             conversation=options.conversation or None,
             caught_up=options.caught_up or None,
             content_type=True,
+            early_headers=True,
+            movable=self._pool.accepts_moves or None,
             keep_alive_ms=int(options.idle_timeout_seconds * 1000 / _KEEP_ALIVES_PER_TIMEOUT),
         )
         if not position.is_in_successor:

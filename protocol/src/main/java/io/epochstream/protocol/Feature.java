@@ -11,6 +11,9 @@ public enum Feature {
   /** The shard log entry that raises a shard's level, and the shard row that stores it. */
   STORED_LEVEL(2),
 
+  /** The control message by which a node asks for the reader count of another. */
+  READER_BALANCING(2),
+
   /** {@link Command.Rollback}, and the rows and messages of an attempt that has one. */
   SAVEPOINTS(2);
 

@@ -2,6 +2,7 @@ package io.epochstream.bench.backend;
 
 import io.epochstream.protocol.Epoch;
 import java.net.URI;
+import org.jspecify.annotations.Nullable;
 
 /** Receives what a server sends on one reader connection. */
 public interface DeliveryListener {
@@ -29,6 +30,9 @@ public interface DeliveryListener {
    * The connection continues on {@code hedgeServer}, whose result came before the first server's.
    */
   void onHedgeSelected(URI hedgeServer);
+
+  /** The server has closed the connection, which continues on {@code target}, or on it if null. */
+  void onMove(@Nullable URI target);
 
   /** The server names {@code replica} as the one to connect to. The connection is closed. */
   void onRedirect(URI replica);

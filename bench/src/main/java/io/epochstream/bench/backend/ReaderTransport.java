@@ -1,6 +1,7 @@
 package io.epochstream.bench.backend;
 
 import java.net.URI;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the reader connections of one partition. All calls and callbacks are on its event loop. */
@@ -12,8 +13,10 @@ public interface ReaderTransport {
    * What a reader asks for.
    *
    * @param resumeToken the position of an earlier connection, which overrides {@code fromStart}
+   * @param heldAttempts the provisional records that the reader holds at {@code resumeToken}
    * @param readBytesPerSecond the read throttle, or 0 for none
    * @param retryLevel see {@link ReaderTimeouts#getRetryLevel}
+   * @param isMovable whether the server may move the reader to another server
    * @param acceptsRedirect whether the server may redirect the reader to a replica of the stream
    * @param failedServer the server of the connection that has just failed, which no redirect may
    *     name
@@ -24,8 +27,10 @@ public interface ReaderTransport {
       boolean provisional,
       boolean fromStart,
       @Nullable String resumeToken,
+      List<HeldAttempt> heldAttempts,
       double readBytesPerSecond,
       int retryLevel,
+      boolean isMovable,
       boolean acceptsRedirect,
       @Nullable URI failedServer,
       @Nullable URI hedgeServer) {}

@@ -45,6 +45,8 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.RestoreState.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmMachine.class),
   @JsonSubTypes.Type(ControlMessage.Ping.class),
+  @JsonSubTypes.Type(ControlMessage.GetReaderLoad.class),
+  @JsonSubTypes.Type(ControlMessage.ReaderLoad.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmLearner.class),
   @JsonSubTypes.Type(ControlMessage.StoreNode.class),
   @JsonSubTypes.Type(ControlMessage.ConfirmRemoval.class),
@@ -149,6 +151,14 @@ public sealed interface ControlMessage {
 
   /** Only the node {@code nodeId} answers with {@link Pong}. */
   record Ping(int nodeId) implements ControlMessage {}
+
+  /**
+   * Answered by {@link ReaderLoad}, only by the node {@code nodeId} and if it takes more readers.
+   */
+  record GetReaderLoad(int nodeId) implements ControlMessage {}
+
+  /** A node's readers, and the number of I/O loops that serve them. */
+  record ReaderLoad(int readerCount, int loopCount) implements ControlMessage {}
 
   /** Accepted only by the node {@code nodeId}. */
   record ConfirmLearner(int nodeId) implements ControlMessage {}

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import io.epochstream.client.tail.TailCursor;
@@ -12,18 +13,23 @@ import io.epochstream.gateway.http.EventSources.Source;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One response of {@code /v1/events}. Its headers wait until every stream's start position is
  * checked and resolved, so that a bad one can get its HTTP status and the first id is complete.
  */
-final class EventsResponse {
+final class EventsResponse implements ReaderMover.MovableReader {
   private static final int RECONNECT_DELAY_MS = 250;
+
+  /** Shorter than the delay after which a reader also sends its request to another node. */
+  private static final long QUEUE_NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
   /** The estimated size of a stream's listener and cursor, without its name. */
   private static final int STREAM_BYTES = 560;
@@ -47,6 +53,7 @@ final class EventsResponse {
           ErrorCode.INVALID_REQUEST);
 
   private final HttpExchange exchange;
+  private final SseContext shared;
   private final SseWriter writer;
   private final EventEncoder encoder;
   private final EventSources request;
@@ -54,17 +61,22 @@ final class EventsResponse {
   private final TailView view;
   private final boolean reportsCaughtUp;
   private final boolean reportsContentType;
+  private final boolean acceptsEarlyHeaders;
+  private final boolean isMovable;
   private final List<StreamListener> listeners = new ArrayList<>(1);
 
   /** The position that each id includes, or null unless the request has {@code provisionalIds}. */
   private @Nullable ProvisionalPosition idPosition;
 
+  private boolean bodyStarted;
+  private int openStreamCount;
   private int readyCount;
   private int endedCount;
 
   EventsResponse(HttpExchange exchange, SseContext sseContext, EventEncoder encoder) {
     IncomingRequest head = exchange.getRequest();
     this.exchange = exchange;
+    this.shared = sseContext;
     this.writer = new SseWriter(exchange, sseContext);
     this.encoder = encoder;
     boolean followsConversations = isFlagSet("conversation");
@@ -80,6 +92,9 @@ final class EventsResponse {
     }
     this.reportsCaughtUp = isFlagSet("caughtUp");
     this.reportsContentType = isFlagSet("contentType");
+    this.acceptsEarlyHeaders = isFlagSet("earlyHeaders");
+    this.isMovable =
+        isFlagSet("movable") && !request.areIndependent() && request.sources().size() == 1;
     if (isFlagSet("provisionalIds") && !request.areIndependent()) {
       idPosition = new ProvisionalPosition();
     }
@@ -114,25 +129,80 @@ final class EventsResponse {
       if (source.start().ended()) {
         source.eventId().setEntry(source.entryIndex(), source.start().position(), true);
       } else {
-        listeners.add(new StreamListener(source, tails));
+        openStreamCount++;
       }
     }
-    if (listeners.isEmpty()) {
+    if (openStreamCount == 0) {
       exchange.sendEmpty(204);
     } else {
       exchange.setAbortHandler(refusal -> sendFailure(null, refusal));
       exchange.admitAsTail();
+      openCursorsWhenAdmitted(tails);
     }
   }
 
+  private void openCursorsWhenAdmitted(TailRegistry tails) {
+    ReaderAdmission admission =
+        request.sources().get(0).isResumed() ? shared.resumes : shared.newReaders;
+    if (admission.tryAdmitReader()) {
+      openCursors(tails);
+      return;
+    }
+    exchange.cancelOnFinish(
+        admission.queueStart(() -> exchange.runHandler(() -> openCursors(tails))));
+    if (acceptsEarlyHeaders) {
+      exchange.cancelOnFinish(
+          shared.keepAliveTimers.scheduleAt(
+              exchange.getLoop().nanoTime() + QUEUE_NOTICE_NANOS,
+              () -> exchange.runHandler(this::sendEarlyHeaders)));
+    }
+  }
+
+  /** The headers and the keep-alives that follow keep a queued reader from retrying. */
+  private void sendEarlyHeaders() {
+    if (!bodyStarted) {
+      startBody(List.of());
+    }
+  }
+
+  private void openCursors(TailRegistry tails) {
+    for (Source source : request.sources()) {
+      if (!source.start().ended()) {
+        listeners.add(new StreamListener(source, tails));
+      }
+    }
+  }
+
+  @Override
+  public boolean isAtTail() {
+    return listeners.get(0).cursor.isAtTail();
+  }
+
+  @Override
+  public void moveTo(@Nullable String url) {
+    Source source = request.sources().get(0);
+    writer.writeText("event: move\ndata: ");
+    writer.writeBytes(
+        JsonReplies.serialize(
+            JsonNodeFactory.instance.objectNode().put("stream", source.name()).put("url", url)));
+    writer.writeText("\n");
+    writeId(source.eventId());
+    // An idle connection would keep its descriptor.
+    exchange.getRequest().disableKeepAlive();
+    writer.finish();
+  }
+
   private void onStreamReady() {
-    if (++readyCount < listeners.size()) {
+    if (++readyCount < openStreamCount) {
       return;
     }
     List<Source> sources = request.sources();
     boolean unused = exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * sources.size());
     startBody(listeners.stream().map(listener -> listener.cursor).toList());
     Source first = sources.get(0);
+    if (isMovable) {
+      exchange.cancelOnFinish(shared.mover.addReader(this, StreamHash.hashName(first.stream())));
+    }
     if (request.areIndependent()
         || (!first.isResumed() && first.start().position().isRelativeToTail())) {
       // Some parsers drop an id without data, and their reconnect would then skip records.
@@ -153,6 +223,11 @@ final class EventsResponse {
   }
 
   private void startBody(List<TailCursor> readyCursors) {
+    if (bodyStarted) {
+      writer.attachCursors(readyCursors);
+      return;
+    }
+    bodyStarted = true;
     // Without a charset, some clients decode text/* as ISO-8859-1.
     writer.start(readyCursors, "text/event-stream; charset=utf-8");
     writer.writeText("retry: " + RECONNECT_DELAY_MS + "\n");
@@ -167,7 +242,7 @@ final class EventsResponse {
   }
 
   private void sendFailure(@Nullable String stream, Response.Refused refusal) {
-    if (readyCount < listeners.size()) {
+    if (!bodyStarted) {
       // An EventSource stops for good at any status but 200, so it gets a transient failure as an
       // event.
       if (!refusal.code().isRetryable() || !exchange.acceptsMediaType("text/event-stream")) {
@@ -177,7 +252,7 @@ final class EventsResponse {
       startBody(List.of());
     }
     writeFailure(stream, refusal);
-    if (readyCount == listeners.size() && !request.areIndependent()) {
+    if (readyCount == openStreamCount && !request.areIndependent()) {
       writeId(request.sources().get(0).eventId());
     } else {
       // Without an id, the first event of a response resets the reader's position.
@@ -197,7 +272,7 @@ final class EventsResponse {
   }
 
   private void onStreamEnded() {
-    if (++endedCount == listeners.size()) {
+    if (++endedCount == openStreamCount) {
       writer.finish();
     }
   }
@@ -356,7 +431,7 @@ final class EventsResponse {
     public void onFailure(Response.Refused refusal) {
       if (!request.areIndependent() || !STREAM_FAILURES.contains(refusal.code())) {
         exchange.failTail(refusal, () -> sendFailure(source.name(), refusal));
-      } else if (readyCount == listeners.size()) {
+      } else if (readyCount == openStreamCount) {
         exchange.runHandler(() -> endWithFailure(refusal));
       } else {
         earlyFailure = refusal;

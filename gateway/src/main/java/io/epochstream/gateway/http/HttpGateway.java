@@ -53,6 +53,7 @@ public final class HttpGateway {
   private final HttpSettings settings;
   private final IsolationGuard isolationGuard;
   private final OutputBudget outputBudget;
+  private final SseContext sseContext;
   private final AbandonedRequests abandonedRequests;
   private final AbandonedRequests abandonedReads;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
@@ -81,7 +82,7 @@ public final class HttpGateway {
     TailRegistry tails =
         new TailRegistry(
             loop, tailChannel, outputBudget.getPageScheduler(), settings.maxOutputBytes() / 4);
-    SseContext sseContext = new SseContext(loop, flushScheduler, pressure, outputBudget);
+    sseContext = new SseContext(loop, flushScheduler, pressure, outputBudget);
     EventEncoder encoder = new EventEncoder(loop);
 
     AttemptEndpoint attempts =
@@ -184,6 +185,16 @@ public final class HttpGateway {
   /** Refuses new tails and gradually ends the others, then runs {@code callback}. */
   public void drainTails(Runnable callback) {
     isolationGuard.drainTails(callback);
+  }
+
+  /** Sends readers that have {@code movable=true} to the nodes of {@code plan}. */
+  public void moveReaders(MovePlan plan) {
+    sseContext.mover.applyPlan(plan);
+  }
+
+  /** May be called on any thread. */
+  public int getTailCount() {
+    return isolationGuard.getTailCount();
   }
 
   public boolean isDraining() {

@@ -3,10 +3,12 @@ package io.epochstream.gateway.http;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.CpuPressure;
+import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.ObjectPool;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import java.util.zip.Deflater;
 
 /** What the event streams of one loop share. */
@@ -23,6 +25,9 @@ final class SseContext {
   final CoarseTimers keepAliveTimers;
   final OutputBudget outputBudget;
   final StreamDataEncoder dataEncoder;
+  final ReaderAdmission resumes;
+  final ReaderAdmission newReaders;
+  final ReaderMover mover;
   final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
   final Deflater deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true);
   private final ByteBuffer gzipBuffer = ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
@@ -37,6 +42,12 @@ final class SseContext {
     this.outputBudget = outputBudget;
     this.dataEncoder = new StreamDataEncoder(loop);
     this.flushScheduler = flushScheduler;
+    DoubleSupplier deferralShare =
+        () -> pressure.getDeferralShare(DeferrableWork.NEW_READERS, loop.nanoTime());
+    this.resumes = new ReaderAdmission(loop, deferralShare, ReaderAdmission.MIN_RESUMES_PER_SECOND);
+    this.newReaders =
+        new ReaderAdmission(loop, deferralShare, ReaderAdmission.MIN_NEW_READERS_PER_SECOND);
+    this.mover = new ReaderMover(loop);
     this.provisionalDelay = new ProvisionalDelay(pressure, loop.nanoTime());
     this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);
   }

@@ -116,6 +116,13 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     requestFlush(FlushPriority.URGENT);
   }
 
+  /** Runs {@code pausedCursors} in a response that has started without cursors. */
+  void attachCursors(List<TailCursor> pausedCursors) {
+    cursors = pausedCursors;
+    cursorsPaused = true;
+    requestFlush(FlushPriority.URGENT);
+  }
+
   /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
   void writeBytes(byte[] bytes) {
     output.addBytes(bytes);

@@ -33,8 +33,9 @@ abstract class HttpConnectionFixture {
   final EmbeddedChannel socket = new EmbeddedChannel();
   final ScriptedCluster cluster = new ScriptedCluster();
   final FlushScheduler flushScheduler = new FlushScheduler(cluster);
+  final CpuPressure pressure = new CpuPressure(0);
   final HttpGateway gateway =
-      new HttpGateway(cluster, flushScheduler, new CpuPressure(0), cluster, cluster, SETTINGS);
+      new HttpGateway(cluster, flushScheduler, pressure, cluster, cluster, SETTINGS);
 
   @BeforeEach
   void installHandlers() {

@@ -46,6 +46,7 @@ import io.epochstream.shard.ShardReplica;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
@@ -81,6 +82,7 @@ public final class ControlPlane {
   private final RejoinRequester rejoinRequester;
   private final ZoneRequester zoneRequester;
   private @Nullable QuarantineMonitor quarantineMonitor;
+  private @Nullable ReaderBalancer readerBalancer;
   private @Nullable String configuredMachine;
 
   ControlPlane(
@@ -163,6 +165,10 @@ public final class ControlPlane {
 
   void monitorQuarantine(Quarantine quarantine, BlockingExecutor executor) {
     quarantineMonitor = new QuarantineMonitor(context, quarantine, executor, this::isReady);
+  }
+
+  void balanceReaders(List<IoWorker> workers, BooleanSupplier hasSpareCpu, boolean hasTls) {
+    readerBalancer = new ReaderBalancer(context, workers, hasSpareCpu, hasTls);
   }
 
   /** Sets the value of {@code --machine}, which an earlier release may have stored with U+FFFD. */
@@ -318,6 +324,10 @@ public final class ControlPlane {
     diskMonitor.close();
     rejoinRequester.close();
     zoneRequester.close();
+    if (readerBalancer != null) {
+      readerBalancer.close();
+      readerBalancer = null;
+    }
   }
 
   void close(Runnable callback) {
@@ -384,6 +394,12 @@ public final class ControlPlane {
               : new Refused("node " + context.nodeId() + " has --machine=" + configuredMachine));
     } else if (request instanceof ControlMessage.Ping ping && ping.nodeId() == context.nodeId()) {
       answerPing(callback);
+    } else if (request instanceof ControlMessage.GetReaderLoad query
+        && query.nodeId() == context.nodeId()
+        && readerBalancer != null
+        && isReady()
+        && !context.replication().isIsolated()) {
+      callback.accept(readerBalancer.describeLoad());
     } else if (request instanceof ControlMessage.ConfirmLearner learner
         && learner.nodeId() == context.nodeId()) {
       callback.accept(new Accepted());

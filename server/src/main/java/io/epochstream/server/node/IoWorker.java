@@ -5,6 +5,7 @@ import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.HttpSettings;
+import io.epochstream.gateway.http.MovePlan;
 import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.SessionGroup;
@@ -136,6 +137,18 @@ final class IoWorker implements AutoCloseable {
                 .addLast(new UnavailableResponder("the node has reached --max-connections"));
           }
         });
+  }
+
+  int getTailCount() {
+    return gateway.getTailCount();
+  }
+
+  boolean acceptsTails() {
+    return !gateway.isDraining();
+  }
+
+  void moveReaders(MovePlan plan) {
+    loop.execute(() -> gateway.moveReaders(plan));
   }
 
   /** Moves the readers to other nodes, while this one still serves. */

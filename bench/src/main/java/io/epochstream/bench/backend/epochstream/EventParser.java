@@ -8,6 +8,7 @@ import io.epochstream.bench.backend.DeliveryListener;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import java.io.IOException;
+import java.net.URI;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ final class EventParser {
   private String stream = "";
   private String producer = "";
   private String code = "";
+  private @Nullable String url;
   private @Nullable Epoch epoch;
   private long offset = -1;
   private long sequence = -1;
@@ -50,6 +52,7 @@ final class EventParser {
           case "stream" -> stream = parser.getText();
           case "producer" -> producer = parseProducer(parser);
           case "code" -> code = parser.getText();
+          case "url" -> url = parser.getValueAsString();
           case "offset" -> offset = parser.getLongValue();
           case "sequence" -> {
             sequence = parser.getLongValue();
@@ -108,6 +111,11 @@ final class EventParser {
         ? null
         : new ProvisionalParser(
             Arrays.copyOfRange(data, start, start + prefixBytes), producer, requireEpoch());
+  }
+
+  /** Returns the target of a {@code move} event. */
+  @Nullable URI getUrl() {
+    return url == null ? null : URI.create(url);
   }
 
   /** Returns the error code of a {@code failure} event. */

@@ -1,7 +1,11 @@
 package io.epochstream.bench.backend.epochstream;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.google.common.escape.Escaper;
 import com.google.common.net.UrlEscapers;
 import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.HeldAttempt;
 import io.epochstream.bench.backend.ReaderTimeouts;
 import io.epochstream.bench.backend.ReaderTransport;
 import io.epochstream.bench.measure.Timeline;
@@ -26,6 +30,10 @@ import java.util.function.Function;
 /** Connects readers to {@code /v1/events}, with one TCP connection each. */
 final class SseTransport implements ReaderTransport {
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** As in the TypeScript reader. A resume without the position starts with a reset. */
+  private static final int MAX_PROVISIONAL_LENGTH = 4096;
+
   private static final String PROVISIONAL_PARAMETERS =
       "&view=provisional&activeKeepAliveMs=" + ReaderTimeouts.ACTIVE_KEEP_ALIVE_MS;
 
@@ -79,6 +87,34 @@ final class SseTransport implements ReaderTransport {
     return connection;
   }
 
+  private static String formatResumeParameters(Subscription subscription) {
+    String token = subscription.resumeToken();
+    if (token == null) {
+      return "";
+    }
+    Escaper escaper = UrlEscapers.urlFormParameterEscaper();
+    String parameters = "&lastEventId=" + escaper.escape(token);
+    if (!subscription.provisional()) {
+      return parameters;
+    }
+    ArrayNode attempts = JsonNodeFactory.instance.arrayNode();
+    for (HeldAttempt held : subscription.heldAttempts()) {
+      attempts
+          .addObject()
+          .put("stream", subscription.stream())
+          .put("producer", held.producer())
+          .put("recordCount", held.recordCount())
+          .putArray("epoch")
+          .add(held.epoch().run())
+          .add(held.epoch().task())
+          .add(held.epoch().attempt());
+    }
+    String position = escaper.escape(attempts.toString());
+    return position.length() > MAX_PROVISIONAL_LENGTH
+        ? parameters
+        : parameters + "&provisional=" + position;
+  }
+
   private static String formatRedirectParameters(Subscription subscription) {
     if (!subscription.acceptsRedirect()) {
       return "";
@@ -92,12 +128,14 @@ final class SseTransport implements ReaderTransport {
 
   private HttpRequest createRequest(URI server, Subscription subscription) {
     String path =
-        "/v1/events?caughtUp=true&keepAliveMs="
+        "/v1/events?caughtUp=true&earlyHeaders=true&keepAliveMs="
             + ReaderTimeouts.KEEP_ALIVE_MS
             + "&stream="
             + UrlEscapers.urlFormParameterEscaper().escape(subscription.stream())
             + (subscription.provisional() ? PROVISIONAL_PARAMETERS : "")
             + (subscription.fromStart() ? "" : "&offset=now")
+            + formatResumeParameters(subscription)
+            + (subscription.isMovable() ? "&movable=true" : "")
             + formatRedirectParameters(subscription);
     HttpRequest request =
         new DefaultFullHttpRequest(
@@ -109,9 +147,7 @@ final class SseTransport implements ReaderTransport {
     if (!token.isEmpty()) {
       request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
     }
-    if (subscription.resumeToken() != null) {
-      request.headers().set("Last-Event-ID", subscription.resumeToken());
-    }
+
     return request;
   }
 }

@@ -8,8 +8,10 @@ import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
 import io.epochstream.bench.backend.DeliveredRecords;
 import io.epochstream.bench.backend.DeliveryListener;
+import io.epochstream.bench.backend.HeldAttempt;
 import io.epochstream.bench.backend.ReaderTransport.ReaderConnection;
 import io.epochstream.bench.backend.ReaderTransport.Subscription;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.TransportSecurity;
 import java.io.BufferedReader;
@@ -20,6 +22,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.URLDecoder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -52,8 +55,10 @@ class SseTransportTest {
   @Test
   void resumeTokenIsThatOfTheLastCompleteEvent() throws Exception {
     connect(0);
+    assertThat(URLDecoder.decode(requestLines.get(0), UTF_8))
+        .contains(
+            "&lastEventId=first&provisional=[{\"stream\":\"a/b c\",\"producer\":\"p\",\"recordCount\":7,\"epoch\":[1,2,3]}]");
     assertThat(requestLines)
-        .contains("Last-Event-ID: first")
         .anyMatch(
             line ->
                 line.contains("stream=a%2Fb+c&view=provisional&activeKeepAliveMs=600&offset=now"));
@@ -94,6 +99,17 @@ class SseTransportTest {
     sendText(HEADERS + first + first.replace(part, replacement).replace(":0,", ":2,"));
     assertThat(calls.take()).isEqualTo("onProvisional[p, [1, 2, 3], 0, 2 records of 4 bytes]");
     assertThat(calls.take()).startsWith(expectedCall);
+  }
+
+  @Test
+  void moveEventNamesTheNextServerAndKeepsThePosition() throws Exception {
+    connect(0);
+    assertThat(requestLines.get(0)).contains("&movable=true");
+    sendText(
+        HEADERS
+            + "event: move\ndata: {\"stream\":\"a/b c\",\"url\":\"http://127.0.0.1:2\"}\nid: second\n\n");
+    assertThat(calls.take()).isEqualTo("onMove[http://127.0.0.1:2]");
+    assertThat(connection.getResumeToken()).isEqualTo("second");
   }
 
   @Test
@@ -142,7 +158,17 @@ class SseTransportTest {
   void steeredReaderNamesItsFailedServerAndReportsTheRedirect() throws Exception {
     connect(
         new Subscription(
-            "a", false, true, null, 0, 0, true, URI.create("http://127.0.0.1:1"), null));
+            "a",
+            false,
+            true,
+            null,
+            List.of(),
+            0,
+            0,
+            false,
+            true,
+            URI.create("http://127.0.0.1:1"),
+            null));
     assertThat(requestLines.get(0)).contains("&redirect=replica&avoid=http%3A%2F%2F127.0.0.1%3A1 ");
     sendText(REDIRECT);
     assertThat(calls.take()).isEqualTo("onRedirect[http://127.0.0.1:2]");
@@ -151,7 +177,9 @@ class SseTransportTest {
   @Test
   void lateResponseIsReplacedByThatOfTheHedgeServer() throws Exception {
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      connect(new Subscription("a/b c", false, true, null, 0, 0, false, null, getUrl(server)));
+      connect(
+          new Subscription(
+              "a/b c", false, true, null, List.of(), 0, 0, false, false, null, getUrl(server)));
       try (Socket hedge = server.accept()) {
         hedge.getOutputStream().write((HEADERS + RECORDS_EVENT).getBytes(UTF_8));
         assertThat(calls.take()).isEqualTo("onHedgeSelected[" + getUrl(server) + "]");
@@ -172,7 +200,18 @@ class SseTransportTest {
 
   private void connect(double readBytesPerSecond) throws IOException {
     connect(
-        new Subscription("a/b c", true, false, "first", readBytesPerSecond, 0, false, null, null));
+        new Subscription(
+            "a/b c",
+            true,
+            false,
+            "first",
+            List.of(new HeldAttempt("p", new Epoch(1, 2, 3), 7)),
+            readBytesPerSecond,
+            0,
+            true,
+            false,
+            null,
+            null));
   }
 
   private void connect(Subscription subscription) throws IOException {
