@@ -83,6 +83,7 @@ that a later one has replaced in whole or in part.
 | [rolling-restart](rolling-restart.md) | End a stopping node's tails gradually |
 | [isolated-gateway](isolated-gateway.md) | Refuse new tails on an isolated node, and end the others gradually. **Partly replaced** by [reader-failover](reader-failover.md), which shortens that |
 | [reader-failover](reader-failover.md) | Send frequent keep-alives only after provisional events, and hedge a reader's request |
+| [reader-balancing](reader-balancing.md) | Queue connecting readers by the CPU pressure, and move readers to replicas and to nodes with fewer |
 | [cut-link](cut-link.md) | End a tail whose leader has not answered for 2 s |
 | [replica-tails](replica-tails.md) | Serve tails from the node's own replica, after a read index |
 | [cold-staged-reads](cold-staged-reads.md) | Read one attempt of an evicted stream without loading the stream |
