@@ -14,6 +14,12 @@ final class ActiveAttempt extends AttemptBuffer {
   /** The size of the stored records that stay in memory for a subscriber. */
   long retainedBytes;
 
+  /**
+   * False once an append has found no provisional subscription, until one starts. Later appends
+   * then need not read {@link #stream}.
+   */
+  boolean mayHaveSubscriber = true;
+
   ActiveAttempt(CachedStream stream, Attempt attempt) {
     super(attempt.getNumber(), attempt.getNextSequence());
     this.stream = stream;

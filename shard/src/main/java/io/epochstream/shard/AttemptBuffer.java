@@ -24,6 +24,14 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   private @Nullable FragmentTable fragments;
 
   private int lastFragment = FragmentTable.NO_FRAGMENT;
+
+  /**
+   * The ranges that follow {@link #lastFragment}. They enter the table a block at a time, because
+   * the attempt's last block is on a memory page that an append would not otherwise touch.
+   */
+  private final long[] pendingSlots = new long[FragmentTable.BLOCK_FRAGMENTS];
+
+  private int pendingSlotCount;
   private int openRunBytes;
   private int openRunUnpackedBytes;
   private int openRunRecordCount;
@@ -83,12 +91,22 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
       requireNonNull(fragments).addExternalBytes(records.getArray().length);
       return;
     }
-    lastFragment = requireNonNull(fragments).addFragment(records, lastFragment);
+    pendingSlots[pendingSlotCount] = requireNonNull(fragments).storeRecords(records, /* isFirstSlot= */ pendingSlotCount == 0);
+    if (++pendingSlotCount == pendingSlots.length) {
+      flushPendingSlots();
+    }
     openRunBytes += records.getSizeBytes();
     openRunUnpackedBytes += records.getUnpackedBytes();
     openRunRecordCount += records.getRecordCount();
     if (openRunBytes >= RUN_BYTES) {
       closeRun();
+    }
+  }
+
+  private void flushPendingSlots() {
+    if (pendingSlotCount > 0) {
+      lastFragment = requireNonNull(fragments).linkSlots(pendingSlots, pendingSlotCount, lastFragment);
+      pendingSlotCount = 0;
     }
   }
 
@@ -110,6 +128,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   /** Leaves only the closed runs in this buffer. */
   OpenRun removeOpenRun() {
+    flushPendingSlots();
     OpenRun run = new OpenRun(lastFragment, openRunBytes, openRunRecordCount);
     lastFragment = FragmentTable.NO_FRAGMENT;
     openRunBytes = 0;
@@ -191,6 +210,7 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
   }
 
   private RecordRun createOpenRun() {
+    flushPendingSlots();
     return new RecordRun(
         requireNonNull(fragments).createChain(lastFragment, openRunBytes),
         openRunRecordCount,

@@ -93,7 +93,7 @@ final class ChangeRecorder implements StreamEffects {
     if (append.callback != null) {
       append.response = new Response.Appended(attempt.getNextSequence());
     }
-    var subscription = subscriptions.findFirst(active.stream, /* provisional= */ true);
+    var subscription = subscriptions.findFirstProvisional(active);
     if (subscription != null) {
       notifyProvisional(
           subscription,

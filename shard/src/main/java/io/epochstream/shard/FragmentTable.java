@@ -32,6 +32,10 @@ final class FragmentTable {
   private static final long POSITION_MASK = (1L << POSITION_BITS) - 1;
   private static final int MAX_FRAGMENT_BYTES = (1 << (Long.SIZE - POSITION_BITS)) - 1;
   private static final int BLOCK_SLOTS = 8;
+
+  /** The first slot of a block is its link. */
+  static final int BLOCK_FRAGMENTS = BLOCK_SLOTS - 1;
+
   private static final int BLOCK_BYTES = BLOCK_SLOTS * Long.BYTES;
   private static final int SLAB_SLOTS = SLAB_BYTES / Long.BYTES;
 
@@ -58,15 +62,31 @@ final class FragmentTable {
     this.memory = memory;
   }
 
-  /** Returns the new fragment, which follows {@code previous} or {@link #NO_FRAGMENT}. */
-  int addFragment(PackedRecords records, int previous) {
-    return addBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes(), previous);
+  /**
+   * Copies {@code records}, and returns their slot for {@link #linkSlots}. The first slot of each
+   * such call is charged for a block, because the call may follow the sealing of the write batch.
+   */
+  long storeRecords(PackedRecords records, boolean isFirstSlot) {
+    memory.addBytes(isFirstSlot ? BLOCK_BYTES : 0);
+    return storeBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes());
   }
 
-  /** Like {@link #addFragment}, for the bytes that {@code encoder} writes. */
+  /**
+   * Adds up to {@link #BLOCK_FRAGMENTS} fragments after {@code previous} or {@link #NO_FRAGMENT},
+   * and returns the last one.
+   */
+  int linkSlots(long[] slots, int slotCount, int previous) {
+    int end = previous;
+    for (int i = 0; i < slotCount; i++) {
+      end = linkSlot(slots[i], end);
+    }
+    return end;
+  }
+
+  /** Returns a new fragment after {@code previous}, with the bytes that {@code encoder} writes. */
   int addEncoding(Consumer<ByteBuf> encoder, int previous) {
     encoder.accept(encoding.clear());
-    return addBytes(encoding.array(), 0, encoding.writerIndex(), previous);
+    return addSlot(storeBytes(encoding.array(), 0, encoding.writerIndex()), previous);
   }
 
   /**
@@ -90,7 +110,7 @@ final class FragmentTable {
     return decodeLength(getSlot(slabs, fragment));
   }
 
-  private int addBytes(byte[] source, int sourceOffset, int length, int previous) {
+  private long storeBytes(byte[] source, int sourceOffset, int length) {
     checkState(
         length <= MAX_FRAGMENT_BYTES && sizeBytes <= POSITION_MASK,
         "cannot add %s bytes to a write batch of %s bytes",
@@ -99,10 +119,15 @@ final class FragmentTable {
     long slot = ((long) length << POSITION_BITS) | sizeBytes;
     appendBytes(source, sourceOffset, length);
     memory.addBytes(length);
-    return addSlot(slot, previous);
+    return slot;
   }
 
   private int addSlot(long slot, int previous) {
+    memory.addBytes((previous + 1) % BLOCK_SLOTS == 0 ? BLOCK_BYTES : 0);
+    return linkSlot(slot, previous);
+  }
+
+  private int linkSlot(long slot, int previous) {
     int fragment = previous + 1;
     if (fragment % BLOCK_SLOTS == 0) {
       fragment = allocateBlock() + 1;
@@ -144,7 +169,6 @@ final class FragmentTable {
     }
     int block = nextBlockSlot;
     nextBlockSlot += BLOCK_SLOTS;
-    memory.addBytes(BLOCK_BYTES);
     return block;
   }
 

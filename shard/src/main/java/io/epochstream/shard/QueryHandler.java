@@ -252,11 +252,11 @@ final class QueryHandler {
         return;
       }
     }
-    List<CachedStream> unwritten = state.writer.listUnwrittenStreams();
+    HashOrderedStreams.Snapshot unwritten = state.writer.snapshotUnwrittenStreams();
     submitRead(
         scans,
         Executors.callable(() -> scan.readRows(store), true),
-        result -> finishPage(scan, unwritten, stream -> stream, callback));
+        result -> finishPage(scan, unwritten.selectStreams(scan::coversHash), stream -> stream, callback));
   }
 
   private void scanTailedPage(Query.ListTailed query, Consumer<Response> callback) {

@@ -233,12 +233,17 @@ final class StoreWriter {
   }
 
   /** Returns the streams whose stored rows may be stale. A stream may occur twice. */
-  List<CachedStream> listUnwrittenStreams() {
-    List<CachedStream> streams = openBatch.streams.listStreams();
-    if (sealedBatch != null) {
-      streams.addAll(sealedBatch.streams.listStreams());
+  HashOrderedStreams.Snapshot snapshotUnwrittenStreams() {
+    HashOrderedStreams.Snapshot open = openBatch.streams.createSnapshot();
+    if (sealedBatch == null) {
+      return open;
     }
-    return streams;
+    HashOrderedStreams.Snapshot sealed = sealedBatch.streams.createSnapshot();
+    return hashFilter -> {
+      List<CachedStream> streams = open.selectStreams(hashFilter);
+      streams.addAll(sealed.selectStreams(hashFilter));
+      return streams;
+    };
   }
 
   long pollEarliestWrittenDeadlineMs() {

@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
@@ -73,6 +74,9 @@ final class Subscriptions {
         absentStreams.put(streamName, tailedStream);
       }
       invalidateCachedHead(streamName);
+      if (provisional) {
+        markAttemptsSubscribed(stream);
+      }
       subscriber.onChange(
           stream.exists()
               ? new StreamChange.Snapshot(
@@ -205,6 +209,19 @@ final class Subscriptions {
       stream.firstSubscriptionKnown = false;
       stream.firstSubscription = null;
     }
+  }
+
+  private void markAttemptsSubscribed(StreamState stream) {
+    for (Attempt attempt : stream.listAttempts()) {
+      requireNonNull(cache.findAttempt(attempt.getNumber())).mayHaveSubscriber = true;
+    }
+  }
+
+  /** Returns the first provisional subscription to the stream of {@code attempt}, or null. */
+  @Nullable Subscription findFirstProvisional(ActiveAttempt attempt) {
+    Subscription first = attempt.mayHaveSubscriber ? findFirst(attempt.stream, /* provisional= */ true) : null;
+    attempt.mayHaveSubscriber = first != null;
+    return first;
   }
 
   boolean hasSubscriber(CachedStream stream, boolean provisional) {
