@@ -91,7 +91,8 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
       requireNonNull(fragments).addExternalBytes(records.getArray().length);
       return;
     }
-    pendingSlots[pendingSlotCount] = requireNonNull(fragments).storeRecords(records, /* isFirstSlot= */ pendingSlotCount == 0);
+    pendingSlots[pendingSlotCount] =
+        requireNonNull(fragments).storeRecords(records, /* isFirstSlot= */ pendingSlotCount == 0);
     if (++pendingSlotCount == pendingSlots.length) {
       flushPendingSlots();
     }
@@ -105,7 +106,8 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
 
   private void flushPendingSlots() {
     if (pendingSlotCount > 0) {
-      lastFragment = requireNonNull(fragments).linkSlots(pendingSlots, pendingSlotCount, lastFragment);
+      lastFragment =
+          requireNonNull(fragments).linkSlots(pendingSlots, pendingSlotCount, lastFragment);
       pendingSlotCount = 0;
     }
   }

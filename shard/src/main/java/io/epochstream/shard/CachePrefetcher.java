@@ -107,7 +107,8 @@ public final class CachePrefetcher {
           attempts[commitCount++] = active;
         } else if (active != null && numbered.isAppend() && active.isAttached()) {
           states.addAppend(active.streamState, active.getAttempt());
-          pinnedStreams.addStream(hasSubscribers && active.mayHaveSubscriber ? active.stream : operation.pinnedStream);
+          pinnedStreams.addStream(
+              hasSubscribers && active.mayHaveSubscriber ? active.stream : operation.pinnedStream);
         } else if (active != null) {
           changingStreams.addStream(active.stream);
         }

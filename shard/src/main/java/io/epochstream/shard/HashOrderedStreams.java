@@ -32,7 +32,10 @@ final class HashOrderedStreams {
   }
 
   private int getBucket(int index) {
-    return (int) ((getHash(index) - route.startHash()) * BUCKET_COUNT / (route.endHash() - route.startHash()));
+    return (int)
+        ((getHash(index) - route.startHash())
+            * BUCKET_COUNT
+            / (route.endHash() - route.startHash()));
   }
 
   private long getHash(int index) {

@@ -256,7 +256,9 @@ final class QueryHandler {
     submitRead(
         scans,
         Executors.callable(() -> scan.readRows(store), true),
-        result -> finishPage(scan, unwritten.selectStreams(scan::coversHash), stream -> stream, callback));
+        result ->
+            finishPage(
+                scan, unwritten.selectStreams(scan::coversHash), stream -> stream, callback));
   }
 
   private void scanTailedPage(Query.ListTailed query, Consumer<Response> callback) {

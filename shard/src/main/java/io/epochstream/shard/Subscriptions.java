@@ -219,7 +219,8 @@ final class Subscriptions {
 
   /** Returns the first provisional subscription to the stream of {@code attempt}, or null. */
   @Nullable Subscription findFirstProvisional(ActiveAttempt attempt) {
-    Subscription first = attempt.mayHaveSubscriber ? findFirst(attempt.stream, /* provisional= */ true) : null;
+    Subscription first =
+        attempt.mayHaveSubscriber ? findFirst(attempt.stream, /* provisional= */ true) : null;
     attempt.mayHaveSubscriber = first != null;
     return first;
   }
