@@ -7,7 +7,7 @@ The goal was 0.8 times the CPU per append of release 0.3.0. The changes here sav
 ## Method
 
 Three nodes with two CPUs each ran `saltgrove.toml --scale 0.15` with 30% of its streams, on a busy shared VM. async-profiler sampled 28 s after 45 to 50 s of warm-up.
-Each node of one cluster ran its own variant. Three equal nodes differed by 2% in their CPU relative to their kernel time in sends. **Each comparison is one run**, and every
+Each node of one cluster ran its own variant. Three equal nodes differed by 2% in their CPU relative to their kernel time in sends, and two by 9% in a busier run. **Each comparison is one run**, and every
 run was invalid through generator lag. The VM has no hardware counters, so TLB misses are inferred from the results below.
 
 ## Profile
