@@ -23,9 +23,11 @@ class OutageMetricsTest {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   @Test
-  void exportsTheMetricsOfTheAlertRulesAndReportsAnOutage(@TempDir Path directory)
-      throws Exception {
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3)) {
+  void exportsTheMetricsOfTheAlertRulesAndReportsAnOutage(
+      @TempDir Path directory, @TempDir Path backupDirectory) throws Exception {
+    // The backup alerts use a metric that only a node with an object store exports.
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(directory, 3, "--object-store=" + backupDirectory.toUri())) {
       URI metricsUrl = cluster.getUrls().get(0).resolve("/metrics");
       String metrics =
           await()
