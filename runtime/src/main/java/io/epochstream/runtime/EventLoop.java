@@ -24,6 +24,15 @@ public interface EventLoop extends Executor {
   }
 
   /**
+   * Runs {@code task} like {@link #execute}, but after at most about a millisecond of other tasks.
+   * Short work that passes on results continues this way, so that a request waits for that backlog
+   * only once.
+   */
+  default void executeAheadOfBacklog(Runnable task) {
+    execute(task);
+  }
+
+  /**
    * Runs {@code task} after the loop has handled the input that is ready, which {@link #execute}
    * does not wait for. Long work continues this way.
    */

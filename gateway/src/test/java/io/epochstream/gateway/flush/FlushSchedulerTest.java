@@ -12,7 +12,13 @@ import org.junit.jupiter.api.Test;
 class FlushSchedulerTest {
   private static final long WRITE_NANOS = 15_000;
 
-  private final ManualLoop loop = new ManualLoop();
+  private final ManualLoop loop =
+      new ManualLoop() {
+        @Override
+        public void executeAheadOfBacklog(Runnable task) {
+          tasks.addFirst(task);
+        }
+      };
   private final FlushScheduler scheduler = new FlushScheduler(loop);
 
   @Test
@@ -24,6 +30,17 @@ class FlushSchedulerTest {
 
     assertThat(commit.flushNanos).singleElement(LONG).isBetween(5_000_000L, 6_000_000L);
     assertThat(backlog).allMatch(target -> target.flushNanos.size() == 1);
+  }
+
+  @Test
+  void commitDoesNotWaitForABacklogOfTasks() {
+    for (int i = 0; i < 100; i++) {
+      loop.execute(() -> loop.advanceClocks(1_000_000));
+    }
+    Target commit = queueTargets(1, FlushPriority.URGENT).get(0);
+    loop.runAllTimers();
+
+    assertThat(commit.flushNanos).containsExactly(0L);
   }
 
   @Test

@@ -116,6 +116,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
+  public void executeAheadOfBacklog(Runnable task) {
+    if (pacedLoop != null) {
+      pacedLoop.addUrgentTask(() -> runGuarded(task));
+    } else {
+      execute(task);
+    }
+  }
+
+  @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     Future<?> future = delegate.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);

@@ -1,5 +1,7 @@
 package io.epochstream.runtime.netty;
 
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -22,6 +24,9 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** A poll that returns more than this after its deadline has waited for a CPU. */
   private static final long WAKE_UP_ALLOWANCE_NANOS = 1_000_000;
 
+  /** How long an urgent task waits for other tasks, whose results it can then pass on together. */
+  private static final long MAX_URGENT_WAIT_NANOS = 1_000_000;
+
   private static final long NO_DEADLINE = -1;
 
   private final PollContext pollContext = new PollContext();
@@ -30,6 +35,8 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** The deadline of the first timer before the latest poll, on Netty's clock. */
   private volatile long pollDeadlineNanos = NO_DEADLINE;
 
+  private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
+  private long urgentDeadlineNanos;
   private long minPollIntervalNanos;
   private boolean timersWaitForPoll;
   private long lastPollNanos = System.nanoTime();
@@ -63,6 +70,23 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     }
   }
 
+  /** Must be called on the loop. */
+  void addUrgentTask(Runnable task) {
+    if (urgentTasks.isEmpty()) {
+      urgentDeadlineNanos = System.nanoTime() + MAX_URGENT_WAIT_NANOS;
+    }
+    urgentTasks.add(task);
+  }
+
+  @Override
+  protected @Nullable Runnable pollTask() {
+    if (!urgentTasks.isEmpty() && System.nanoTime() - urgentDeadlineNanos >= 0) {
+      return urgentTasks.remove();
+    }
+    Runnable task = super.pollTask();
+    return task != null ? task : urgentTasks.poll();
+  }
+
   void setMinPollInterval(long nanos) {
     minPollIntervalNanos = nanos;
   }
@@ -78,6 +102,7 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
+    runUrgentTasks();
     long startNanos = System.nanoTime();
     long maxIdleNanos =
         minPollIntervalNanos + delayNanos(ticker().nanoTime()) + WAKE_UP_ALLOWANCE_NANOS;
@@ -93,7 +118,14 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     }
     busyNanos.lazySet(busyNanos.get() + endNanos - pollEndNanos - idleNanos);
     pollEndNanos = endNanos;
+    runUrgentTasks();
     return eventCount;
+  }
+
+  private void runUrgentTasks() {
+    while (!urgentTasks.isEmpty()) {
+      urgentTasks.remove().run();
+    }
   }
 
   private void awaitPollInterval() {

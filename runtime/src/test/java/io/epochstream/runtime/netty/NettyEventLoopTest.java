@@ -2,6 +2,7 @@ package io.epochstream.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.runtime.Cancellable;
 import java.time.Duration;
@@ -25,6 +26,27 @@ class NettyEventLoopTest {
 
       assertThat(busyNanos.join())
           .isBetween(step.toNanos(), System.nanoTime() - startNanos - step.toNanos());
+    }
+  }
+
+  @Test
+  void urgentTaskPassesABacklogOfTasks() {
+    AtomicInteger finishedCount = new AtomicInteger();
+    CompletableFuture<Integer> passedCount = new CompletableFuture<>();
+    try (NettyEventLoop loop = new NettyEventLoop("test")) {
+      loop.execute(
+          () -> {
+            for (int i = 0; i < 20; i++) {
+              loop.execute(
+                  () -> {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(2));
+                    finishedCount.incrementAndGet();
+                  });
+            }
+            loop.executeAheadOfBacklog(() -> passedCount.complete(20 - finishedCount.get()));
+          });
+
+      assertThat(passedCount.join()).isGreaterThanOrEqualTo(19);
     }
   }
 
