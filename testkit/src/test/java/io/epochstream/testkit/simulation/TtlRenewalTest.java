@@ -80,6 +80,8 @@ class TtlRenewalTest {
 
   @Test
   void closeOfTheChannelReleasesItsLeases() {
+    // A lease whose release is lost ends only at its timeout.
+    cluster.network.enableLosslessClose();
     client.createStream(EXPIRING, 1_000);
     SimulatedClient host = cluster.addClient("reader");
     ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
