@@ -17,3 +17,56 @@ earlier trial that protected one loop only starved the others. Refusing opens is
 
 Linux's run-queue wait was not used as a separate input. A loop's busy time already includes it, and busy time also exists in the simulation
 and on other systems.
+
+## Measurements
+
+Two traced runs had three nodes with two CPUs each, about as many workers per node as at half load, and a fifth of the streams. The host was heavily loaded,
+so even steady windows had a p99 of 130 to 340 ms. There was no run of the earlier code beside them, and nothing was read back.
+**The gains of `CpuPressure`, the keep-alive queue and the live reads were therefore not measured**, together or alone. Figures are the commit p99 of the worst 5 s window, in ms.
+
+| Run | Code | Retry storm | Pauses | Power loss | Restart | Refused opens |
+| --- | --- | --- | --- | --- | --- | --- |
+| A, scale 0.16 | The three changes above | 2,642 | 910 | 823 | 881 | 16,120, all in the storm |
+| B, scale 0.13 | Also the next two changes, the second for half of the time. Two collectors had a higher priority | 708 | 868; 447 | | | 0 |
+
+Neither run collapsed after a server fault, and neither reached 250 ms.
+
+### A first limit ends with its congestion
+
+In run A, one late second started the limit. It then rose by 5% per 100 ms from the low rate before the storm, and refused opens for four more seconds, in most of which the
+loops were under 60 ms late. All commits near the p99 had still waited for their first acknowledgement at their completion. The options ran in the queue model of `AttemptRateLimiterTest`:
+
+| After the first congestion | Burst admitted, of 16,000 | Largest delay at twice the capacity, from 5 to 10 s | From 10 to 30 s |
+| --- | --- | --- | --- |
+| Rise by 5% (before) | 3,231 | 306 ms | 320 ms |
+| Double, until a decrease confirms the limit | 15,116 | 3,016 ms | 2,489 ms |
+| End the limit | 16,000 | 1,198 ms | 322 ms |
+| **End it, and restart after 300 ms instead of 800** | 16,000 | 578 ms | 324 ms |
+
+Run B never started a limit, so this gain is shown only in the model.
+
+### Hand-offs pass the backlog
+
+A request waited for a late I/O loop's task queue three times, because its hand-off and its write each went to the end of that queue. `executeAheadOfBacklog`
+removes two of them. Run B switched it every 2 s. The commit p50 and p99 were:
+
+| Phase | With | Without |
+| --- | --- | --- |
+| Steady, before the faults | 32, 248 | 33, 191 |
+| Retry storm | 40, 379 | 39, 742 |
+| First pause | 110, 544 | 71, 628 |
+| Steady, after it | 27, 167 | 34, 208 |
+| Second pause | 28, 264 | 28, 221 |
+
+Each fault's worst second fell into one variant, so these differences are within the noise. It is kept for the waits that it removes, which its tests show.
+
+## What remains
+
+- **The retry storm.** In run B, the I/O loops ran 70 to 233 ms late for 0.6 s while 1,560 workers connected, and the shard loops under 20 ms. Commits at the window's p99
+  spent 30 ms before their `prepare` was sent, which bounds the generator's lag in sending, 375 ms in `prepare`, 282 ms in `commit` and 22 ms in delivery. The generator's
+  lag in reading responses is part of the last three. Binary connections are not paced like HTTP ones. Pacing them was written, but not measured or landed.
+- **The collector starves.** At nice 10 it gets 5 to 10% of a CPU on a saturated node, and a cycle in run A lasted up to 20 s. All allocation then takes fresh pages, at 20,000 to 60,000
+  faults per second, and the shard loop took 50 to 70% of a CPU instead of 35%. The largest delays mostly coincided with such a cycle. In run B, cycles took 2 to 3 s at nice 0, 2 to 4 s at
+  nice 5, and up to 7 s at nice 10, on one node each. The effect on commits is unknown. A pre-touched heap is the other candidate.
+- **Background work does not follow the level.** It only has its thread priority. Eight bulk read threads at nice 10 together weigh almost as much as a loop, and took up to 48% of a CPU.
+  The log reads for a restarted node's catch-up run at full priority, and took 25% on each survivor.

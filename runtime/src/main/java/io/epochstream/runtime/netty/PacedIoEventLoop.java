@@ -1,13 +1,13 @@
 package io.epochstream.runtime.netty;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayDeque;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Netty loop that can keep a minimum interval between its polls, as interrupt moderation does on
