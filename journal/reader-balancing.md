@@ -35,12 +35,12 @@ if the pressure stays at its maximum. That favors commits over the limit of 3 s.
 
 ## Measurements
 
-The changes were made together, and **none was measured by itself**. Both runs shared their host with builds, and are invalid by the generator's lag. Neither had a violation.
+The changes were made together, and **none was measured by itself**. The runs shared their host with builds, and are invalid by the generator's lag. None had a violation.
 
 | Run | Result |
 | --- | --- |
 | Saltgrove at scale 0.2 on four nodes with two CPUs, with a power loss and a pause. The generator was saturated, with a lag p99 of 236 ms | Failover p50 2.4 s and p99 4.0 s. 17,987 connections failed for 15,997 failover samples, and 12,021 readers moved in 70 s |
-| Scale 0.06 on six nodes, where all 9,000 readers reconnect every 5 s | About 0.42 ms of CPU per reconnect, with the close of the old connection |
+| Scale 0.06 on six nodes, where all 9,000 readers reconnect every 5 s | About 0.42 ms of CPU per reconnect, with the close of the old connection. One run at `241c9af3`, before provisional resume and the inline reads of the replica, had 0.50 ms. Reads from the store fell from 78 to 30 µs |
 
 The second figure is the difference between CPU profiles of 20 s with and without those reconnects, and omits the compiler threads:
 
