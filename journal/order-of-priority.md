@@ -64,7 +64,8 @@ Each fault's worst second fell into one variant, so these differences are within
 
 - **The retry storm.** In run B, the I/O loops ran 70 to 233 ms late for 0.6 s while 1,560 workers connected, and the shard loops under 20 ms. Commits at the window's p99
   spent 30 ms before their `prepare` was sent, which bounds the generator's lag in sending, 375 ms in `prepare`, 282 ms in `commit` and 22 ms in delivery. The generator's
-  lag in reading responses is part of the last three. Binary connections are not paced like HTTP ones. Pacing them was written, but not measured or landed.
+  lag in reading responses is part of the last three. Binary connections are not paced like HTTP ones. A third run paced them in its first storm (362 ms) and not in its second, warmer one (258 ms),
+  and its generator then ran out of descriptors. That shows no gain, so they stay unpaced.
 - **The collector starves.** At nice 10 it gets 5 to 10% of a CPU on a saturated node, and a cycle in run A lasted up to 20 s. All allocation then takes fresh pages, at 20,000 to 60,000
   faults per second, and the shard loop took 50 to 70% of a CPU instead of 35%. The largest delays mostly coincided with such a cycle. In run B, cycles took 2 to 3 s at nice 0, 2 to 4 s at
   nice 5, and up to 7 s at nice 10, on one node each. The effect on commits is unknown. A pre-touched heap is the other candidate.
