@@ -46,6 +46,9 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** Beyond this unsent output, a further lease renewal would only wait behind the others. */
   private static final int MAX_RENEWAL_BACKLOG_BYTES = 1 << 20;
 
+  /** Closing a socket with unread input resets it, which discards the frames in flight. */
+  private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final long HANDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop;
@@ -251,11 +254,15 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     }
   }
 
-  /** Ends the leases before a close, which a node cannot tell from a reset. */
-  void releaseLeases() {
+  /** Ends the leases before the close, which a node cannot tell from a reset. */
+  void releaseLeasesAndClose(String reason) {
     if (isReady() && !subscriptions.isEmpty()) {
       subscriptions.keySet().forEach(id -> encoder.writeUnsubscribe(id, /* releasesLease= */ true));
       encoder.flush();
+      closeReason = reason;
+      loop.schedule(CLOSE_DELAY_NANOS, connection::close);
+    } else {
+      close(reason);
     }
   }
 

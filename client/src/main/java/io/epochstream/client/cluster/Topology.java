@@ -531,8 +531,7 @@ final class Topology {
   void close() {
     closed = true;
     for (NodeConnection connection : connections) {
-      connection.releaseLeases();
-      connection.close(RoutingChannel.CLOSED.detail());
+      connection.releaseLeasesAndClose(RoutingChannel.CLOSED.detail());
     }
   }
 
