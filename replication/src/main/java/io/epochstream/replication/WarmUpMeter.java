@@ -8,6 +8,8 @@ final class WarmUpMeter {
   /** A cold sample cancels this many warm ones, so that a brief lag does not restart the count. */
   private static final int COLD_WEIGHT = 3;
 
+  private static final long MIN_PAUSE_NANOS = 1_000_000_000L;
+
   private final long windowNanos;
   private final long maxNanos;
   private long warmNanos;
@@ -18,7 +20,7 @@ final class WarmUpMeter {
   }
 
   void recordSample(long elapsedNanos, boolean isWarm) {
-    if (elapsedNanos > windowNanos) {
+    if (elapsedNanos > Math.min(windowNanos, MIN_PAUSE_NANOS)) {
       // The loop was paused, which makes its utilization look low for one more window.
       warmNanos = -windowNanos;
     } else if (isWarm || warmNanos < 0) {
