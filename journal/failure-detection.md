@@ -55,6 +55,37 @@ An idle node's ticks take 100 ms and count as 25. After one late tick, that dela
 measured 540 ms until a commit was readable. The uncounted time now uses up the allowance. Counting it as silence was not built:
 an idle leader's heartbeats are 100 ms apart, which would leave 50 ms of the timeout.
 
+## A promised timeout, and a designated successor
+
+**Built and measured, but not merged.** With both changes, simulation seed 246 fails: a resolver's long poll waits over 3.5 s on a leader that is starved for 2.6 s and resets
+its connections twice. The watchdog keeps such a leader with the present detector too, so the changes probably only shift that seed's timing. Answering an overdue poll at once did not fix it.
+
+Under load the timeout can reach 375 ms, because it grows with the delays of the follower's own loop. Those predict nothing about a leader
+whose watchdog sends the heartbeats. In the new design, a leader with writes keeps the watchdog connected, starts it 15 ms after a late tick, and puts a timeout into each
+frame: 75 ms plus four times the watchdog's own recent wake-up delay. Without writes, the earlier rule applies.
+
+Elections also follow the voters' order, so one survivor could inherit every shard. In the new design, the leader designates successors by the loads in the followers' replies. The flag
+travels in the pre-vote, so two followers agree on their order even if the designation has just changed.
+
+| Change by itself, simulated | Before | After |
+| --- | --- | --- |
+| Promised timeout: until a successor serves, p50 and p99 of 200 seeds | 167, 179 ms | 92, 104 ms |
+| The same after stalls of up to 80 ms in all loops | Not measured | 100, 105 ms |
+| Designated successor: two shards, equal survivors | Not measured | One each |
+
+On real processes they were measured only together with the [warm-up](leadership-balance.md#the-warm-up): Saltgrove at scale 0.12, three nodes with two CPUs, nine pauses of 2 s,
+one run each, on a busy host. The generator lagged in the new run (p99 15 ms), which makes it invalid, and the runs were nine minutes apart.
+
+| Version | Commit p99 of each pause's window, ms | Median |
+| --- | --- | --- |
+| Before | 1,016, 619, 444, 453, 399, 375, 309, 274, 406 | 406 |
+| After | 375, 447, 136, 141, 178, 149, 381, 239, 186 | 186 |
+
+The new run had no election between the pauses other than planned transfers. The stages within a failover were not timed.
+
+Not built: clients already follow the replicas' pushes, but a follower announces the new leader one round before it serves, so early resends get `NotLeader`.
+A client whose relay fails still waits 300 ms. Ticks at a fixed rate would keep a late loop from stretching the timeout.
+
 ## Measured on real processes
 
 Three nodes and six shards on that shared machine, with ten HTTP writers that append through a surviving

@@ -63,6 +63,14 @@ shortens the first backoff from 60 to 12 s, because a preload was enough to star
 - `OverloadTest` required that a starved leader stays leader, and failed with one handover in each of its six seeds. Its subject is false
   failure detection, so its nodes now report no busy time. Its seeds, timing and assertions are unchanged.
 
+## The warm-up
+
+At half load, commits collapsed for 15 s when leadership returned after a restart or a pause. The warm-up counted from the start of the process, so a long
+catch-up used it up, a pause had none, and a saturated leader skipped it. `WarmUpMeter` now counts the time with current voters and a process below 85% of its CPUs, which
+includes the compiler and the store. The simulation shows the delays; their gain at half load was not measured by itself.
+
+The first version took only a pause of over 3 s for one. On real processes leadership then returned 1.5 s after a pause of 2 s, so the limit is now 1 s.
+
 ## Limits
 
 A slow node still applies every write of its shards, and still serves the readers that are connected to it. Nothing moves
