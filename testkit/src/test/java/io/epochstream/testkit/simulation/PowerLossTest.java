@@ -13,23 +13,29 @@ import org.junit.jupiter.api.Test;
 
 /** Cuts the power of all nodes after a checkpoint, so that the log replays nothing. */
 class PowerLossTest {
+  /** A power loss keeps a random subset of the unsynced writes, so one seed can lose none. */
+  private static final int SEED_COUNT = 8;
+
   @Test
   void recordStoreKeepsACheckpointedRecord() {
-    assertThat(readAfterPowerLoss().ranges())
-        .map(CommittedRecords::records)
-        .containsExactly(RecordBatch.ofStrings("{}"));
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      assertThat(readAfterPowerLoss(seed).ranges())
+          .as("seed %s", seed)
+          .map(CommittedRecords::records)
+          .containsExactly(RecordBatch.ofStrings("{}"));
+    }
   }
 
   @Test
   void recordStoreLosesItWithoutTheSegmentFsync() throws Exception {
     PlantedBug.NO_SEGMENT_FSYNC.runPlanted(
         () ->
-            assertThatThrownBy(PowerLossTest::readAfterPowerLoss)
+            assertThatThrownBy(this::recordStoreKeepsACheckpointedRecord)
                 .hasStackTraceContaining(CorruptStorageException.class.getName()));
   }
 
-  private static Response.Records readAfterPowerLoss() {
-    try (SimulatedCluster cluster = ClusterFixture.startCluster(1)) {
+  private static Response.Records readAfterPowerLoss(long seed) {
+    try (SimulatedCluster cluster = ClusterFixture.startCluster(seed)) {
       ScriptedClient client = new ScriptedClient(cluster);
       client.commitRecord(1);
       cluster.runFor(Duration.ofSeconds(1));
