@@ -31,7 +31,6 @@ public final class SimulatedNetwork {
   private final Set<String> poweredOffHosts = new HashSet<>();
   final Set<SimulatedSocket> openSockets = new LinkedHashSet<>();
   MemoryAccount memoryAccount = MemoryAccount.UNLIMITED;
-  boolean closesLosslessly;
 
   /** Draws the one-way delay of a packet, on a link that adds up to {@code extraDelayNanos}. */
   public interface DelayDistribution {
@@ -85,11 +84,6 @@ public final class SimulatedNetwork {
         scheduler,
         extraDelayNanos ->
             baseDelayNanos + scheduler.getRandom().nextLong(baseDelayNanos + extraDelayNanos));
-  }
-
-  /** Makes each close deliver the frames in flight, as it does on a socket without unread input. */
-  public void enableLosslessClose() {
-    closesLosslessly = true;
   }
 
   /** Sets the account that all sockets report. */

@@ -126,7 +126,7 @@ final class SimulatedSocket implements Connection {
       return;
     }
     markClosed(
-        network.closesLosslessly || scheduler.getRandom().nextBoolean()
+        scheduler.getRandom().nextBoolean()
             ? packets.size()
             : scheduler.getRandom().nextInt(packets.size() + 1));
     sendPacket(

@@ -80,8 +80,6 @@ class TtlRenewalTest {
 
   @Test
   void closeOfTheChannelReleasesItsLeases() {
-    // A lease whose release is lost ends only at its timeout.
-    cluster.network.enableLosslessClose();
     client.createStream(EXPIRING, 1_000);
     SimulatedClient host = cluster.addClient("reader");
     ClusterChannel channel = host.openChannel(ChannelOptions.DEFAULT);
