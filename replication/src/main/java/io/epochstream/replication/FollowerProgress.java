@@ -45,8 +45,6 @@ final class FollowerProgress {
   private boolean reading;
   private boolean eligible;
   private boolean optional;
-  private boolean successor;
-  private int loadPercent;
   private long lastSendNanos;
   private long sinceReplyNanos;
   private long caughtUpNanos;
@@ -166,15 +164,6 @@ final class FollowerProgress {
     }
   }
 
-  /** Takes effect with the next append or keepalive. */
-  void setSuccessor(boolean value) {
-    successor = value;
-  }
-
-  int getLoadPercent() {
-    return loadPercent;
-  }
-
   void sendKeepalive() {
     sendAppend(List.of());
   }
@@ -206,7 +195,6 @@ final class FollowerProgress {
     if (recordAnswer(reply.sequence())) {
       probing = false;
       eligible = reply.eligible();
-      loadPercent = reply.loadPercent();
       matchIndex = Math.max(matchIndex, reply.durableIndex());
       while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= matchIndex) {
         inFlightBytes -= inFlight.remove().sizeBytes();
@@ -274,7 +262,7 @@ final class FollowerProgress {
                 entries,
                 optional,
                 log.getConfiguration().generation(),
-                backlogBytes, successor));
+                backlogBytes));
     nextIndex += entries.size();
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     if (!entries.isEmpty()) {

@@ -308,7 +308,6 @@ final class RaftConsensus implements Leadership.Listener {
       election.cancelSkip();
     }
     lease.grant(append.term());
-    election.setSuccessor(append.successor());
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
     if (append.optional() && node.pressure().isLocalDiskExhausted()) {
@@ -345,15 +344,14 @@ final class RaftConsensus implements Leadership.Listener {
     hasCommittedEntries = matchIndex >= append.commitIndex();
     hasCaughtUp |= hasCommittedEntries;
     boolean eligible = isSuitableLeader() && driver.isKeepingUp();
-    int loadPercent = node.pressure().getLoadPercent();
-    AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible, loadPercent);
+    AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
     if (matchIndex <= durableMatchIndex) {
       send(peerId, reply);
     } else {
       if (append.entries().isEmpty()) {
         // A leadership confirmation does not wait for the fsync of earlier entries.
         send(
-            peerId, new AppendReply(append.term(), append.sequence(), durableMatchIndex, eligible, loadPercent));
+            peerId, new AppendReply(append.term(), append.sequence(), durableMatchIndex, eligible));
       }
       acknowledgeWhenDurable(peerId, reply);
     }
@@ -419,7 +417,6 @@ final class RaftConsensus implements Leadership.Listener {
     }
     election.reset();
     election.cancelSkip();
-    election.setSuccessor(false);
     reads.discardUnansweredReads();
     leaderId = node.nodeId();
     leadership = new Leadership(node, log, lease, this);
