@@ -42,3 +42,25 @@ against 2,179, 303 and 281. One later run near `2ad98592`, with a retry storm an
 `ingest.toml --rate 780000 --ramp true --duration 15 --threads 18` ran before each six-node run, alternating with release 0.1.0. The release passed once, with 107 ms, in the only trial in
 which the VM did not wait for its host. The new code failed all three, which led to [small pages](huge-pages.md). With those it still failed two trials on the slower VM: one in the ramp, and one with
 7.6 s at 6.7 µs per append. The release passed between them, with 291 ms at 5.5 µs. On ZGC the new code had 930 ms at 6.3 µs. This regression is unresolved.
+
+## One node per machine
+
+The command of the problem, with `--duration 235`, ran on quiet 32-core VMs. The first six runs alternated. No run reported a violation.
+
+| Commit | Nodes | The VM's wait for its host, s | Retry storm | Power loss | 20 to 40 s after the restart | Pause | After the pause | Readers' failover p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `7e961578` | 12 | 158 | 8,094 | 4,096 | 1,106 | Infinite | Infinite | 40 |
+| | | 22 | 506 | 514 | 1,327 | 2,916 | 401 | 5.9 |
+| | | 3 | 467 | 7,832 | 1,204 | 22,413 | 15,794 | 9.0 |
+| `ab9e5376` | 6 | 6 | 338 | 391 | 444 | 342 | 129 | 31 |
+| | | 7 | 475 | 614 | 15,401 | 186 | 3,195 | 31 |
+| | | 9 | 311 | 385 | 15,794 | 143 | 9,372 | 31 |
+| `c5551dbc` | 6 | 914 | Collapsed in the warm-up, with 3.6 million failed connections | | | | | |
+| The same, with `-XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:ShenandoahGarbageThreshold=80` | 6 | 4 | 285 | 627 | 230 | 285 | 171 | 2.9 |
+
+So the second node per machine was the wrong guess: six nodes take about 1.5 cores less. Their two collapses began when leadership could return to the failed node, and their
+readers lacked descriptors. `c5551dbc` has [the warm-up](leadership-balance.md#the-warm-up), [the order of priority](order-of-priority.md) and [reader balancing](reader-balancing.md).
+Its two rows are single runs, and the first was the first on its VM, whose host backs memory on demand. They do not show what the JVM options gain.
+
+In every run with six nodes, the first window of the power loss was better than the next three, in which the generator itself lagged by 45 to 164 ms. In the last row they were 84, 391, 627 and 311 ms.
+The generator's readers retry and hedge against the stopped machine then, so that part may be the generator's.
