@@ -435,6 +435,7 @@ public final class RebuildRound {
   private void surveyNodes(IntFunction<NodeSurvey.Task> tasks, Consumer<ClusterSurvey> next) {
     List<NodeInfo> nodes = listSurveyedNodes();
     long checksum = map.computeChecksum();
+    Set<Integer> earlierVoterIds = listVoterIds();
     sendToNodes(
         nodes,
         node -> new ControlMessage.SurveyNode(node.id(), checksum, tasks.apply(node.id())),
@@ -448,15 +449,13 @@ public final class RebuildRound {
                 }
               });
           // A node that is still joining has no replica.
+          Set<Integer> voterIds = listVoterIds();
           List<Integer> silentIds =
               listNodeIds(replies, reply -> !(reply instanceof ControlMessage.Surveyed)).stream()
-                  .filter(
-                      nodeId ->
-                          nodeId == context.nodeId()
-                              || map.getShards().stream()
-                                  .anyMatch(group -> group.membership().voters().contains(nodeId)))
+                  .filter(voterIds::contains)
                   .toList();
-          if (!nodes.equals(listSurveyedNodes())) {
+          // A node can finish joining, and become a voter, while its request times out.
+          if (!nodes.equals(listSurveyedNodes()) || !earlierVoterIds.containsAll(silentIds)) {
             reportProgress("the members are changing");
           } else if (map.streamMembers().noneMatch(node -> node.id() == context.nodeId())) {
             refuse("node %d was removed. Send the request to a member".formatted(context.nodeId()));
@@ -475,6 +474,13 @@ public final class RebuildRound {
             next.accept(new ClusterSurvey(map, surveys, request.ignoresBackup()));
           }
         });
+  }
+
+  /** Returns the voters of all groups, and this node. */
+  private Set<Integer> listVoterIds() {
+    Set<Integer> nodeIds = new TreeSet<>(List.of(context.nodeId()));
+    map.getShards().forEach(group -> nodeIds.addAll(group.membership().voters()));
+    return nodeIds;
   }
 
   private void sendToNodes(
