@@ -45,7 +45,7 @@ which the VM did not wait for its host. The new code failed all three, which led
 
 ## One node per machine
 
-The command of the problem, with `--duration 235`, ran on quiet 32-core VMs. The first six runs alternated. No run reported a violation.
+The command of the problem, with `--duration 235`, ran alone on 32-core VMs. The first six runs alternated. No run reported a violation.
 
 | Commit | Nodes | The VM's wait for its host, s | Retry storm | Power loss | 20 to 40 s after the restart | Pause | After the pause | Readers' failover p99, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,10 +57,14 @@ The command of the problem, with `--duration 235`, ran on quiet 32-core VMs. The
 | | | 9 | 311 | 385 | 15,794 | 143 | 9,372 | 31 |
 | `c5551dbc` | 6 | 914 | Collapsed in the warm-up, with 3.6 million failed connections | | | | | |
 | The same, with `-XX:+AlwaysPreTouch -XX:+UseTransparentHugePages -XX:ShenandoahGarbageThreshold=80` | 6 | 4 | 285 | 627 | 230 | 285 | 171 | 2.9 |
+| `75467e12` | 6 | 3,556 | Timed out | | | | | |
+| | | 2,185, invalid | 408 | 2,081 | 2,671 | Infinite | Infinite | 29 |
+| | | 600, invalid | 295 | 455 | 1,540 | 168 | 233 | 2.8 |
 
 So the second node per machine was the wrong guess: six nodes take about 1.5 cores less. Their two collapses began when leadership could return to the failed node, and their
 readers lacked descriptors. `c5551dbc` has [the warm-up](leadership-balance.md#the-warm-up), [the order of priority](order-of-priority.md) and [reader balancing](reader-balancing.md).
 Its two rows are single runs, and the first was the first on its VM, whose host backs memory on demand. They do not show what the JVM options gain.
+The last three runs had a contended host, so no valid run with the default options exists for these changes, and a regression is not excluded.
 
-In every run with six nodes, the first window of the power loss was better than the next three, in which the generator itself lagged by 45 to 164 ms. In the last row they were 84, 391, 627 and 311 ms.
+On an uncontended host, the first window of the power loss was always better than the next three, in which the generator itself lagged by 45 to 164 ms. With the JVM options they were 84, 391, 627 and 311 ms.
 The generator's readers retry and hedge against the stopped machine then, so that part may be the generator's.
