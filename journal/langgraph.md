@@ -40,3 +40,12 @@ An independent model-run test of 80 programs then found more:
 - A skipped functional task's records came before its caller's earlier ones. No callback announces the skip, so the plugin wraps `accept_push` too.
 - The garbage collector finalized one activity's generator in another's context, and replaced that one's savepoint.
 - Some programs cannot be followed, such as a loop that hands its items to another task. If a node was retried or skipped, the activity now fails with the reason.
+
+## Cached nodes and collected items
+
+A cache hit emits no item and runs no `write`, so a retry lost the records of a node that its failed attempt had cached. Storing the records in the entry was not built:
+a loop derives them from its own request, and another activity would have received them. A miss is always allowed, so only results without records are cached.
+An entry waits until the loop has handled its node's items, or `astream_events` would never have cached anything.
+
+`"".join(items)` after the graph cannot be traced to its items. The check for writes outside the loop therefore runs when the activity returns. It also refuses a loop that
+only logs the items of a retried node, and then writes something else.

@@ -48,3 +48,6 @@ The reference model, the tail cursor's property test and the shard's random test
 `streamText` does not mark a retry in its stream. Only a step's result omits the failed try, and results are available at the call's end. So `writeAnswer` gives each
 part a savepoint, and then rolls back the surplus. The SDK creates its transforms again for each retry, which is the only signal that is in order with the
 stream. `createRetryTransform` turns it into `reset-step`, but the application must pass it.
+
+An abort rejects the results, so without the transform a Stop kept the failed tries of every step. The SDK's tracing channel reports each request to the model, but neither in order with
+the stream nor with a reference to its result. It therefore only selects the steps that may have been retried. A retry ends all open parts, so in those steps an open part and its successors are certain, and the rest is withdrawn.

@@ -14,12 +14,13 @@ from typing import Annotated, TypedDict
 import pytest
 from langchain_core.callbacks import dispatch_custom_event
 from langchain_core.language_models.fake_chat_models import GenericFakeChatModel
+from langgraph.cache.memory import InMemoryCache
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.sqlite.aio import AsyncSqliteSaver
 from langgraph.config import get_stream_writer
 from langgraph.func import entrypoint, task
 from langgraph.graph import END, START, StateGraph
-from langgraph.types import Command, RetryPolicy, Send, interrupt
+from langgraph.types import CachePolicy, Command, RetryPolicy, Send, interrupt
 from temporalio import activity
 from temporalio.testing import ActivityEnvironment
 
@@ -120,7 +121,7 @@ async def run_attempt(output, function, *args, info=None, **kwargs):
     return await result if inspect.isawaitable(result) else result
 
 
-def build_graph(*steps: dict, checkpointer=None, **node_options):
+def build_graph(*steps: dict, checkpointer=None, cache=None, **node_options):
     """Each step maps the names of parallel nodes to their functions."""
     builder = StateGraph(State)
     previous_names = START
@@ -129,7 +130,7 @@ def build_graph(*steps: dict, checkpointer=None, **node_options):
             builder.add_node(name, node, **node_options)
             builder.add_edge(previous_names, name)
         previous_names = list(step)
-    return builder.compile(checkpointer=checkpointer)
+    return builder.compile(checkpointer=checkpointer, cache=cache)
 
 
 @pytest.fixture(params=STYLES)
@@ -161,6 +162,32 @@ async def test_retry_with_new_input_restores_nothing(scenario):
     graph = build_graph({"plan": plan}, {"answer": answer}, checkpointer=InMemorySaver())
     inputs = [{"text": ""}, {"text": ""}, None]
     assert await scenario.run_activity(graph, inputs) == "Plan. Canberra"
+
+
+async def test_cache_serves_only_nodes_without_records(scenario):
+    searches = []
+    steps = [
+        {"search": lambda _state: searches.append(1) or {"text": "Found. "}},
+        {"plan": scenario.create_node("Plan. ", delay_seconds=0.05)},
+        {"answer": scenario.create_node("Canberra", 1)},
+    ]
+    graph = build_graph(*steps, cache=InMemoryCache(), cache_policy=CachePolicy())
+    assert await scenario.run_activity(graph, [{"text": ""}] * 2) == "Plan. Canberra"
+    assert (len(searches), scenario.try_counts["Plan. "]) == (1, 2)
+    assert isinstance(graph.cache, InMemoryCache)
+
+
+async def test_cache_does_not_serve_a_functional_task_with_records():
+    scenario = Scenario("astream")
+    plan = task(scenario.create_node("Plan. "), cache_policy=CachePolicy())
+    answer = scenario.create_node("Canberra", 1)
+
+    @entrypoint(cache=InMemoryCache())
+    async def answer_question(state):
+        await plan(state)
+        await answer(state)
+
+    assert await scenario.run_activity(answer_question, [{"text": ""}] * 2) == "Plan. Canberra"
 
 
 async def test_resume_of_a_finished_graph_restores_everything(scenario):

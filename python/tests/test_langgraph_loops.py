@@ -86,12 +86,13 @@ async def test_task_from_a_loop_body_outlives_the_failed_node(create_node):
 
     async def start_task_in_loop():
         title_task = None
-        async for _ in graph.astream({}, stream_mode="custom"):
+        async for text in graph.astream({}, stream_mode="custom"):
+            await write(text)
             title_task = title_task or asyncio.create_task(write_title())
         has_ended.set()
         await title_task
 
-    assert await run_attempts(start_task_in_loop) == ["title"]
+    assert await run_attempts(start_task_in_loop) == ["C", "anberra", "title"]
 
 
 async def test_savepoint_in_a_node_covers_its_items(create_node):
@@ -267,6 +268,31 @@ async def test_items_that_another_task_writes_are_refused_after_a_retry(create_n
 
     with pytest.raises(RuntimeError, match="wrote outside the loop"):
         await run_attempts(hand_over_items)
+
+
+@pytest.mark.parametrize("failure_count", [0, 1])
+async def test_items_that_are_written_after_the_graph_are_refused_after_a_retry(
+    create_node, failure_count
+):
+    graph = build_graph({"answer": create_node("Canberra", failure_count)}, retry_policy=RETRY)
+
+    async def collect_items():
+        await write("".join([text async for text in graph.astream({}, stream_mode="custom")]))
+
+    if failure_count == 0:
+        assert await run_attempts(collect_items) == ["Canberra"]
+    else:
+        with pytest.raises(RuntimeError, match="wrote outside the loop"):
+            await run_attempts(collect_items)
+
+
+async def test_result_of_a_retried_graph_can_be_written(create_node):
+    graph = build_graph({"answer": create_node("Canberra", 1)}, retry_policy=RETRY)
+
+    async def write_result():
+        await write((await graph.ainvoke({}))["text"])
+
+    assert await run_attempts(write_result) == ["Canberra"]
 
 
 async def test_finalizing_a_stream_elsewhere_keeps_that_context():

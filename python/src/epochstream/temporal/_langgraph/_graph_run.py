@@ -185,6 +185,12 @@ class GraphRun:
         output.savepoint = self._output.create_lenient_savepoint(parent_savepoint)
         return Task(self.log, key, output, output.savepoint, caller or self._parent, self._queues)
 
+    def find_task(self, task_id: str) -> Task | None:
+        """Returns the last try of a task that has run."""
+        with self.shared.lock:
+            tasks = reversed(self.shared.tasks_by_run_id.values())
+            return next((task for task in tasks if task.output.task_id == task_id), None)
+
     def has_task(self, run_id: UUID) -> bool:
         return run_id in self._unfinished_tasks
 
@@ -231,7 +237,9 @@ class GraphRun:
             self._output.set_unsettled(self._savepoint, False)
             if not self._savepoint.has_writes and not _is_cancellation(error):
                 for queue in self._queues if self._parent is None else ():
-                    queue.check_outside_writes(self._has_skipped_tasks)
+                    queue.check_outside_writes(
+                        self._savepoint, self._has_skipped_tasks, self._queues[-1]
+                    )
             if isinstance(error, Exception) and not isinstance(error, GraphBubbleUp):
                 self.shared.failed_runs.append((self._call, self.log.thread_id, self._savepoint))
             tasks = self._unfinished_tasks.values()

@@ -17,6 +17,7 @@ from langgraph.pregel._loop import PregelLoop
 
 from ..._savepoint_tree import skip_expired
 from .._activity_output import ActivityOutput, current_savepoint, find_output
+from ._cache import FilteredCache
 from ._graph_run import GraphRun, current_event_queue, current_graph, is_functional_task
 from ._loops import WatchedAsyncGenerator, WatchedGenerator
 from ._task_log import Change
@@ -38,6 +39,7 @@ def install_hooks() -> None:
         (Pregel, "astream_events", _refuse_version_3(Pregel.astream_events)),
         (Pregel, "stream_events", _refuse_version_3(Pregel.stream_events)),
         (PregelLoop, "accept_push", _watch_calls(PregelLoop.accept_push)),
+        (PregelLoop, "put_writes", _watch_results(PregelLoop.put_writes)),
         (main, "SyncQueue", _TrackedSyncQueue),
         (main, "AsyncQueue", _TrackedAsyncQueue),
     ]:
@@ -67,6 +69,20 @@ def _watch_calls(accept_push: Callable[..., Any]) -> Callable[..., Any]:
     return accept_call
 
 
+def _watch_results(put_writes: Callable[..., Any]) -> Callable[..., Any]:
+    """A cache entry does not name its task."""
+
+    @functools.wraps(put_writes)
+    def put_result(loop: Any, task_id: str, *arguments: Any, **options: Any) -> Any:
+        if isinstance(loop.cache, FilteredCache):
+            task = getattr(loop, "tasks", {}).get(task_id)
+            if task is not None and task.cache_key is not None:
+                loop.cache.add_task(task_id, (task.cache_key.ns, task.cache_key.key))
+        return put_writes(loop, task_id, *arguments, **options)
+
+    return put_result
+
+
 def _refuse_version_3(method: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(method)
     def call_method(*arguments: Any, **options: Any) -> Any:
@@ -82,17 +98,24 @@ def _refuse_version_3(method: Callable[..., Any]) -> Callable[..., Any]:
 
 def _watch_stream(stream: Any, output: Any, graph: Any, graph_input: Any, config: Any) -> Any:
     run = GraphRun(output, graph, graph_input, config)
-    graph = graph.with_config(callbacks=[_SyncHandler(run), _ModelHandler(output)])
-    items = _stream_graph(run, stream(graph, graph_input, config))
+    graph = _copy_graph(graph, run, [_SyncHandler(run), _ModelHandler(output)])
+    items = _stream_graph(run, graph.cache, stream(graph, graph_input, config))
     return WatchedGenerator(items, run.queue.leave_loop)
 
 
 def _watch_astream(astream: Any, output: Any, graph: Any, graph_input: Any, config: Any) -> Any:
     run = GraphRun(output, graph, graph_input, config)
     handler = _AsyncHandler(run)
-    graph = graph.with_config(callbacks=[handler, _ModelHandler(output)])
-    items = _astream_graph(run, handler, astream(graph, graph_input, config))
+    graph = _copy_graph(graph, run, [handler, _ModelHandler(output)])
+    items = _astream_graph(run, handler, graph.cache, astream(graph, graph_input, config))
     return WatchedAsyncGenerator(items, run.queue.leave_loop)
+
+
+def _copy_graph(graph: Any, run: GraphRun, callbacks: list[BaseCallbackHandler]) -> Any:
+    graph = graph.with_config(callbacks=callbacks)
+    if graph.cache is not None:
+        graph.cache = FilteredCache(graph.cache, run)
+    return graph
 
 
 class _ContextRestorer:
@@ -109,7 +132,9 @@ class _ContextRestorer:
                 variable.set(value)
 
 
-def _stream_graph(run: GraphRun, items: Any) -> Generator[Any, None, None]:
+def _stream_graph(
+    run: GraphRun, cache: FilteredCache | None, items: Any
+) -> Generator[Any, None, None]:
     run.log.load()
     error: BaseException | None = None
     try:
@@ -118,6 +143,8 @@ def _stream_graph(run: GraphRun, items: Any) -> Generator[Any, None, None]:
                 run.enter_context()
                 item = next(items, _END)
             if item is _END:
+                if cache is not None:
+                    cache.set({})
                 return
             with _ContextRestorer():
                 run.queue.start_item()
@@ -135,7 +162,7 @@ def _stream_graph(run: GraphRun, items: Any) -> Generator[Any, None, None]:
 
 
 async def _astream_graph(
-    run: GraphRun, handler: "_AsyncHandler", items: Any
+    run: GraphRun, handler: "_AsyncHandler", cache: FilteredCache | None, items: Any
 ) -> AsyncGenerator[Any, None]:
     await run.log.aload()
     error: BaseException | None = None
@@ -145,6 +172,8 @@ async def _astream_graph(
                 run.enter_context()
                 item = await anext(items, _END)
             if item is _END:
+                if cache is not None:
+                    await cache.aset({})
                 return
             with _ContextRestorer():
                 run.queue.start_item()

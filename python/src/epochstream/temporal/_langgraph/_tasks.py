@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from langgraph.checkpoint.base import BaseCheckpointSaver
+from temporalio import activity
 
 from ..._savepoint_tree import SavepointNode
 from .._activity_output import ActivityOutput, current_savepoint
@@ -74,6 +75,10 @@ class Task:
         return self.log.store_output(
             self.key, self.output, records, unread_items, not self.has_result
         )
+
+    def has_unread_items(self) -> bool:
+        sources = (item.source for queue in self.queues for item in queue.items)
+        return any(source and source.is_within(self.savepoint) for source in sources)
 
     def restore(self, activity_output: ActivityOutput[Any]) -> list[Change]:
         self.has_result = True
@@ -170,19 +175,32 @@ class ItemQueue:
                 "close any generator around it with contextlib.aclosing"
             )
 
-    def check_outside_writes(self, has_skipped_tasks: bool) -> None:
-        """For a graph without records. What was written meanwhile may stem from its items."""
+    def check_outside_writes(
+        self, graph_savepoint: SavepointNode, has_skipped_tasks: bool, outer_queue: "ItemQueue"
+    ) -> None:
+        """If a graph has no records, any write since its first item may stem from its items."""
+        has_concurrent_writes = self._has_writes_since_first_item()
+        # A first attempt skips only the tasks of earlier activities, unless it was reset.
+        has_skipped_tasks &= has_concurrent_writes or activity.info().attempt > 1
 
-        def refuse_records() -> None:
-            raise RuntimeError(
-                "the activity wrote outside the loop over a graph that retried or skipped a node, "
-                "so the records may be wrong; call write in the loop's own task, or in the nodes"
+        def check_records() -> None:
+            # A caller that leaves its loop gives up the items.
+            has_writes = has_concurrent_writes or (
+                not outer_queue.items and self._has_writes_since_first_item()
             )
+            has_failed_items = any(source.is_rolled_back for source in self._sources)
+            is_affected = has_skipped_tasks or has_failed_items
+            if has_writes and is_affected and not graph_savepoint.has_writes:
+                raise RuntimeError(
+                    "the activity wrote outside the loop over a graph that retried or skipped a "
+                    "node, so the records may be wrong; call write in the loop's own task or in "
+                    'the nodes, or read only the stream modes "updates" and "values"'
+                )
 
-        has_writes = self._first_sequence not in (None, self._output.next_sequence)
-        is_affected = has_skipped_tasks or any(source.is_rolled_back for source in self._sources)
-        if has_writes and is_affected:
-            self._output.return_checks.append(refuse_records)
+        self._output.return_checks.append(check_records)
+
+    def _has_writes_since_first_item(self) -> bool:
+        return self._first_sequence not in (None, self._output.next_sequence)
 
     def abandon_item(self) -> None:
         """The caller has left its loop, so its later writes have nothing to do with the item."""
