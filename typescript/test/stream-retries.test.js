@@ -2,7 +2,13 @@ import { streamText } from "ai";
 import { convertArrayToReadableStream, MockLanguageModelV4 } from "ai/test";
 import { expect, test } from "vitest";
 import { createRetryTransform, writeAnswer } from "../src/ai/index.js";
-import { createCall, createText, defineChatFixture, importDefaultModules } from "./support/chat-fixture.js";
+import {
+  createCall,
+  createText,
+  defineChatFixture,
+  importDefaultModules,
+  waitForAbort,
+} from "./support/chat-fixture.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = { type: "error", error: new Error("overloaded") };
@@ -36,6 +42,40 @@ test.for([
   const { message } = await fixture.expectAgreement(page);
   expect(getTexts(message)).toEqual(["Plan. ", "Canberra"]);
   expect([fixture.prompts.length, fixture.toolRuns]).toEqual([3, ["search"]]);
+});
+
+test.for([
+  ["", () => ({}), ["Plan. ", "Can"]],
+  [", with the transform", () => ({ experimental_transform: createRetryTransform() }), ["Plan. ", "Can"]],
+  [", without telemetry", () => ({ telemetry: { isEnabled: false } }), ["Can"]],
+])("a stop during a retry withdraws the failed try%s", async ([, createOptions, expectedTexts], context) => {
+  const fixture = await createFixture(context, {
+    responses: [
+      [...createText("Plan. "), createCall("search")],
+      [...FAILED_TRY, MODEL_ERROR],
+      [...createText("Can", false), waitForAbort],
+    ],
+    modelOptions: { streamRetries: 1, ...createOptions() },
+  });
+  const page = fixture.askQuestion();
+  await context.expect.poll(() => getTexts(page.messages[1])).toContain("Can");
+  await page.stopAnswer();
+  expect(getTexts((await fixture.expectAgreement(page)).message)).toEqual(expectedTexts);
+});
+
+test("a stop withdraws the failed try of an earlier step", async (context) => {
+  const fixture = await createFixture(context, {
+    responses: [
+      [...FAILED_TRY, MODEL_ERROR],
+      [createCall("search")],
+      [...createText("It is "), ...createText("Can", false), waitForAbort],
+    ],
+    modelOptions: { streamRetries: 1 },
+  });
+  const page = fixture.askQuestion();
+  await context.expect.poll(() => getTexts(page.messages[1])).toContain("Can");
+  await page.stopAnswer();
+  expect(getTexts((await fixture.expectAgreement(page)).message)).toEqual(["It is ", "Can"]);
 });
 
 test("without savepoints, a retried step fails the attempt", async () => {

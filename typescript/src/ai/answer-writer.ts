@@ -1,5 +1,5 @@
 import type { TextStreamPart, ToolSet, UIMessage, UIMessageChunk, UIMessageStreamOptions } from "ai";
-import { type ChunkSavepoint, PartWriter, type StepContent } from "./stream-retries.js";
+import { type ChunkSavepoint, PartWriter, startsMarkedStep, type StepContent } from "./stream-retries.js";
 import { STOPPED_TOOL_TEXT } from "./tool-parts.js";
 
 /** The result of `streamText`, or of an agent's `stream`. */
@@ -13,6 +13,8 @@ export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessage
   isStopRequested?: () => boolean | undefined;
   /** Lets `streamRetries` keep the attempt. Without it, a retried step rejects. */
   createSavepoint?: () => ChunkSavepoint;
+  /** @internal Default: every step, if there is `createSavepoint`. */
+  mayHaveRetried?: (stepIndex: number) => boolean;
 }
 
 /**
@@ -23,14 +25,21 @@ export interface WriteAnswerOptions<Message extends UIMessage> extends UIMessage
 export async function writeAnswer<Message extends UIMessage = UIMessage>(
   modelResult: ModelResult<NoInfer<Message>>,
   write: (chunk: UIMessageChunk) => unknown,
-  { isStopRequested, createSavepoint, ...options }: WriteAnswerOptions<Message> = {},
+  {
+    isStopRequested,
+    createSavepoint,
+    mayHaveRetried = () => createSavepoint !== undefined,
+    ...options
+  }: WriteAnswerOptions<Message> = {},
 ): Promise<{ isStopped: boolean }> {
+  let areRetriesMarked = false;
   const reader = modelResult
     .toUIMessageStream({
       ...options,
       // Only this callback sees every part before its conversion, which drops a step's finish reason.
       messageMetadata: (event) => {
         throwIfFailed(event.part, isStopRequested);
+        areRetriesMarked ||= startsMarkedStep(event.part);
         return options.messageMetadata?.(event);
       },
     })
@@ -44,11 +53,14 @@ export async function writeAnswer<Message extends UIMessage = UIMessage>(
       const chunk = result.value;
       trackOpenParts(chunk, closingChunks, callIdsByApproval);
       isStopped ||= chunk.type === "abort";
+      if (chunk.type === "abort" && !areRetriesMarked) {
+        await partWriter.withdrawUncertainParts(mayHaveRetried);
+      }
       for (const record of chunk.type === "abort" ? [...closingChunks.values(), chunk] : [chunk]) {
         await partWriter.writeChunk(record);
       }
     }
-    // A call that is stopped in its first step has no results.
+    // A stopped call has no results.
     const results = await modelResult.steps?.then(undefined, (error) =>
       isStopped ? [] : Promise.reject(error as Error),
     );

@@ -13,6 +13,7 @@ export type StepContent = readonly { type: string }[];
 interface Part {
   contentType: string;
   savepoint: ChunkSavepoint | undefined;
+  isOpen: boolean;
 }
 
 /** By the chunk that starts a part, its type in a step's result. The SDK holds back tool calls until a try succeeds. */
@@ -26,6 +27,13 @@ const CONTENT_TYPES: Partial<Record<Chunk["type"], string>> = {
   custom: "custom",
 };
 
+const transformedParts = new WeakSet<object>();
+
+/** Returns whether `part` starts a step whose retries `createRetryTransform` marks. */
+export function startsMarkedStep(part: object): boolean {
+  return transformedParts.has(part);
+}
+
 /**
  * Returns an `experimental_transform` for one `streamText` call. It marks the start of each retry, so that the failed
  * try disappears at once instead of at the call's end.
@@ -38,6 +46,9 @@ export function createRetryTransform<Tools extends ToolSet>(): StreamTextTransfo
       start: (controller) => (isInStep ? controller.enqueue({ type: "reset-step" }) : undefined),
       transform(part, controller) {
         isInStep = part.type === "start-step" || (isInStep && part.type !== "finish-step");
+        if (part.type === "start-step") {
+          transformedParts.add(part);
+        }
         controller.enqueue(part);
       },
     });
@@ -72,9 +83,11 @@ export class PartWriter {
       ? this.#partsByKey.get(getPartKey(chunk))
       : undefined;
     if (contentType !== undefined) {
-      part = { contentType, savepoint: this.#createSavepoint?.() };
+      part = { contentType, savepoint: this.#createSavepoint?.(), isOpen: chunk.type.endsWith("-start") };
       this.#steps.at(-1)?.push(part);
       this.#partsByKey.set(getPartKey(chunk), part);
+    } else if (part !== undefined && chunk.type.endsWith("-end")) {
+      part.isOpen = false;
     }
     await (part?.savepoint ? part.savepoint.append(chunk) : this.#write(chunk));
   }
@@ -87,6 +100,16 @@ export class PartWriter {
         const written = parts.filter((part) => part.contentType === contentType);
         const keptCount = content.filter(({ type }) => type === contentType).length;
         await this.#rollBackParts(written.slice(0, Math.max(0, written.length - keptCount)));
+      }
+    }
+  }
+
+  /** For a call without results. A retry ends all parts, so only an open one and its successors are certain. */
+  async withdrawUncertainParts(mayHaveRetried: (stepIndex: number) => boolean): Promise<void> {
+    for (const [stepIndex, parts] of this.#steps.entries()) {
+      if (mayHaveRetried(stepIndex)) {
+        const openIndex = parts.findIndex((part) => part.isOpen);
+        await this.#rollBackParts(parts.splice(0, openIndex < 0 ? parts.length : openIndex));
       }
     }
   }

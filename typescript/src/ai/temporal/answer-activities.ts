@@ -6,8 +6,10 @@ import { Savepoint } from "../../savepoint.js";
 import { type ModelResult, writeAnswer } from "../answer-writer.js";
 import { type Chunk, mergeDeltas, parseNumber } from "../chunks.js";
 import { closeInterruptedToolCalls } from "../conversation.js";
+import { isVersion6 } from "../sdk-support.js";
 import type { AnswerActivities, ModelCallInput, ModelCallResult } from "../workflow/protocol.js";
 import { wasAnswerStopped } from "./earlier-stop.js";
+import { RetryWatcher } from "./retry-watcher.js";
 
 export interface ModelCall<Message extends UIMessage = UIMessage, AnswerContext = unknown> {
   chatId: string;
@@ -35,7 +37,11 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
   ) => ModelResult<Message> | PromiseLike<ModelResult<Message>>,
   streamOptions: Omit<UIMessageStreamOptions<Message>, "originalMessages" | "sendFinish"> = {},
 ): AnswerActivities {
-  async function runModelCall(input: ModelCallInput, activity: Context): Promise<ModelCallResult> {
+  async function runModelCall(
+    input: ModelCallInput,
+    activity: Context,
+    retries: RetryWatcher,
+  ): Promise<ModelCallResult> {
     const { chatId, answerId, context, message } = input;
     const output = getOutput("epochstreamCallModel");
     let written: { chunk: Chunk; savepoint?: Savepoint }[] = [];
@@ -72,10 +78,12 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
         await writeChunk(chunk);
       }
     };
+    const supportsRetries = !(await isVersion6());
     await writeAnswer<Message>(modelResult, writeContent, {
       ...streamOptions,
       originalMessages: conversation,
       createSavepoint,
+      mayHaveRetried: (stepIndex) => supportsRetries && retries.mayHaveRetried(stepIndex),
       // A worker's shutdown also aborts the signal, and must not keep the partial output.
       isStopRequested: () => activity.cancellationDetails?.cancelRequested,
     });
@@ -88,7 +96,8 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
       const activity = Context.current();
       const heartbeats = setInterval(() => activity.heartbeat(), HEARTBEAT_INTERVAL_MS);
       try {
-        return await runModelCall(input, activity);
+        const retries = new RetryWatcher();
+        return await retries.watchCalls(() => runModelCall(input, activity, retries));
       } finally {
         clearInterval(heartbeats);
       }
