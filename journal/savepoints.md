@@ -28,6 +28,7 @@ so it has a `rollbackCount`. An attempt with a rollback always commits as `recor
 
 The simulation found one wrong answer: a reader resumed on a node whose shared feed lagged, and got a record again that had been rolled back. A cursor that resumes on an
 existing feed therefore takes each attempt's first records from a new read, until the feed delivers a commit that is newer than the cursor.
+That read was [not current at first](bugs/stale-staged-read.md).
 
 On three local nodes of a busy machine, `withdraw` and the first remaining records arrived in one read in 90 of 90 rollbacks. From the call of `rollBack` until the reader had all of them:
 

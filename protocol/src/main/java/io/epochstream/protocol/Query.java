@@ -77,8 +77,9 @@ public sealed interface Query extends Request {
 
   /**
    * Reads an undecided attempt's records. Answered by {@link Response.StagedRecords}, or refused
-   * with {@link ErrorCode#NOT_OPEN} once the attempt is decided. A replica that has not applied the
-   * outcome yet may still return records.
+   * with {@link ErrorCode#NOT_OPEN} once the attempt is decided. A read with {@code sequence} 0 is
+   * linearizable. For any other, a replica that has not applied a rollback or the outcome yet may
+   * still return records.
    *
    * @param sequence an index into the records that no rollback has withdrawn
    */

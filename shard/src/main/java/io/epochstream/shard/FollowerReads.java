@@ -44,9 +44,6 @@ final class FollowerReads {
 
   private final Set<PendingRead> runningReads = new LinkedHashSet<>();
 
-  /** The callbacks of the running reads that bypass the stream cache. */
-  private final Multiset<Consumer<Response>> coldReadCallbacks = LinkedHashMultiset.create();
-
   /** The waiting requests that only lack their stream's rows. */
   private final ListMultimap<CachedStream, PendingRead> readsByLoadingStream =
       ArrayListMultimap.create();
@@ -54,30 +51,100 @@ final class FollowerReads {
   private long tickCount;
   private int staleTickCount;
 
-  /** A request, which keeps its stream in memory until it is finished. */
+  /** A request that has no answer yet. */
   private abstract class PendingRead {
-    final CachedStream stream;
     final long startTick = tickCount;
 
-    PendingRead(String streamName) {
-      stream = state.cache.getStream(streamName, null);
-      stream.pinCount++;
+    PendingRead() {
       waitingReads.add(this);
     }
 
-    /** Answers from the applied state, and calls {@link #finish} now or later. */
-    abstract void run();
+    /** Starts this waiting request, whose entries are applied, unless it lacks rows. */
+    abstract void start();
 
     abstract void sendNotLeader();
 
-    final void finish() {
+    final void markRunning() {
+      waitingReads.remove(this);
+      runningReads.add(this);
+    }
+
+    void finish() {
       checkState(waitingReads.remove(this) || runningReads.remove(this), "a read finished twice");
-      stream.pinCount--;
     }
 
     final void refuse() {
       finish();
       sendNotLeader();
+    }
+  }
+
+  /** A request that keeps its stream in memory until it is finished. */
+  private abstract class CachedRead extends PendingRead {
+    final CachedStream stream;
+
+    CachedRead(String streamName) {
+      stream = state.cache.getStream(streamName, null);
+      stream.pinCount++;
+    }
+
+    /** Answers from the applied state, and calls {@link #finish} now or later. */
+    abstract void run();
+
+    @Override
+    final void start() {
+      StreamState loaded = stream.state;
+      if (loaded == null) {
+        readsByLoadingStream.put(stream, this);
+      } else if (loaded.getNextDeadlineMs() <= state.clock.getTimeMs()
+          || state.shard.mayLackCommits(loaded)) {
+        // Only the leader can run the maintenance that is due.
+        refuse();
+      } else {
+        markRunning();
+        run();
+      }
+    }
+
+    @Override
+    final void finish() {
+      super.finish();
+      stream.pinCount--;
+    }
+  }
+
+  /** A read of one attempt that bypasses the stream cache. */
+  private final class ColdRead extends PendingRead {
+    private final Query.ReadStaged query;
+    private final Consumer<Response> callback;
+
+    ColdRead(Query.ReadStaged query, Consumer<Response> callback) {
+      this.query = query;
+      this.callback = callback;
+    }
+
+    @Override
+    void start() {
+      markRunning();
+      queryHandler.readColdAttempt(
+          query,
+          response -> {
+            finish();
+            callback.accept(response);
+          },
+          () -> {
+            finish();
+            if (acceptsRequests()) {
+              queryCachedStream(query, callback);
+            } else {
+              sendNotLeader();
+            }
+          });
+    }
+
+    @Override
+    void sendNotLeader() {
+      callback.accept(NOT_LEADER);
     }
   }
 
@@ -90,40 +157,26 @@ final class FollowerReads {
   }
 
   boolean acceptsRequests() {
-    return waitingReads.size() + runningReads.size() + coldReadCallbacks.size() < MAX_REQUEST_COUNT
+    return waitingReads.size() + runningReads.size()  < MAX_REQUEST_COUNT
         && group.isCurrentFollower()
         && !state.context.precedesRestore(state.shard);
   }
 
   void submitQuery(Query.StreamQuery query, Consumer<Response> callback) {
     if (query instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
-      readColdAttempt(read, callback);
+      ColdRead coldRead = new ColdRead(read, callback);
+      if (QueryHandler.startsAttempt(read)) {
+        awaitReadIndex(coldRead);
+      } else {
+        startRead(coldRead);
+      }
     } else {
       queryCachedStream(query, callback);
     }
   }
 
-  private void readColdAttempt(Query.ReadStaged query, Consumer<Response> callback) {
-    coldReadCallbacks.add(callback);
-    queryHandler.readColdAttempt(
-        query,
-        response -> {
-          coldReadCallbacks.remove(callback);
-          callback.accept(response);
-        },
-        () -> {
-          coldReadCallbacks.remove(callback);
-          if (acceptsRequests()) {
-            queryCachedStream(query, callback);
-          } else {
-            callback.accept(NOT_LEADER);
-          }
-        });
-  }
-
   private void queryCachedStream(Query.StreamQuery query, Consumer<Response> callback) {
-    PendingRead read =
-        new PendingRead(query.stream()) {
+    CachedRead read = new CachedRead(query.stream()) {
           @Override
           void run() {
             if (queryHandler.requiresTtlRenewal(query, stream.getState())) {
@@ -156,7 +209,7 @@ final class FollowerReads {
     Subscriptions.Subscription subscription =
         state.subscriptions.new Subscription(name, provisional, subscriber);
     awaitReadIndex(
-        new PendingRead(name) {
+        new CachedRead(name) {
           @Override
           void run() {
             finish();
@@ -201,7 +254,7 @@ final class FollowerReads {
     queryHandler.close();
     List.copyOf(waitingReads).forEach(PendingRead::refuse);
     List.copyOf(runningReads).forEach(PendingRead::refuse);
-    coldReadCallbacks.forEach(callback -> callback.accept(NOT_LEADER));
+    
   }
 
   private void awaitReadIndex(PendingRead read) {
@@ -210,20 +263,8 @@ final class FollowerReads {
   }
 
   private void startRead(PendingRead read) {
-    if (!waitingReads.contains(read)) {
-      return;
-    }
-    StreamState stream = read.stream.state;
-    if (stream == null) {
-      readsByLoadingStream.put(read.stream, read);
-    } else if (stream.getNextDeadlineMs() <= state.clock.getTimeMs()
-        || state.shard.mayLackCommits(stream)) {
-      // Only the leader can run the maintenance that is due.
-      read.refuse();
-    } else {
-      waitingReads.remove(read);
-      runningReads.add(read);
-      read.run();
+    if (waitingReads.contains(read)) {
+      read.start();
     }
   }
 }

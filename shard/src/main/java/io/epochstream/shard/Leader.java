@@ -273,8 +273,13 @@ final class Leader {
       notifyResolver(notification, callback);
     } else if (request instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
       Reply reply = pendingRequests.trackRequest(read, null, callback);
-      queryHandler.readColdAttempt(
+      Runnable coldRead = () -> queryHandler.readColdAttempt(
           read, reply::send, () -> queryCachedStream(read, requestContext, reply.untrack()));
+      if (QueryHandler.startsAttempt(read)) {
+        proposer.awaitBarrier(coldRead);
+      } else {
+        coldRead.run();
+      }
     } else if (request instanceof Query.StreamQuery query) {
       queryCachedStream(query, requestContext, callback);
     } else {

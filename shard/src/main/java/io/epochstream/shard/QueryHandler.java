@@ -73,7 +73,7 @@ final class QueryHandler {
   /**
    * Returns whether {@code query} only asks, for a reader that is following the stream, for records
    * that this replica has applied. Records never change, so such a query need not wait until the
-   * state is known to be current.
+   * state is known to be current, unless it {@linkplain #startsAttempt starts an attempt}.
    */
   static boolean readsAppliedRecords(Query.StreamQuery query, CachedStream cachedStream) {
     StreamState stream = cachedStream.state;
@@ -82,12 +82,20 @@ final class QueryHandler {
     }
     if (query instanceof Query.ReadStaged read && read.incarnation() == stream.getIncarnation()) {
       Attempt attempt = stream.findAttempt(read.producer(), read.epoch());
-      return attempt != null && read.sequence() < attempt.getRecordCount();
+      return attempt != null && !startsAttempt(read) && read.sequence() < attempt.getRecordCount();
     }
     return query instanceof Query.Read read
         && read.live()
         && read.incarnation() == stream.getIncarnation()
         && read.offset() < stream.getNextOffset();
+  }
+
+  /**
+   * Returns whether the reader of {@code query} holds no record of the attempt. It may have seen a
+   * rollback or a withdrawal that this replica lacks, so the state must be known to be current.
+   */
+  static boolean startsAttempt(Query.ReadStaged query) {
+    return query.sequence() == 0;
   }
 
   /**
@@ -111,12 +119,16 @@ final class QueryHandler {
    * stream. Loading the stream would decode all its undecided attempts for the read of one. See
    * journal/cold-staged-reads.md.
    *
-   * @param callback receives records, which need no confirmation, as in {@link
-   *     #readsAppliedRecords}
-   * @param onMiss runs instead if the store has no such record; only a state that is known to be
-   *     current can give the reason
+   * @param callback receives records. They need no confirmation of their own, so the caller confirms
+   *     the state before a read that {@linkplain #startsAttempt starts an attempt}
+   * @param onMiss runs instead if the stream is cached by now, or if the store has no such record;
+   *     only a state that is known to be current can give the reason
    */
   void readColdAttempt(Query.ReadStaged query, Consumer<Response> callback, Runnable onMiss) {
+    if (!isColdRead(query)) {
+      onMiss.run();
+      return;
+    }
     ReadScheduler scheduler = selectScheduler(query);
     scheduler.queueRead(
         () ->

@@ -81,6 +81,48 @@ class ColdStagedReadTest {
     assertThat(responses).containsExactly(new Response.NotLeader(false));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laggingFollowerReturnsNoFirstRecordOfAWithdrawnAttempt(boolean isCached) {
+    TestReplica follower = shard.nodes.get(1);
+    if (isCached) {
+      assertRefused(readStaged(follower, ABORTED, incarnation, 0), ErrorCode.NOT_OPEN);
+    }
+    follower.receivesEntries = false;
+    shard.execute(FIRST.abort());
+
+    List<Response> responses = submitRead(follower, FIRST, incarnation, 0);
+    shard.runUntilIdle();
+    assertThat(responses).isEmpty();
+
+    shard.deliverEntries(follower);
+    answerReadIndexRequests(follower);
+    answerReadIndexRequests(follower);
+    assertRefused(responses.get(0), ErrorCode.NOT_OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unconfirmedLeaderOnlyContinuesAnAttempt(boolean isCached) {
+    TestReplica leader = shard.getLeader();
+    if (isCached) {
+      assertThat(shard.describeStream(STREAM).incarnation()).isEqualTo(incarnation);
+    }
+    shard.confirmationsStalled = true;
+
+    List<Response> responses = submitRead(leader, FIRST, incarnation, 0);
+
+    assertThat(readStaged(leader, FIRST, incarnation, 1)).isEqualTo(createPage("b"));
+    assertThat(responses).isEmpty();
+  }
+
+  private void answerReadIndexRequests(TestReplica node) {
+    while (!node.readIndexRequests.isEmpty()) {
+      node.readIndexRequests.remove().run();
+    }
+    shard.runUntilIdle();
+  }
+
   private void evictStream() {
     long budgetBytes = ReplicaSettings.DEFAULT.memoryBudgetBytes();
     shard.writeCheckpoints();
@@ -94,10 +136,9 @@ class ColdStagedReadTest {
       TestReplica node, TestAttempt attempt, long readIncarnation, long sequence) {
     List<Response> responses = submitRead(node, attempt, readIncarnation, sequence);
     shard.runUntilIdle();
-    while (!node.readIndexRequests.isEmpty()) {
-      node.readIndexRequests.remove().run();
-    }
-    shard.runUntilIdle();
+    // A miss in the store needs a second read index, for the loaded stream.
+    answerReadIndexRequests(node);
+    answerReadIndexRequests(node);
     assertThat(responses).hasSize(1);
     return responses.get(0);
   }
