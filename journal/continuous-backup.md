@@ -16,6 +16,7 @@ added to the log or to the commit path. A restore is a lossy [rebuild](rebuild.m
 | Who shares a log object? | One per node halves the requests at two shards per node. But a new leader must search all nodes' objects, and retention and erasure must rewrite shared ones | One per shard |
 | Where is the index? | A manifest that each upload rewrites needs compare-and-swap, which a shared directory lacks | In the keys. A split ends its object and is named in the key, so listings alone give a restore's plan |
 | How does a missing last object show? | Only another object can name it | A head per shard, which doubles the writes. It is a lower bound, so a late write cannot harm it |
+| How does a missing rebuilt shard show? | No log entry leads to it, so at first it did not, and a restore returned the shard that it had replaced. An object per rebuild could disappear with it | The replaced shard's head names it, because a restore that would use that shard reads this head. The controller's leader writes that, since one range can have several successors |
 | Is a split's child covered before its first base? | That base can take minutes | Yes. The replay continues from the parent's base, in the parent's range, because indexes continue and no later entry concerns the other half |
 | What is `--until` compared with? | Upload times are 4 s apart, and minutes late after an outage | The entries' own commit clock, during the replay |
 | What does a dead store pin? | The log, without limit, as a replication slot does | Four times the retained log, under its own limit, so that it cannot use up a follower's allowance. Beyond that the log has a declared gap and the shard gets a new base. A stalled base releases its snapshot after a minute |

@@ -144,7 +144,13 @@ abstract class ObjectStoreContract {
 
     try (ObjectStore store = openStore("cluster")) {
       String clusterId = BackupStore.openExisting(store).getClusterId();
-      store.deleteObjects(store.listKeys(clusterId + "/pages/1/", ""));
+      List<String> pageKeys = store.listKeys(clusterId + "/pages/1/", "");
+      pageKeys.forEach(key -> store.putObject(key, new byte[20]));
+      String directoryOption = "--data-dir=" + directory.resolve("altered");
+      assertThat(runCommand(1, "cluster", "init", "--from=" + url, directoryOption))
+          .contains("/pages/1/");
+      runCommand(0, "cluster", "init", "--from=" + url, directoryOption, "--no-verify");
+      store.deleteObjects(pageKeys);
     }
     assertThat(runCommand(1, "backup", "verify", url)).contains("/pages/1/", "is missing");
     assertThat(

@@ -3,9 +3,7 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multiset;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
@@ -157,7 +155,7 @@ final class FollowerReads {
   }
 
   boolean acceptsRequests() {
-    return waitingReads.size() + runningReads.size()  < MAX_REQUEST_COUNT
+    return waitingReads.size() + runningReads.size() < MAX_REQUEST_COUNT
         && group.isCurrentFollower()
         && !state.context.precedesRestore(state.shard);
   }
@@ -176,7 +174,8 @@ final class FollowerReads {
   }
 
   private void queryCachedStream(Query.StreamQuery query, Consumer<Response> callback) {
-    CachedRead read = new CachedRead(query.stream()) {
+    CachedRead read =
+        new CachedRead(query.stream()) {
           @Override
           void run() {
             if (queryHandler.requiresTtlRenewal(query, stream.getState())) {
@@ -254,7 +253,6 @@ final class FollowerReads {
     queryHandler.close();
     List.copyOf(waitingReads).forEach(PendingRead::refuse);
     List.copyOf(runningReads).forEach(PendingRead::refuse);
-    
   }
 
   private void awaitReadIndex(PendingRead read) {

@@ -273,8 +273,12 @@ final class Leader {
       notifyResolver(notification, callback);
     } else if (request instanceof Query.ReadStaged read && queryHandler.isColdRead(read)) {
       Reply reply = pendingRequests.trackRequest(read, null, callback);
-      Runnable coldRead = () -> queryHandler.readColdAttempt(
-          read, reply::send, () -> queryCachedStream(read, requestContext, reply.untrack()));
+      Runnable coldRead =
+          () ->
+              queryHandler.readColdAttempt(
+                  read,
+                  reply::send,
+                  () -> queryCachedStream(read, requestContext, reply.untrack()));
       if (QueryHandler.startsAttempt(read)) {
         proposer.awaitBarrier(coldRead);
       } else {

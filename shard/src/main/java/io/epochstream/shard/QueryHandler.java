@@ -119,8 +119,8 @@ final class QueryHandler {
    * stream. Loading the stream would decode all its undecided attempts for the read of one. See
    * journal/cold-staged-reads.md.
    *
-   * @param callback receives records. They need no confirmation of their own, so the caller confirms
-   *     the state before a read that {@linkplain #startsAttempt starts an attempt}
+   * @param callback receives records. They need no confirmation of their own, so the caller
+   *     confirms the state before a read that {@linkplain #startsAttempt starts an attempt}
    * @param onMiss runs instead if the stream is cached by now, or if the store has no such record;
    *     only a state that is known to be current can give the reason
    */

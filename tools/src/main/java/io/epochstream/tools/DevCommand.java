@@ -106,8 +106,7 @@ final class DevCommand implements Callable<Integer> {
         "--namespace and --stream-prefix need --temporal-address");
     restore.checkValues("--restore-from", backupUrl);
     checkWritableDirectory("--data-dir", dataDirectory);
-    List<BackupSource> sources =
-        backupUrl == null ? List.of() : restore.planRestore(backupUrl, /* readsObjects= */ true);
+    List<BackupSource> sources = backupUrl == null ? List.of() : restore.planRestore(backupUrl);
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)

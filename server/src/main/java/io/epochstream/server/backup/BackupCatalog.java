@@ -25,11 +25,8 @@ final class BackupCatalog {
     this.store = store;
     this.untilMs = untilMs;
     for (int shardId : store.listShardIds()) {
-      try {
-        Optional.ofNullable(store.findHead(shardId)).ifPresent(head -> heads.put(shardId, head));
-      } catch (BackupException e) {
-        // A restore needs no head. A verification reports the damage when it reads all objects.
-      }
+      Optional.ofNullable(store.findIntactHead(shardId))
+          .ifPresent(head -> heads.put(shardId, head));
     }
     bases = store.listBases().stream().filter(base -> base.timeMs() <= untilMs).toList();
   }
@@ -78,6 +75,10 @@ final class BackupCatalog {
                       .formatted(chain.shardId(), chain.getLastPosition().index() + 1))
               .withLastIntactTime(chain.getTimeMs());
         }
+        Optional<String> lostSuccessor = describeLostSuccessor(chain);
+        if (lostSuccessor.isPresent()) {
+          throw new BackupException(lostSuccessor.get()).withLastIntactTime(chain.getTimeMs());
+        }
       }
     }
     if (nextHash < StreamHash.END) {
@@ -109,6 +110,37 @@ final class BackupCatalog {
     return !objects.isEmpty()
         && objects.get(objects.size() - 1).childId() == chain.shardId()
         && !store.listShardIds().contains(chain.shardId());
+  }
+
+  /** Describes a rebuilt shard that has replaced the end of {@code chain}, and has no head. */
+  Optional<String> describeLostSuccessor(LogChain chain) {
+    ShardHead head = heads.get(chain.shardId());
+    if (head == null || chain.getTimeMs() >= untilMs) {
+      return Optional.empty();
+    }
+    // The listing is repeated, because a rebuild may have followed the first one.
+    return head.successors().stream()
+        .filter(
+            successor ->
+                successor.overlaps(chain.startHash(), chain.endHash())
+                    && !heads.containsKey(successor.shardId())
+                    && !store.listShardIds().contains(successor.shardId()))
+        .findFirst()
+        .map(
+            successor ->
+                "shard %d, which a rebuild has made the successor of shard %d, is missing"
+                    .formatted(successor.shardId(), chain.shardId()));
+  }
+
+  /** Describes those of {@code chains} whose end no head confirms. */
+  List<String> describeUnconfirmedChains(List<LogChain> chains) {
+    return chains.stream()
+        .filter(chain -> !heads.containsKey(chain.shardId()) && chain.getTimeMs() < untilMs)
+        .map(
+            chain ->
+                "the head of shard %d is missing or damaged, so its commits after %s may be missing too"
+                    .formatted(chain.shardId(), Instant.ofEpochMilli(chain.getTimeMs())))
+        .toList();
   }
 
   /** Describes those of {@code chains} whose hashes have later commits, which await a base. */

@@ -31,7 +31,7 @@ final class BackupCollector {
             .toList());
     deletePages(horizon);
     for (int shardId : store.listShardIds()) {
-      ShardHead head = store.findHead(shardId);
+      ShardHead head = store.findIntactHead(shardId);
       long expiredIndex = head == null ? 0 : horizon.getExpiredIndex(head);
       if (expiredIndex > 0) {
         deleteLog(shardId, expiredIndex);

@@ -93,6 +93,7 @@ public final class BackupSearch implements BackupSourceFinder {
                         chain.getLastPosition().index() + 1));
           } else {
             notes.addAll(catalog.describeStaleChains(List.of(chain)));
+            catalog.describeLostSuccessor(chain).ifPresent(notes::add);
           }
         }
       }

@@ -187,8 +187,23 @@ public final class BackupStore {
         : decodeJson(key, BlockFormat.decodeObject(key, contents), ShardHead.class);
   }
 
+  /** Like {@link #findHead}, but returns null for a damaged head too. */
+  @Nullable ShardHead findIntactHead(int shardId) {
+    try {
+      return findHead(shardId);
+    } catch (BackupException e) {
+      // A verification reports the damage when it reads all objects.
+      return null;
+    }
+  }
+
   void writeHead(ShardHead head) {
     writeJson(getKey(Kind.HEADS, Integer.toString(head.shardId())), head);
+  }
+
+  void createHeadIfAbsent(int shardId, long startHash) {
+    String key = getKey(Kind.HEADS, Integer.toString(shardId));
+    objects.putObjectIfAbsent(key, encodeJson(key, ShardHead.createEmpty(shardId, startHash)));
   }
 
   public BaseManifest readManifest(BaseId base) {
@@ -223,9 +238,7 @@ public final class BackupStore {
   /** Returns the stored size. A split follows its child's head, so that a lost child shows. */
   long writeEntries(LogObject object, List<byte[]> entries) {
     if (object.childId() != 0) {
-      String key = getKey(Kind.HEADS, Integer.toString(object.childId()));
-      objects.putObjectIfAbsent(
-          key, encodeJson(key, ShardHead.createEmpty(object.childId(), object.splitHash())));
+      createHeadIfAbsent(object.childId(), object.splitHash());
     }
     List<byte[]> blocks = new ArrayList<>();
     ByteBuf block = Unpooled.buffer();

@@ -34,6 +34,10 @@ public final class BackupUploader {
   private int cycleCount;
   private boolean collecting;
   private long collectionDueNanos;
+
+  /** The number of rebuilds in the map when the last successful collection began. */
+  private int recordedRebuildCount;
+
   private boolean dispatchRequested;
   private boolean closed;
 
@@ -180,15 +184,16 @@ public final class BackupUploader {
                 >= settings.retention().toMillis());
   }
 
-  /** The controller's leader deletes the expired objects of all shards. */
+  /** The controller's leader records rebuilds, and deletes the expired objects of all shards. */
   private void collectIfDue() {
     int controllerId = control.map().getControllerId();
     GroupStatus status = control.replication().getGroupStatus(controllerId);
     long nowNanos = control.loop().nanoTime();
+    int rebuildCount = control.map().getRebuilds().size();
     if (collecting
         || status == null
         || status.leaderId() != control.nodeId()
-        || nowNanos - collectionDueNanos < 0) {
+        || (nowNanos - collectionDueNanos < 0 && rebuildCount == recordedRebuildCount)) {
       return;
     }
     collecting = true;
@@ -196,12 +201,17 @@ public final class BackupUploader {
     long horizonMs =
         control.replication().getCommittedLog(controllerId).getMajorityWallClockMs()
             - context.settings().retention().toMillis();
+    SuccessorRecorder successors = new SuccessorRecorder(context.store(), control.map());
     context.submit(
         () -> {
+          successors.recordSuccessors();
           new BackupCollector(context.store()).deleteExpiredObjects(horizonMs);
           return true;
         },
-        unused -> collecting = false,
+        unused -> {
+          collecting = false;
+          recordedRebuildCount = rebuildCount;
+        },
         () -> collecting = false);
   }
 

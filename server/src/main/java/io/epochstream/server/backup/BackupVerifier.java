@@ -11,6 +11,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.server.backup.BackupStore.Kind;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -31,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads all objects of a backup, which a cluster may be writing. A missing object shows because
- * another names it: a head names the last log object and base, each of those its predecessor, and a
- * manifest its pages. Every method blocks.
+ * another names it: a head names the last log object and base, each of those its predecessor, a
+ * manifest its pages, and a split or the head of a replaced shard the next shard. Every method
+ * blocks.
  */
 public final class BackupVerifier {
   private static final int BATCH_KEYS = 256;
@@ -137,7 +139,9 @@ public final class BackupVerifier {
     return names;
   }
 
-  private static ReadResult joinRead(CompletableFuture<ReadResult> read) {
+  /** Throws the exception of {@code read} itself. */
+  @CanIgnoreReturnValue
+  static <T extends @Nullable Object> T joinRead(CompletableFuture<T> read) {
     try {
       return read.join();
     } catch (CompletionException e) {

@@ -4,6 +4,9 @@ import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.storage.object.ObjectStore;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** Selects the sources from which a new cluster restores a backup. */
 public final class RestorePlanner {
@@ -25,23 +28,36 @@ public final class RestorePlanner {
    * @param url where the nodes find {@code objects}
    * @param untilMs the time of the requested state, or {@link Long#MAX_VALUE} for the latest
    * @param readsObjects whether to download those objects, which also finds damaged ones
+   * @param executor checks shards concurrently
    */
   public static Plan planRestore(
-      ObjectStore objects, String url, long untilMs, boolean readsObjects) {
+      ObjectStore objects, String url, long untilMs, boolean readsObjects, Executor executor) {
     BackupStore store = BackupStore.openExisting(objects);
     BackupCatalog catalog = new BackupCatalog(store, untilMs);
     List<LogChain> chains = catalog.listCompleteChains();
-    for (LogChain chain : chains) {
-      checkBase(store, chain.base(), readsObjects);
-      if (readsObjects) {
-        checkLog(store, chain);
-      }
-    }
+    List<CompletableFuture<Void>> checks =
+        chains.stream()
+            .map(
+                chain ->
+                    CompletableFuture.runAsync(
+                        () -> checkChain(store, chain, readsObjects), executor))
+            .toList();
+    checks.forEach(BackupVerifier::joinRead);
     return new Plan(
         store.getClusterId(),
         chains.stream().map(chain -> chain.toSource(url, untilMs)).toList(),
         Math.min(untilMs, chains.stream().mapToLong(LogChain::getTimeMs).reduce(0, Math::max)),
-        catalog.describeStaleChains(chains));
+        Stream.concat(
+                catalog.describeStaleChains(chains).stream(),
+                catalog.describeUnconfirmedChains(chains).stream())
+            .toList());
+  }
+
+  private static void checkChain(BackupStore store, LogChain chain, boolean readsObjects) {
+    checkBase(store, chain.base(), readsObjects);
+    if (readsObjects) {
+      checkLog(store, chain);
+    }
   }
 
   private static void checkBase(BackupStore store, BaseId base, boolean readsObjects) {

@@ -10,11 +10,15 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The option that the commands which found a cluster from a backup share. */
+/** The options that the commands which found a cluster from a backup share. */
 public final class RestoreOptions {
+  private static final int READ_THREAD_COUNT = 8;
+
   @Option(
       names = "--until",
       paramLabel = "TIME",
@@ -22,9 +26,16 @@ public final class RestoreOptions {
           "Restore the state at this time, such as 2027-01-31T12:00:00Z or milliseconds since 1970. Default: the latest.")
   @Nullable String until;
 
-  /** Throws if {@code --until} is given without {@code urlOption}, whose value is {@code url}. */
+  @Option(
+      names = "--no-verify",
+      description =
+          "Only list the objects that the restore needs, instead of reading them first. An altered one then keeps its shard down.")
+  boolean skipsVerification;
+
+  /** Throws if an option is given without {@code urlOption}, whose value is {@code url}. */
   public void checkValues(String urlOption, @Nullable String url) {
     checkArgument(url != null || until == null, "--until needs %s", urlOption);
+    checkArgument(url != null || !skipsVerification, "--no-verify needs %s", urlOption);
     var unused = parseUntilMs();
   }
 
@@ -44,10 +55,12 @@ public final class RestoreOptions {
   }
 
   /** Calls {@link RestorePlanner#planRestore}, and prints the restore's effects. */
-  public List<BackupSource> planRestore(String url, boolean readsObjects) {
+  public List<BackupSource> planRestore(String url) {
+    ExecutorService threads = Executors.newFixedThreadPool(READ_THREAD_COUNT);
     try (ObjectStore objects = ObjectStoreUrl.parse(url).openStore()) {
       RestorePlanner.Plan plan =
-          RestorePlanner.planRestore(objects, url, parseUntilMs(), readsObjects);
+          RestorePlanner.planRestore(
+              objects, url, parseUntilMs(), /* readsObjects= */ !skipsVerification, threads);
       System.out.printf(
           "Restoring %d shards of cluster %s, as of %s. Streams that were open end with data-lost, and later deletes and trims are undone. The workflow engine must not be older than this state.%n",
           plan.sources().size(), plan.clusterId(), Instant.ofEpochMilli(plan.timeMs()));
@@ -56,6 +69,8 @@ public final class RestoreOptions {
       }
       plan.warnings().forEach(warning -> System.err.println("warning: " + warning));
       return plan.sources();
+    } finally {
+      threads.shutdownNow();
     }
   }
 }

@@ -452,16 +452,52 @@ class ContinuousBackupTest {
     ledger.stop();
     cluster.runFor(Duration.ofSeconds(20));
     int childId = cluster.placement.map.getHighestGroupId();
-    getStore()
-        .deleteObjects(
-            getStore().listAllKeys().stream()
-                .filter(key -> key.matches("[^/]+/\\w+/" + childId + "(/.*)?"))
-                .toList());
+    deleteShardObjects(childId);
+
     assertThat(listProblems(getStore()))
         .singleElement()
         .asString()
         .contains("shard " + childId, "is missing");
     assertThatThrownBy(() -> planRestore(Long.MAX_VALUE)).hasMessageContaining("is missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void verificationAndRestoreFindThatAllObjectsOfARebuiltShardAreMissing(int rebuildCount) {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(2));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    for (int i = 0; i < rebuildCount; i++) {
+      ClusterFixture.rebuildCluster(cluster, eraseAllReplicas());
+      cluster.runFor(MAX_LOSS);
+    }
+    assertThat(listProblems(getStore())).isEmpty();
+    int rebuiltId = planRestore(Long.MAX_VALUE).sources().get(0).groupId();
+    assertThat(rebuiltId).isGreaterThan(1);
+
+    deleteShardObjects(rebuiltId);
+
+    assertThat(listProblems(getStore()))
+        .singleElement()
+        .asString()
+        .contains("shard " + rebuiltId, "is missing");
+    String message = catchThrowable(() -> planRestore(Long.MAX_VALUE)).getMessage();
+    assertThat(message).contains("shard " + rebuiltId, "is missing");
+    long intactMs = Instant.parse(message.replaceAll(".*--until (\\S+).*", "$1")).toEpochMilli();
+    assertThat(planRestore(intactMs).warnings()).isEmpty();
+
+    getStore().deleteObjects(listKeys("/heads/"));
+    assertThat(listProblems(getStore())).isNotEmpty();
+    assertThat(planRestore(Long.MAX_VALUE).warnings()).singleElement().asString().contains("head");
+  }
+
+  private void deleteShardObjects(int shardId) {
+    getStore()
+        .deleteObjects(
+            getStore().listAllKeys().stream()
+                .filter(key -> key.matches("[^/]+/\\w+/" + shardId + "(/.*)?"))
+                .toList());
   }
 
   private void startCluster(BackupSettings settings, ControllerSettings controller) {
@@ -525,7 +561,8 @@ class ContinuousBackupTest {
   }
 
   private RestorePlanner.Plan planRestore(long untilMs) {
-    return RestorePlanner.planRestore(getStore(), url, untilMs, /* readsObjects= */ false);
+    return RestorePlanner.planRestore(
+        getStore(), url, untilMs, /* readsObjects= */ false, Runnable::run);
   }
 
   private void restoreCluster(long untilMs) {
