@@ -57,7 +57,7 @@ an idle leader's heartbeats are 100 ms apart, which would leave 50 ms of the tim
 
 ## A promised timeout, and a designated successor
 
-**Built and measured, but withdrawn.** The code is in `d84cb194`, `24c23707` and `3f0017f9`, and the next commit removes it. With both changes, simulation seed 246 fails: a resolver's long poll waits over 3.5 s on a leader that is starved for 2.6 s and resets
+**Built and measured, but not merged.** With both changes, simulation seed 246 fails: a resolver's long poll waits over 3.5 s on a leader that is starved for 2.6 s and resets
 its connections twice. The watchdog keeps such a leader with the present detector too, so the changes probably only shift that seed's timing. Answering an overdue poll at once did not fix it.
 
 Under load the timeout can reach 375 ms, because it grows with the delays of the follower's own loop. Those predict nothing about a leader

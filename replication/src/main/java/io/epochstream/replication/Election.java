@@ -12,7 +12,7 @@ import java.util.Set;
  *
  * <p>All followers learn of a failure at nearly the same time, and each starts its pre-vote at once
  * instead of waiting for a random timeout. A split vote is avoided by order: between equal logs, a
- * pre-candidate grants only to a voter listed before itself, and a grant ends its own attempt.
+ * pre-candidate grants only to the designated successor or else to a voter listed before itself, and a grant ends its own attempt.
  */
 final class Election {
   private static final long MIN_TIMEOUT_NANOS = 50_000_000;
@@ -35,6 +35,7 @@ final class Election {
   /** The durable votes for this node in {@link #campaignTerm}. */
   private final Set<Integer> votes = new HashSet<>();
 
+  private boolean successor;
   private long preVoteTerm;
   private long campaignTerm = -1;
   private int preVoteRoundCount;
@@ -55,6 +56,11 @@ final class Election {
     campaignTerm = -1;
     preVoteRoundCount = 0;
     castVoteCount = 0;
+  }
+
+  /** Sets whether the {@link SuccessorSelector} of the leader has designated this replica. */
+  void setSuccessor(boolean value) {
+    successor = value;
   }
 
   boolean isCandidate() {
@@ -123,7 +129,11 @@ final class Election {
   void handlePreVoteRequest(int peerId, VoteRequest request, boolean hasLeader) {
     if (hasLeader || request.term() <= log.getCurrentTerm()) {
       send(peerId, new VoteReply(log.getCurrentTerm(), true, false, 0));
-    } else if (hasElectionPriorityOver(peerId, request.last())) {
+    } else if (hasElectionPriorityOver(peerId, request)) {
+      if (isPreCandidate() && successor && request.term() == preVoteTerm) {
+        // The request shows that the peer has no leader and no later log, so it would grant.
+        countPreVote(peerId);
+      }
       // The peer may have refused this node earlier, when it still knew a leader.
       if (isPreCandidate()) {
         send(peerId, createRequest(preVoteTerm, true));
@@ -161,15 +171,15 @@ final class Election {
     return !preVotes.isEmpty() && preVoteTerm == log.getCurrentTerm() + 1;
   }
 
-  private boolean hasElectionPriorityOver(int peerId, LogPosition peerLast) {
-    int logOrder = log.getLastPosition().compareTo(peerLast);
+  private boolean hasElectionPriorityOver(int peerId, VoteRequest request) {
+    int logOrder = log.getLastPosition().compareTo(request.last());
     if (logOrder != 0) {
       return logOrder > 0;
     }
     List<Integer> voters = log.getMembership().voters();
     return isPreCandidate()
         && preVoteRoundCount <= ORDERED_ROUND_COUNT
-        && voters.indexOf(node.nodeId()) < voters.indexOf(peerId);
+        && (successor == request.successor() ? voters.indexOf(node.nodeId()) < voters.indexOf(peerId) : successor);
   }
 
   private void castVote(long term, int candidateId) {
@@ -205,7 +215,7 @@ final class Election {
 
   private VoteRequest createRequest(long term, boolean preVote) {
     return new VoteRequest(
-        term, preVote, log.getLastPosition(), log.getConfiguration().generation());
+        term, preVote, log.getLastPosition(), log.getConfiguration().generation(), successor);
   }
 
   private void send(int peerId, PeerMessage message) {

@@ -11,7 +11,8 @@ import java.time.Duration;
  * was late: load that starves one node usually starves its peers too.
  *
  * <p>A peer that has announced slow heartbeats may be silent for longer, until this node sends it a
- * message.
+ * message. A leader whose {@link LoopWatchdog} has promised a shorter silence times out after that.
+ * Its heartbeats do not depend on a loop, so the delays of the local loop then predict nothing.
  */
 final class FailureDetector {
   static final long TICK_NANOS = 25_000_000;
@@ -39,6 +40,7 @@ final class FailureDetector {
    */
   private long uncountedNanos;
 
+  private long promisedSilenceNanos;
   private long roundTripNanos;
   private long delayAllowanceNanos;
 
@@ -56,7 +58,9 @@ final class FailureDetector {
       uncountedNanos += intervalNanos - TICK_NANOS;
     }
     delayAllowanceNanos = (long) ((double) delayAllowanceNanos * DELAY_DECAY_PER_TICK);
-    recordDelay(localDelayNanos);
+    if (promisedSilenceNanos == 0) {
+      recordDelay(localDelayNanos);
+    }
   }
 
   void recordFrame() {
@@ -87,6 +91,11 @@ final class FailureDetector {
     expectedSilenceNanos = intervalNanos - PeerLink.HEARTBEAT_NANOS;
   }
 
+  /** Sets the timeout that the peer's latest frame has promised, or 0. */
+  void setPromisedSilence(long silenceNanos) {
+    promisedSilenceNanos = silenceNanos;
+  }
+
   /** Ends the announced silence, because the peer must answer a message that is being sent. */
   void expectReply() {
     expectedSilenceNanos = Math.min(expectedSilenceNanos, silenceNanos);
@@ -94,6 +103,7 @@ final class FailureDetector {
 
   /** Restarts the silence without a lateness sample, for a new connection. */
   void resetSilence() {
+    promisedSilenceNanos = 0;
     expectedSilenceNanos = 0;
     uncountedNanos = 0;
     stallNanos = 0;
@@ -123,7 +133,11 @@ final class FailureDetector {
   boolean isTimedOut() {
     long allowanceNanos =
         Math.max(0, Math.min(delayAllowanceNanos, baseTimeoutNanos * 3 / 2) - uncountedNanos);
-    return silenceNanos - expectedSilenceNanos > baseTimeoutNanos + roundTripNanos + allowanceNanos;
+    long timeoutNanos =
+        promisedSilenceNanos == 0
+            ? baseTimeoutNanos + allowanceNanos
+            : Math.max(promisedSilenceNanos, baseTimeoutNanos / 2 + allowanceNanos);
+    return silenceNanos - expectedSilenceNanos > timeoutNanos + roundTripNanos;
   }
 
   /** Records up to twice the limit, so that the allowance stays at the limit between two delays. */

@@ -45,6 +45,8 @@ final class FollowerProgress {
   private boolean reading;
   private boolean eligible;
   private boolean optional;
+  private boolean successor;
+  private int loadPercent;
   private long lastSendNanos;
   private long sinceReplyNanos;
   private long caughtUpNanos;
@@ -164,6 +166,15 @@ final class FollowerProgress {
     }
   }
 
+  /** Takes effect with the next append or keepalive. */
+  void setSuccessor(boolean value) {
+    successor = value;
+  }
+
+  int getLoadPercent() {
+    return loadPercent;
+  }
+
   void sendKeepalive() {
     sendAppend(List.of());
   }
@@ -195,6 +206,7 @@ final class FollowerProgress {
     if (recordAnswer(reply.sequence())) {
       probing = false;
       eligible = reply.eligible();
+      loadPercent = reply.loadPercent();
       matchIndex = Math.max(matchIndex, reply.durableIndex());
       while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= matchIndex) {
         inFlightBytes -= inFlight.remove().sizeBytes();
@@ -262,7 +274,7 @@ final class FollowerProgress {
                 entries,
                 optional,
                 log.getConfiguration().generation(),
-                backlogBytes));
+                backlogBytes, successor));
     nextIndex += entries.size();
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     if (!entries.isEmpty()) {

@@ -164,6 +164,21 @@ final class Leadership {
     return getFollower(peerId).getMatchIndex();
   }
 
+  /** Returns the load in percent of each voter that could lead now, in the voters' order. */
+  Map<Integer, Integer> getCandidateLoads() {
+    Map<Integer, Integer> loads = new LinkedHashMap<>();
+    for (int voterId : log.getMembership().voters()) {
+      if (getCaughtUpNanos(voterId) > 0 && log.getQuorum().isActiveVoter(voterId)) {
+        loads.put(voterId, getFollower(voterId).getLoadPercent());
+      }
+    }
+    return loads;
+  }
+
+  void setSuccessor(int successorId) {
+    followers.forEach((peerId, follower) -> follower.setSuccessor(peerId == successorId));
+  }
+
   /** Returns for how long {@code peerId} has been able to lead, or 0 if it is no follower. */
   long getCaughtUpNanos(int peerId) {
     FollowerProgress follower = followers.get(peerId);

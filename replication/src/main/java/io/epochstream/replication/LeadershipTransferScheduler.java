@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -106,6 +107,10 @@ final class LeadershipTransferScheduler {
     return Math.max(utilization.getPercent(), processUtilization.getPercent());
   }
 
+  private boolean isWarmedUp() {
+    return warmUp.getWarmNanos() >= WARM_UP_WINDOWS * windowNanos;
+  }
+
   private boolean isWarm() {
     return processUtilization.getPercent() < SATURATED_PERCENT
         && replicas.values().stream().noneMatch(Replica::isCatchingUp)
@@ -138,6 +143,12 @@ final class LeadershipTransferScheduler {
     processUtilization.sampleLoops(nowNanos);
     warmUp.recordSample(nowNanos - lastSampleNanos, isWarm());
     lastSampleNanos = nowNanos;
+    // A node that has just returned has a low load, but is the last choice for a successor.
+    boolean isCold = warmUp.getWarmNanos() < windowNanos;
+    node.pressure().setLoadPercent(isCold ? 100 : getLoadPercent());
+    SuccessorSelector.designateSuccessors(
+        replicas.values().stream().map(Replica::getLeadership).filter(Objects::nonNull).toList(),
+        getLoadPercent());
     ledLastIndexes.keySet().retainAll(replicas.keySet());
     List<GroupStatus> requestable = new ArrayList<>();
     for (Replica replica : replicas.values()) {
@@ -220,12 +231,11 @@ final class LeadershipTransferScheduler {
     } else if (!isWindowComplete()) {
       return List.of();
     }
-    boolean isWarmedUp = warmNanos >= WARM_UP_WINDOWS * windowNanos;
-    boolean returnDue = sinceShedNanos >= backoffNanos && isWarmedUp;
+    boolean returnDue = sinceShedNanos >= backoffNanos && isWarmedUp();
     boolean hasHeadroom = percent < HEADROOM_PERCENT && warmNanos >= windowNanos;
     List<GroupStatus> candidates =
         preferred.stream()
-            .filter(group -> returnDue || (isOffered(group) && (isWarmedUp || hasHeadroom)))
+            .filter(group -> returnDue || (isOffered(group) && (isWarmedUp() || hasHeadroom)))
             .toList();
     if (candidates.isEmpty() && hasHeadroom) {
       candidates = followed.stream().filter(this::isOffered).toList();

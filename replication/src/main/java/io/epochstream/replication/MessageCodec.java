@@ -204,10 +204,10 @@ final class MessageCodec {
               readEntries(input),
               readBoolean(input),
               readVarLong(input),
-              readVarLong(input));
+              readVarLong(input), readBoolean(input));
       case APPEND_REPLY ->
           new AppendReply(
-              readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input));
+              readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input), readVarInt(input));
       case APPEND_REJECTION ->
           new AppendRejection(readVarLong(input), readVarLong(input), readPosition(input));
       case COMMIT_NOTICE -> new CommitNotice(readVarLong(input), readPosition(input));
@@ -218,7 +218,7 @@ final class MessageCodec {
       case STALE_TERM -> new StaleTerm(readVarLong(input));
       case VOTE_REQUEST ->
           new VoteRequest(
-              readVarLong(input), readBoolean(input), readPosition(input), readVarLong(input));
+              readVarLong(input), readBoolean(input), readPosition(input), readVarLong(input), readBoolean(input));
       case VOTE_REPLY ->
           new VoteReply(
               readVarLong(input), readBoolean(input), readBoolean(input), readVarLong(input));
@@ -312,9 +312,11 @@ final class MessageCodec {
       output.writeBoolean(append.optional());
       writeNumbers(output, append.generation());
       writeVarLong(output, append.backlogBytes());
+      output.writeBoolean(append.successor());
     } else if (message instanceof AppendReply reply) {
       writeNumbers(output, APPEND_REPLY, term, reply.sequence(), reply.durableIndex());
       output.writeBoolean(reply.eligible());
+      writeVarLong(output, reply.loadPercent());
     } else if (message instanceof AppendRejection rejection) {
       writeNumbers(
           output,
@@ -327,6 +329,7 @@ final class MessageCodec {
       writeNumbers(output, VOTE_REQUEST, term);
       output.writeBoolean(request.preVote());
       writeNumbers(output, request.last().term(), request.last().index(), request.generation());
+      output.writeBoolean(request.successor());
     } else if (message instanceof VoteReply reply) {
       writeNumbers(output, VOTE_REPLY, term);
       output.writeBoolean(reply.preVote()).writeBoolean(reply.granted());

@@ -5,6 +5,7 @@ import io.epochstream.replication.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
  * <p>A frame is whether the sender leads the recipient in some group, whether the recipient has
- * timed out at the sender, whether the sender is receiving a slow frame, the sender's clock, the
+ * timed out at the sender, whether the sender is receiving a slow frame, the silence in ms that its {@link LoopWatchdog} promises (0 if none), the sender's clock, the
  * echo of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, its
  * {@link FrameCounts}, and any number of (group id, message) pairs. A heartbeat is a frame without
  * messages.
@@ -92,6 +93,12 @@ final class PeerLink {
   private long congestionNanos;
 
   private boolean peerReceivesSlowFrame;
+
+  /** The promise for later frames, which only the followers of this node get. */
+  private long promisedSilenceNanos;
+
+  /** Whether the latest sent frame had a promise, so that each tick needs a frame. */
+  private boolean sentPromise;
 
   PeerLink(
       EventLoop loop,
@@ -177,6 +184,7 @@ final class PeerLink {
     boolean peerLeads = input.readBoolean();
     receivedTimeoutReport = input.readBoolean();
     peerReceivesSlowFrame = input.readBoolean();
+    long peerPromiseNanos = TimeUnit.MILLISECONDS.toNanos(Fields.readVarInt(input));
     incompleteFrameNanos = -1;
     clockOffsetNanos = input.readLong() - now;
     long echoNanos = input.readLong();
@@ -195,10 +203,11 @@ final class PeerLink {
     receivedFrame = true;
     detector.recordFrame();
     detector.setHeartbeatInterval(peerLeads ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS);
+    detector.setPromisedSilence(peerPromiseNanos);
     fastHeartbeatDue |= input.isReadable();
   }
 
-  void runTick() {
+  void runTick(long watchdogPromiseNanos) {
     if (incompleteFrameNanos >= 0) {
       incompleteFrameNanos += FailureDetector.TICK_NANOS;
       congestionNanos =
@@ -218,6 +227,10 @@ final class PeerLink {
         receivedTimeoutReport ? timeoutReportNanos + FailureDetector.TICK_NANOS : 0;
     fastHeartbeatDue |= receivedTimeoutReport || sentTimeoutReport != detector.isTimedOut();
     long intervalNanos = fastHeartbeatDue ? HEARTBEAT_NANOS : SLOW_HEARTBEAT_NANOS;
+    if (sentPromise) {
+      intervalNanos = FailureDetector.TICK_NANOS;
+    }
+    promisedSilenceNanos = remainingLeadingNanos > 0 ? watchdogPromiseNanos : 0;
     if (loop.nanoTime() - lastFrameNanos >= intervalNanos - FailureDetector.TICK_NANOS / 2
         && frame == null) {
       connection.send(startFrame());
@@ -239,7 +252,10 @@ final class PeerLink {
             .allocateFrame()
             .writeBoolean(remainingLeadingNanos > 0)
             .writeBoolean(sentTimeoutReport)
-            .writeBoolean(isReceivingSlowFrame() && !detector.isTimedOut())
+            .writeBoolean(isReceivingSlowFrame() && !detector.isTimedOut());
+    sentPromise = promisedSilenceNanos > 0;
+    Fields.writeVarLong(header, TimeUnit.NANOSECONDS.toMillis(promisedSilenceNanos));
+    header
             .writeLong(now)
             .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
             .writeLong(loop.currentTimeMillis());

@@ -16,6 +16,7 @@ sealed interface PeerMessage {
    * follower without disk space may ignore an {@code optional} append.
    *
    * @param generation that of the last configuration in the leader's log
+   * @param successor whether the recipient has priority in the election after this leader
    * @param backlogBytes a lower bound on the size of the committed entries after {@code entries}.
    *     It is 0 only if there are none, or if {@code entries} is empty
    */
@@ -27,11 +28,12 @@ sealed interface PeerMessage {
       List<LogEntry> entries,
       boolean optional,
       long generation,
-      long backlogBytes)
+      long backlogBytes,
+      boolean successor)
       implements RaftMessage {}
 
-  /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead. */
-  record AppendReply(long term, long sequence, long durableIndex, boolean eligible)
+  /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead, and the {@link SuccessorSelector} compares its {@code loadPercent}. */
+  record AppendReply(long term, long sequence, long durableIndex, boolean eligible, int loadPercent)
       implements RaftMessage {}
 
   /** The logs differ at the append's previous position, and may agree at {@code hint}. */
@@ -54,8 +56,8 @@ sealed interface PeerMessage {
   /** Answers an append of an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 
-  /** {@code generation} is that of the last configuration in the candidate's log. */
-  record VoteRequest(long term, boolean preVote, LogPosition last, long generation)
+  /** {@code generation} is that of the last configuration in the candidate's log. A {@code successor} was designated by its last leader. */
+  record VoteRequest(long term, boolean preVote, LogPosition last, long generation, boolean successor)
       implements RaftMessage {}
 
   /** {@code leaseNanos} is the rest of the voter's {@link LeaderLease}, in a granted vote. */

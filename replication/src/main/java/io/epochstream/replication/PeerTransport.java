@@ -277,6 +277,11 @@ final class PeerTransport {
   long runTick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();
     lastTickNanos = loop.nanoTime();
+    long promisedSilenceNanos = 0;
+    if (watchdog != null) {
+      watchdog.setActive(tickInterval.isActive());
+      promisedSilenceNanos = watchdog.getPromisedSilenceNanos(failureTimeout.toNanos());
+    }
     // A node without peers sends no messages under load either, so it never counts as idle.
     boolean peersResponsive = !peers.isEmpty();
     for (Peer peer : List.copyOf(peers.values())) {
@@ -297,7 +302,7 @@ final class PeerTransport {
           && peer.detector.getSilenceNanos() > SILENT_SESSION_TIMEOUT_NANOS) {
         peer.replaceLink(null);
       } else {
-        peer.link.runTick();
+        peer.link.runTick(promisedSilenceNanos);
         if (peer.link.hasReceivedFrame()) {
           peer.outboundFailed = peer.link.hasOutboundFailure();
         }

@@ -30,6 +30,7 @@ final class PressureExchange {
   private final Map<Integer, Report> reportsByPeer = new HashMap<>();
   private final CatchUpQuota catchUpQuota;
   private Pressure localPressure = Pressure.NONE;
+  private int loadPercent;
   private BooleanSupplier exhaustionCheck = () -> false;
 
   PressureExchange(int nodeId, EventLoop loop, PeerTransport transport) {
@@ -52,6 +53,15 @@ final class PressureExchange {
     reportsByPeer
         .values()
         .removeIf(report -> loop.nanoTime() - report.lastNanos() > REPORT_LIFETIME_NANOS);
+  }
+
+  /** Sets the load by which leaders choose their successors. */
+  void setLoadPercent(int percent) {
+    loadPercent = percent;
+  }
+
+  int getLoadPercent() {
+    return loadPercent;
   }
 
   boolean isLocalDiskFull() {

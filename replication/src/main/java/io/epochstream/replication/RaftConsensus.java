@@ -308,6 +308,7 @@ final class RaftConsensus implements Leadership.Listener {
       election.cancelSkip();
     }
     lease.grant(append.term());
+    election.setSuccessor(append.successor());
     leaderSilenceNanos = 0;
     hasCommittedEntries = false;
     if (append.optional() && node.pressure().isLocalDiskExhausted()) {
@@ -344,14 +345,15 @@ final class RaftConsensus implements Leadership.Listener {
     hasCommittedEntries = matchIndex >= append.commitIndex();
     hasCaughtUp |= hasCommittedEntries;
     boolean eligible = isSuitableLeader() && driver.isKeepingUp();
-    AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible);
+    int loadPercent = node.pressure().getLoadPercent();
+    AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible, loadPercent);
     if (matchIndex <= durableMatchIndex) {
       send(peerId, reply);
     } else {
       if (append.entries().isEmpty()) {
         // A leadership confirmation does not wait for the fsync of earlier entries.
         send(
-            peerId, new AppendReply(append.term(), append.sequence(), durableMatchIndex, eligible));
+            peerId, new AppendReply(append.term(), append.sequence(), durableMatchIndex, eligible, loadPercent));
       }
       acknowledgeWhenDurable(peerId, reply);
     }
@@ -417,6 +419,7 @@ final class RaftConsensus implements Leadership.Listener {
     }
     election.reset();
     election.cancelSkip();
+    election.setSuccessor(false);
     reads.discardUnansweredReads();
     leaderId = node.nodeId();
     leadership = new Leadership(node, log, lease, this);

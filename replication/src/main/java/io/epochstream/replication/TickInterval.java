@@ -11,10 +11,12 @@ import java.time.Duration;
  */
 final class TickInterval {
   private static final long IDLE_DELAY_NANOS = 30_000_000_000L;
+  private static final long ACTIVE_NANOS = 1_000_000_000L;
 
   private final long idleIntervalNanos;
   private long intervalNanos = FailureDetector.TICK_NANOS;
   private long inactiveNanos;
+  private long sinceOperationNanos = ACTIVE_NANOS;
 
   TickInterval(Duration failureTimeout) {
     idleIntervalNanos = Math.max(FailureDetector.TICK_NANOS, failureTimeout.toNanos() * 2 / 3);
@@ -32,6 +34,7 @@ final class TickInterval {
 
   /** Ends the idle period, because a replica has applied an operation. */
   void recordOperation() {
+    sinceOperationNanos = 0;
     inactiveNanos = 0;
   }
 
@@ -46,10 +49,16 @@ final class TickInterval {
   /** Chooses the interval until the next tick. It is long only if {@code peersResponsive}. */
   void recordTick(boolean peersResponsive) {
     inactiveNanos += intervalNanos;
+    sinceOperationNanos += intervalNanos;
     intervalNanos =
         peersResponsive && inactiveNanos > IDLE_DELAY_NANOS
             ? idleIntervalNanos
             : FailureDetector.TICK_NANOS;
+  }
+
+  /** Returns whether a replica has applied an operation recently, so that ticks stay short. */
+  boolean isActive() {
+    return sinceOperationNanos < ACTIVE_NANOS;
   }
 
   long getNanos() {

@@ -323,6 +323,23 @@ class FailoverTest {
     assertThat(awaitSuccessor()).isLessThan(250);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 75, 110", "40, 100, 250"})
+  void watchdogShortensTheTimeoutOfBusyNodes(int maxProcessPauseMs, long minMs, long maxMs) {
+    List<TestLoop> watchdogLoops = cluster.start().startWatchdogs();
+    int electionCount = checker.getElectionCount();
+    for (int round = 0; round < 100; round++) {
+      watchdogLoops.get(0).pause(cluster.scheduler.getRandom().nextInt(maxProcessPauseMs + 1) * MILLISECOND);
+      cluster.nodes.forEach(
+          node -> node.loop.pause(cluster.scheduler.getRandom().nextInt(200) * MILLISECOND));
+      cluster.runMillis(250);
+    }
+    assertThat(checker.getElectionCount()).isEqualTo(electionCount);
+
+    cluster.isolateNode(1);
+    assertThat(awaitSuccessor()).isBetween(minMs, maxMs);
+  }
+
   private long awaitSuccessor() {
     return cluster.waitUntil(
         "a successor", () -> cluster.isLeading(2, 0) || cluster.isLeading(3, 0));

@@ -119,6 +119,24 @@ class LeadershipBalanceTest {
   }
 
   @Test
+  void equallyLoadedSurvivorsShareTheGroupsOfAFailedNode() {
+    cluster.isolateNode(1);
+
+    assertThat(countElections(1)).isEqualTo(2);
+    assertThat(listLedGroupCounts()).containsExactly(0, 3, 3);
+  }
+
+  @Test
+  void muchBusierSurvivorGetsNoGroupOfAFailedNode() {
+    utilization = nodeId -> nodeId == 2 ? 80 : 30;
+    countElections(5);
+    cluster.getNode(1).crash();
+
+    assertThat(countElections(1)).isEqualTo(2);
+    assertThat(listLedGroupCounts()).containsExactly(0, 2, 4);
+  }
+
+  @Test
   void burstMovesNothing() {
     slowDownFirstNode(4);
     int burstElectionCount = countElections(2);

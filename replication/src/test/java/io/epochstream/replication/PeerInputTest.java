@@ -38,15 +38,15 @@ class PeerInputTest {
       List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
   private static final List<PeerMessage> MESSAGES =
       List.of(
-          new Append(8, 9, POSITION, 299, ENTRIES, true, 4, 70_000),
+          new Append(8, 9, POSITION, 299, ENTRIES, true, 4, 70_000, true),
           new PeerMessage.VoterReport(new CommittedVoters(List.of(1, 900), 4)),
           new PeerMessage.RollbackNotice(),
           new PeerMessage.ClockReport(900, -60_000),
           new PeerMessage.DialBackRequest(),
-          new AppendReply(8, 9, 301, true),
+          new AppendReply(8, 9, 301, true, 60),
           new AppendRejection(8, 9, POSITION),
           new StaleTerm(8),
-          new VoteRequest(8, true, POSITION, 4),
+          new VoteRequest(8, true, POSITION, 4, true),
           new VoteReply(8, false, true, 7),
           new Resignation(8, 2),
           new TransferRequired(8),

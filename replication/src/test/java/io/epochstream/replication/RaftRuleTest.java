@@ -33,10 +33,10 @@ class RaftRuleTest {
   void treatsItsVoteInTheHighestReportedTermAsSpent() {
     third.reportedTerm = 7;
     startNode();
-    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0));
+    second.send(new Append(6, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0, false));
     assertThat(second.getReceived(StaleTerm.class)).containsExactly(new StaleTerm(7));
-    second.send(new VoteRequest(7, false, LogPosition.ORIGIN, 0));
-    second.send(new VoteRequest(8, false, LogPosition.ORIGIN, 0));
+    second.send(new VoteRequest(7, false, LogPosition.ORIGIN, 0, false));
+    second.send(new VoteRequest(8, false, LogPosition.ORIGIN, 0, false));
     assertThat(second.getReceived(VoteReply.class))
         .containsExactly(new VoteReply(8, false, true, 0));
   }
@@ -45,8 +45,8 @@ class RaftRuleTest {
   void votesOncePerTermAndOnlyAfterTheFsync() {
     startNode();
     stallDisk();
-    second.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0));
-    third.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0));
+    second.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0, false));
+    third.send(new VoteRequest(1, false, LogPosition.ORIGIN, 0, false));
     assertThat(second.getReceived(VoteReply.class)).isEmpty();
     cluster.runMillis(1000);
     assertThat(second.getReceived(VoteReply.class))
@@ -57,8 +57,8 @@ class RaftRuleTest {
   @Test
   void voteCarriesTheLeaseThatTheVoterHasGranted() {
     startNode();
-    third.send(new Append(1, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0));
-    second.send(new VoteRequest(2, false, LogPosition.ORIGIN, 0));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0, false));
+    second.send(new VoteRequest(2, false, LogPosition.ORIGIN, 0, false));
     assertThat(Iterables.getOnlyElement(second.getReceived(VoteReply.class)).leaseNanos())
         .isBetween(LeaderLease.DURATION_NANOS, LeaderLease.MAX_WAIT_NANOS);
   }
@@ -69,7 +69,7 @@ class RaftRuleTest {
     long term = second.awaitNext(VoteRequest.class).term();
     second.send(new VoteReply(term, true, true, 0));
     second.send(new VoteReply(term, false, true, LeaderLease.DURATION_NANOS));
-    second.send(new AppendReply(term, getLastSequence(), 1, true));
+    second.send(new AppendReply(term, getLastSequence(), 1, true, 0));
 
     assertThat(node.stateMachines.get(0).group.getPredecessorLeaseNanos()).isPositive();
     Membership smaller = new Membership(List.of(1, 2), List.of());
@@ -90,12 +90,12 @@ class RaftRuleTest {
             List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0])),
             false,
             0,
-            0));
+            0, false));
     third.send(new Resignation(1, 0));
     long term = electNode();
-    second.send(new AppendReply(term, 100, 1, true));
+    second.send(new AppendReply(term, 100, 1, true, 0));
     assertThat(node.getStatus(0).commitIndex()).isZero();
-    second.send(new AppendReply(term, 101, 2, true));
+    second.send(new AppendReply(term, 101, 2, true, 0));
     assertThat(node.getStatus(0).commitIndex()).isEqualTo(2);
   }
 
@@ -103,12 +103,12 @@ class RaftRuleTest {
   void forgetsTheAcknowledgementsOfAnEndedSession() {
     startNode();
     long term = electNode();
-    second.send(new AppendReply(term, getLastSequence(), 1, true));
+    second.send(new AppendReply(term, getLastSequence(), 1, true, 0));
     stallDisk();
     node.stateMachines.get(0).proposeIfLeading(8);
     cluster.runMillis(1);
     assertThat(node.getStatus(0).lastIndex()).isEqualTo(2);
-    second.send(new AppendReply(term, getLastSequence(), 2, true));
+    second.send(new AppendReply(term, getLastSequence(), 2, true, 0));
     cluster.network.closeConnections(2);
     cluster.runMillis(1000);
     assertThat(node.getStatus(0).role()).isEqualTo(GroupStatus.Role.LEADER);
@@ -151,9 +151,9 @@ class RaftRuleTest {
   void answersAPreVoteWithItsCommitIndex() {
     startNode();
     LogEntry entry = new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0]);
-    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 0, 0));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 0, 0, false));
     third.send(new Resignation(1, 0));
-    second.send(new VoteRequest(2, true, new LogPosition(1, 2), 0));
+    second.send(new VoteRequest(2, true, new LogPosition(1, 2), 0, false));
     assertThat(second.getReceived(CommitNotice.class))
         .containsExactly(new CommitNotice(1, new LogPosition(1, 1)));
   }
@@ -165,9 +165,9 @@ class RaftRuleTest {
         new Configuration(new Membership(List.of(1, 3), List.of())).withGeneration(1);
     LogEntry entry =
         new LogEntry(1, 1, ReplicaLog.MEMBERSHIP_ENTRY, MembershipEntry.encode(changed));
-    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 1, 0));
-    second.send(new VoteRequest(9, false, new LogPosition(8, 100), 0));
-    second.send(new Append(9, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 1, List.of(entry), false, 1, 0, false));
+    second.send(new VoteRequest(9, false, new LogPosition(8, 100), 0, false));
+    second.send(new Append(9, 1, LogPosition.ORIGIN, 0, List.of(), false, 0, 0, false));
 
     assertThat(second.getReceived(VoteReply.class)).isEmpty();
     assertThat(node.getStatus(0).term()).isOne();

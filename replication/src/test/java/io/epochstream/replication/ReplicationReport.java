@@ -33,6 +33,8 @@ class ReplicationReport {
   void printFailoverTime() {
     measureFailover("process killed", cluster -> cluster.getNode(1).crash());
     measureFailover("node silent", cluster -> cluster.isolateNode(1));
+    measureFailover("node silent, with watchdogs", cluster -> { cluster.startWatchdogs(); cluster.isolateNode(1); });
+    measureFailover("node silent after stalls of all loops", ReplicationReport::isolateBusyLeader);
     measureFailover("graceful shutdown", cluster -> cluster.getNode(1).service.shutdown(() -> {}));
     measureFailover(
         "process killed, one follower 1 s behind",
@@ -59,6 +61,16 @@ class ReplicationReport {
     System.out.printf(
         "| CPU per 1 KiB entry | %d ns |%n",
         usedNanos / (cluster.getChecker(0).getCommitCount() - startCount));
+  }
+
+  private static void isolateBusyLeader(TestCluster cluster) {
+    cluster.startWatchdogs();
+    for (int round = 0; round < 10; round++) {
+      cluster.nodes.forEach(
+          node -> node.loop.pause(cluster.scheduler.getRandom().nextInt(80) * MILLISECOND));
+      cluster.runMillis(100);
+    }
+    cluster.isolateNode(1);
   }
 
   private static void measureCommits(String scenario, Consumer<TestCluster> setup) {

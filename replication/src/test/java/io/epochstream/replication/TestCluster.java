@@ -73,6 +73,18 @@ final class TestCluster {
     }
   }
 
+  /** Starts the watchdog of each node, and returns their loops. */
+  List<TestLoop> startWatchdogs() {
+    List<TestLoop> loops = new ArrayList<>();
+    for (TestNode node : nodes) {
+      TestLoop loop = new TestLoop(scheduler, node.id);
+      node.service.startWatchdog(loop, node.createNetwork(loop));
+      loops.add(loop);
+    }
+    runMillis(500);
+    return loops;
+  }
+
   void restartNode(int nodeId) {
     getNode(nodeId).crash();
     startNode(getNode(nodeId), false);

@@ -9,6 +9,7 @@ import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.GroupStatus.Role;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Scripts in which replica B returns with an old disk, each with and without a planted bug. */
@@ -55,14 +56,21 @@ class OldDiskTest {
       cluster.runFor(Duration.ofSeconds(3));
       List<Integer> voters = getShardStatus(cluster.getNode(1)).membership().voters();
       SimulatedNode nodeA = cluster.getNode(voters.get(0));
-      SimulatedNode nodeC = cluster.getNode(voters.get(1));
-      SimulatedNode nodeB = cluster.getNode(voters.get(2));
-      NodeStorage oldStorage = nodeB.getStorage().copy();
+      List<SimulatedNode> followers = voters.stream().skip(1).map(cluster::getNode).toList();
+      List<NodeStorage> oldStorages =
+          followers.stream().map(node -> node.getStorage().copy()).toList();
 
-      nodeC.getProcess().setDiskStalled(true);
+      // C is the successor that A has designated.
+      followers.forEach(node -> node.getProcess().setDiskStalled(true));
       nodeA.getProcess().setPaused(true);
+      Predicate<SimulatedNode> isCandidate = node -> getShardStatus(node).role() == Role.CANDIDATE;
+      cluster.awaitCondition("C's campaign", () -> followers.stream().anyMatch(isCandidate));
+      int indexOfB = isCandidate.test(followers.get(0)) ? 1 : 0;
+      SimulatedNode nodeB = followers.get(indexOfB);
+      SimulatedNode nodeC = followers.get(1 - indexOfB);
+      NodeStorage oldStorage = oldStorages.get(indexOfB);
+      nodeB.getProcess().setDiskStalled(false);
       setDisconnected(cluster, nodeA, nodeC.getHost(), true);
-      cluster.awaitCondition("C's campaign", () -> getShardStatus(nodeC).role() == Role.CANDIDATE);
       cluster.runFor(Duration.ofMillis(80));
 
       nodeB.replaceStorage(oldStorage);
