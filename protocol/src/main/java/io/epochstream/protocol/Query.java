@@ -172,7 +172,8 @@ public sealed interface Query extends Request {
   @InternalApi
   record AwaitResolverRequests(long hash, long queueId, long sequence, long elapsedMs)
       implements ScanQuery {
-    public static final Duration TIMEOUT = Duration.ofSeconds(2);
+    /** A fault at the end of the hold adds to it, and their sum must stay below 3.5 s. */
+    public static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     public AwaitResolverRequests(long hash, long queueId, long sequence) {
       this(hash, queueId, sequence, /* elapsedMs= */ 0);

@@ -12,7 +12,8 @@ import java.util.Set;
  *
  * <p>All followers learn of a failure at nearly the same time, and each starts its pre-vote at once
  * instead of waiting for a random timeout. A split vote is avoided by order: between equal logs, a
- * pre-candidate grants only to the designated successor or else to a voter listed before itself, and a grant ends its own attempt.
+ * pre-candidate grants only to the designated successor or else to a voter listed before itself,
+ * and a grant ends its own attempt.
  */
 final class Election {
   private static final long MIN_TIMEOUT_NANOS = 50_000_000;
@@ -179,7 +180,9 @@ final class Election {
     List<Integer> voters = log.getMembership().voters();
     return isPreCandidate()
         && preVoteRoundCount <= ORDERED_ROUND_COUNT
-        && (successor == request.successor() ? voters.indexOf(node.nodeId()) < voters.indexOf(peerId) : successor);
+        && (successor == request.successor()
+            ? voters.indexOf(node.nodeId()) < voters.indexOf(peerId)
+            : successor);
   }
 
   private void castVote(long term, int candidateId) {

@@ -274,7 +274,8 @@ final class FollowerProgress {
                 entries,
                 optional,
                 log.getConfiguration().generation(),
-                backlogBytes, successor));
+                backlogBytes,
+                successor));
     nextIndex += entries.size();
     sentCommitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
     if (!entries.isEmpty()) {

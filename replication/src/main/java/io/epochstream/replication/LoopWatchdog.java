@@ -146,7 +146,8 @@ final class LoopWatchdog {
 
   private void recordWakeUp() {
     long nowNanos = loop.nanoTime();
-    double decay = StrictMath.pow(0.5, (double) (nowNanos - lastCheckNanos) / WAKE_UP_DELAY_HALF_LIFE_NANOS);
+    double decay =
+        StrictMath.pow(0.5, (double) (nowNanos - lastCheckNanos) / WAKE_UP_DELAY_HALF_LIFE_NANOS);
     long delayNanos = nowNanos - checkDueNanos;
     lastCheckNanos = nowNanos;
     wakeUpDelayNanos =

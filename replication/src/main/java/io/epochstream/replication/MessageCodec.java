@@ -204,10 +204,15 @@ final class MessageCodec {
               readEntries(input),
               readBoolean(input),
               readVarLong(input),
-              readVarLong(input), readBoolean(input));
+              readVarLong(input),
+              readBoolean(input));
       case APPEND_REPLY ->
           new AppendReply(
-              readVarLong(input), readVarLong(input), readVarLong(input), readBoolean(input), readVarInt(input));
+              readVarLong(input),
+              readVarLong(input),
+              readVarLong(input),
+              readBoolean(input),
+              readVarInt(input));
       case APPEND_REJECTION ->
           new AppendRejection(readVarLong(input), readVarLong(input), readPosition(input));
       case COMMIT_NOTICE -> new CommitNotice(readVarLong(input), readPosition(input));
@@ -218,7 +223,11 @@ final class MessageCodec {
       case STALE_TERM -> new StaleTerm(readVarLong(input));
       case VOTE_REQUEST ->
           new VoteRequest(
-              readVarLong(input), readBoolean(input), readPosition(input), readVarLong(input), readBoolean(input));
+              readVarLong(input),
+              readBoolean(input),
+              readPosition(input),
+              readVarLong(input),
+              readBoolean(input));
       case VOTE_REPLY ->
           new VoteReply(
               readVarLong(input), readBoolean(input), readBoolean(input), readVarLong(input));

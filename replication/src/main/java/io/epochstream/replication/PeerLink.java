@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * of either node, so nothing from or for an earlier boot is delivered once a new one has connected.
  *
  * <p>A frame is whether the sender leads the recipient in some group, whether the recipient has
- * timed out at the sender, whether the sender is receiving a slow frame, the silence in ms that its {@link LoopWatchdog} promises (0 if none), the sender's clock, the
- * echo of the recipient's clock plus the time it was held (0 if none), the sender's wall clock, its
- * {@link FrameCounts}, and any number of (group id, message) pairs. A heartbeat is a frame without
- * messages.
+ * timed out at the sender, whether the sender is receiving a slow frame, the silence in ms that its
+ * {@link LoopWatchdog} promises (0 if none), the sender's clock, the echo of the recipient's clock
+ * plus the time it was held (0 if none), the sender's wall clock, its {@link FrameCounts}, and any
+ * number of (group id, message) pairs. A heartbeat is a frame without messages.
  *
  * <p>Only the loss of a leader must be noticed without a request. Other nodes send slow heartbeats,
  * and one fast heartbeat after each message that they receive.
@@ -256,9 +256,9 @@ final class PeerLink {
     sentPromise = promisedSilenceNanos > 0;
     Fields.writeVarLong(header, TimeUnit.NANOSECONDS.toMillis(promisedSilenceNanos));
     header
-            .writeLong(now)
-            .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
-            .writeLong(loop.currentTimeMillis());
+        .writeLong(now)
+        .writeLong(clockOffsetNanos == 0 ? 0 : now + clockOffsetNanos)
+        .writeLong(loop.currentTimeMillis());
     rollbackDetector.countSentFrame().write(header);
     return header;
   }

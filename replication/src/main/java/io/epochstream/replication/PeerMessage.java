@@ -32,7 +32,10 @@ sealed interface PeerMessage {
       boolean successor)
       implements RaftMessage {}
 
-  /** The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead, and the {@link SuccessorSelector} compares its {@code loadPercent}. */
+  /**
+   * The logs match through {@code durableIndex}. An {@code eligible} follower is able to lead, and
+   * the {@link SuccessorSelector} compares its {@code loadPercent}.
+   */
   record AppendReply(long term, long sequence, long durableIndex, boolean eligible, int loadPercent)
       implements RaftMessage {}
 
@@ -56,8 +59,12 @@ sealed interface PeerMessage {
   /** Answers an append of an earlier term. */
   record StaleTerm(long term) implements RaftMessage {}
 
-  /** {@code generation} is that of the last configuration in the candidate's log. A {@code successor} was designated by its last leader. */
-  record VoteRequest(long term, boolean preVote, LogPosition last, long generation, boolean successor)
+  /**
+   * {@code generation} is that of the last configuration in the candidate's log. A {@code
+   * successor} was designated by its last leader.
+   */
+  record VoteRequest(
+      long term, boolean preVote, LogPosition last, long generation, boolean successor)
       implements RaftMessage {}
 
   /** {@code leaseNanos} is the rest of the voter's {@link LeaderLease}, in a granted vote. */

@@ -346,14 +346,17 @@ final class RaftConsensus implements Leadership.Listener {
     hasCaughtUp |= hasCommittedEntries;
     boolean eligible = isSuitableLeader() && driver.isKeepingUp();
     int loadPercent = node.pressure().getLoadPercent();
-    AppendReply reply = new AppendReply(append.term(), append.sequence(), matchIndex, eligible, loadPercent);
+    AppendReply reply =
+        new AppendReply(append.term(), append.sequence(), matchIndex, eligible, loadPercent);
     if (matchIndex <= durableMatchIndex) {
       send(peerId, reply);
     } else {
       if (append.entries().isEmpty()) {
         // A leadership confirmation does not wait for the fsync of earlier entries.
         send(
-            peerId, new AppendReply(append.term(), append.sequence(), durableMatchIndex, eligible, loadPercent));
+            peerId,
+            new AppendReply(
+                append.term(), append.sequence(), durableMatchIndex, eligible, loadPercent));
       }
       acknowledgeWhenDurable(peerId, reply);
     }

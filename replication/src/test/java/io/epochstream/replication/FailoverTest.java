@@ -329,7 +329,9 @@ class FailoverTest {
     List<TestLoop> watchdogLoops = cluster.start().startWatchdogs();
     int electionCount = checker.getElectionCount();
     for (int round = 0; round < 100; round++) {
-      watchdogLoops.get(0).pause(cluster.scheduler.getRandom().nextInt(maxProcessPauseMs + 1) * MILLISECOND);
+      watchdogLoops
+          .get(0)
+          .pause(cluster.scheduler.getRandom().nextInt(maxProcessPauseMs + 1) * MILLISECOND);
       cluster.nodes.forEach(
           node -> node.loop.pause(cluster.scheduler.getRandom().nextInt(200) * MILLISECOND));
       cluster.runMillis(250);

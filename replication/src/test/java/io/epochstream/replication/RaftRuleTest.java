@@ -90,7 +90,8 @@ class RaftRuleTest {
             List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0])),
             false,
             0,
-            0, false));
+            0,
+            false));
     third.send(new Resignation(1, 0));
     long term = electNode();
     second.send(new AppendReply(term, 100, 1, true, 0));

@@ -33,7 +33,12 @@ class ReplicationReport {
   void printFailoverTime() {
     measureFailover("process killed", cluster -> cluster.getNode(1).crash());
     measureFailover("node silent", cluster -> cluster.isolateNode(1));
-    measureFailover("node silent, with watchdogs", cluster -> { cluster.startWatchdogs(); cluster.isolateNode(1); });
+    measureFailover(
+        "node silent, with watchdogs",
+        cluster -> {
+          cluster.startWatchdogs();
+          cluster.isolateNode(1);
+        });
     measureFailover("node silent after stalls of all loops", ReplicationReport::isolateBusyLeader);
     measureFailover("graceful shutdown", cluster -> cluster.getNode(1).service.shutdown(() -> {}));
     measureFailover(

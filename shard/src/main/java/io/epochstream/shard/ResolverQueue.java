@@ -29,7 +29,6 @@ final class ResolverQueue {
   private static final long MAX_BYTES = 4 << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 384;
   private static final int MAX_WAITERS = 1024;
-  private static final long MIN_WAIT_MS = 100;
   private static final long FIRST_REPEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_REPEAT_DOUBLINGS = 4;
 
@@ -170,9 +169,11 @@ final class ResolverQueue {
       queueId = loop.getRandom().nextLong(1, Long.MAX_VALUE);
     }
     lastWaitNanos = loop.nanoTime();
+    long timeoutMs =
+        Query.AwaitResolverRequests.TIMEOUT.toMillis() - Math.max(0, query.elapsedMs());
     if (query.queueId() != queueId) {
       callback.accept(createPage(0));
-    } else if (query.sequence() < lastSequence) {
+    } else if (query.sequence() < lastSequence || timeoutMs <= 0) {
       callback.accept(createPage(query.sequence()));
     } else if (waiterTimers.size() >= MAX_WAITERS) {
       callback.accept(
@@ -181,10 +182,6 @@ final class ResolverQueue {
     } else {
       // The lambda makes the waiter distinct, even if the caller reuses its callback.
       Waiter waiter = new Waiter(query.sequence(), response -> callback.accept(response));
-      long timeoutMs =
-          Math.max(
-              MIN_WAIT_MS,
-              Query.AwaitResolverRequests.TIMEOUT.toMillis() - Math.max(0, query.elapsedMs()));
       waiterTimers.put(
           waiter,
           loop.schedule(TimeUnit.MILLISECONDS.toNanos(timeoutMs), () -> answerWaiter(waiter)));

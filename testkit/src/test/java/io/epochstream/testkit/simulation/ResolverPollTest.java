@@ -1,0 +1,57 @@
+package io.epochstream.testkit.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochstream.client.cluster.ChannelOptions;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.Query.AwaitResolverRequests;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.GroupStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The leader's hold of a resolver's long poll adds to the delay of a fault at its end. */
+class ResolverPollTest {
+  private static final Duration WAIT_LIMIT = Duration.ofMillis(3500);
+  private static final Duration RESET_DELAY = Duration.ofMillis(500);
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 20);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void pollEndsWithinTheLimitIfItsConnectionToAStarvedLeaderIsReset(long seed) {
+    try (SimulatedCluster cluster = ClusterFixture.startCluster(seed)) {
+      SimulatedClient client = cluster.addClient("client");
+      ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
+      cluster.runFor(Duration.ofSeconds(4));
+      Response.ResolverRequests page =
+          (Response.ResolverRequests)
+              cluster.<Response>awaitResult(
+                  "the first page",
+                  client.loop,
+                  callback -> channel.send(new AwaitResolverRequests(0, 0, 0), callback));
+      List<SimulatedNode> leaders =
+          cluster.nodes.stream().filter(node -> node.hasRole(GroupStatus.Role.LEADER)).toList();
+      List<Response> responses = new ArrayList<>();
+      Duration starvationTime = AwaitResolverRequests.TIMEOUT.minusMillis(400);
+
+      client.loop.execute(
+          () ->
+              channel.send(
+                  new AwaitResolverRequests(0, page.queueId(), page.sequence()), responses::add));
+      cluster.runFor(starvationTime);
+      leaders.forEach(node -> node.getProcess().setCpuDelayNanos(400_000_000));
+      cluster.runFor(RESET_DELAY);
+      cluster.network.resetConnections("client", 1);
+      cluster.runFor(WAIT_LIMIT.minus(starvationTime).minus(RESET_DELAY));
+
+      assertThat(responses).singleElement().isInstanceOf(Response.ResolverRequests.class);
+    }
+  }
+}
