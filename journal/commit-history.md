@@ -35,6 +35,8 @@ Each skip adds about 6 bytes to a marker.
 
 A rebuild records the end and the history of each log that it compared. It first recorded only its source's end, and exempted its participants by node id, so participants that
 returned with snapshots from before the rebuild deleted their acknowledged writes. Now a participant's replica is deleted only if a compared log or the source contains its commits.
-A source from a backup or from quarantined files has no recorded history. If it ends in a later term and at a later index than another history's last commit, that replica is deleted.
+A source from a backup or from quarantined files at first had no history, so a replica of another history was deleted if the source ended in a later term and at a later index.
+A salvage now starts from the term jumps in its store, and adds those of the entries that it reads. A base's manifest has the jumps before it, and each log object ends with its term, so the keys
+give the rest. Keeping every replica of an earlier term than the source's was rejected, because one ordinary election would then need an operator.
 
 **Tests.** `RestoredVotersTest` and `CommitHistoryTest`.

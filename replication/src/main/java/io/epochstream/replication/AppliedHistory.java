@@ -14,11 +14,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A row of the store with the term and the configuration at each index that a group's stored state
- * may have. A salvage needs both, and a damaged log may have lost them.
+ * A row of the store with the term, the term jumps and the configuration at each index that a
+ * group's stored state may have. A salvage needs them, and a damaged log may have lost them.
  *
- * <p>The row is written before the state machine gets an entry that changes either. A crash retains
- * a prefix of the store's writes, so the row always covers the stored state.
+ * <p>The row is written before the state machine gets an entry that changes any. A crash retains a
+ * prefix of the store's writes, so the row always covers the stored state.
  */
 final class AppliedHistory {
   private static final int FORMAT_VERSION = 1;

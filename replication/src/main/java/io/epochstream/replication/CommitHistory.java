@@ -46,6 +46,27 @@ public record CommitHistory(List<LogPosition> positions) {
     return new CommitHistory(Stream.concat(positions.stream(), later.stream()).toList());
   }
 
+  /**
+   * Returns the history of a log that continues to {@code next}. It drops the former last position
+   * unless that is beside a term jump, so the caller passes both sides of each change of term.
+   */
+  public CommitHistory extendTo(LogPosition next) {
+    int count = positions.size();
+    LogPosition last = getLastPosition();
+    if (count > 0 && next.index() <= last.index()) {
+      return this;
+    }
+    boolean dropsLast =
+        count > 1 && !isTermJump(positions.get(count - 2), last) && !isTermJump(last, next);
+    return new CommitHistory(positions.subList(0, dropsLast ? count - 1 : count))
+        .append(List.of(next))
+        .truncate(next.index());
+  }
+
+  private static boolean isTermJump(LogPosition earlier, LogPosition later) {
+    return later.term() - earlier.term() >= MIN_TERM_JUMP;
+  }
+
   /** Returns the latest {@link #MAX_POSITION_COUNT} positions at or below {@code maxIndex}. */
   CommitHistory truncate(long maxIndex) {
     List<LogPosition> kept =

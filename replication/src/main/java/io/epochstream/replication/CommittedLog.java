@@ -46,6 +46,12 @@ public final class CommittedLog {
         && !log.contains(position);
   }
 
+  /** Returns the history through the committed {@code index}. */
+  public CommitHistory getHistory(long index) {
+    CommitHistory history = log.getCommitHistory().truncate(index);
+    return index < log.getBaseIndex() ? history : history.extendTo(log.getPosition(index));
+  }
+
   /** See {@link ReplicaGroup#getMajorityWallClockMs}. */
   public long getMajorityWallClockMs() {
     return replica.getMajorityWallClockMs();

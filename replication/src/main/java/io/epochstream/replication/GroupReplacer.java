@@ -75,7 +75,9 @@ public final class GroupReplacer {
   public SalvagedLog.Start getSalvageStart(int groupId) {
     ReplicaLog log = getReplica(groupId).getLog();
     return new SalvagedLog.Start(
-        log.getPosition(log.getCommitIndex()), log.getCommittedConfiguration());
+        log.getPosition(log.getCommitIndex()),
+        log.getCommittedConfiguration(),
+        log.getCommitHistory());
   }
 
   /**

@@ -421,6 +421,7 @@ final class ReplicaLog {
   List<SnapshotMarker> listHistory(long lastIndex) {
     NavigableSet<Long> indexes = listTermStartIndexes(lastIndex);
     indexes.addAll(configurations.headMap(lastIndex, true).keySet());
+    CommitHistory history = getCommitHistory();
     return indexes.stream()
         .map(
             index ->
@@ -428,7 +429,13 @@ final class ReplicaLog {
                     index,
                     getTerm(index),
                     new GroupMetadata(
-                            State.COMPLETE, getConfigurationAt(index), index, splitPosition)
+                            State.COMPLETE,
+                            getConfigurationAt(index),
+                            index,
+                            splitPosition,
+                            0,
+                            history.truncate(index),
+                            false)
                         .encode()))
         .toList();
   }

@@ -40,6 +40,10 @@ public final class SalvagedLog {
   private final Map<ScannedLog, Predicate<LogPosition>> filters = new HashMap<>();
 
   private LogPosition last;
+
+  /** The history through the first entry of the term of {@link #last}, or through the start. */
+  private CommitHistory history;
+
   private Configuration committed;
   private Configuration latest;
 
@@ -50,15 +54,18 @@ public final class SalvagedLog {
    */
   private boolean isTermCommitted = true;
 
-  /** A committed position of a group, with the configuration there. */
+  /** A committed position of a group, with the configuration and the history there. */
   public static final class Start {
     /** The start of a founding shard, whose voters only a later entry can name. */
-    public static final Start ORIGIN = new Start(LogPosition.ORIGIN, Configuration.NONE);
+    public static final Start ORIGIN =
+        new Start(LogPosition.ORIGIN, Configuration.NONE, CommitHistory.EMPTY);
 
     private final LogPosition position;
     private final Configuration configuration;
+    private final CommitHistory history;
 
-    Start(LogPosition position, Configuration configuration) {
+    Start(LogPosition position, Configuration configuration, CommitHistory history) {
+      this.history = history.extendTo(position);
       this.position = position;
       this.configuration = configuration;
     }
@@ -86,6 +93,7 @@ public final class SalvagedLog {
     logs.replaced().forEach(log -> filters.put(log, logs.createFilter(groupId, log)));
     recordDiscardedTerms(logs.listAll().stream().map(log -> log.getGroup(groupId)).toList());
     last = start.position;
+    history = start.history;
     committed = start.configuration;
     latest = start.configuration;
   }
@@ -128,7 +136,8 @@ public final class SalvagedLog {
       SnapshotMarker marker = log.getGroup(groupId).getMarkers().get(index);
       GroupMetadata metadata = marker == null ? null : GroupMetadata.decode(marker.metadata());
       if (marker != null && metadata != null && metadata.state() == GroupMetadata.State.COMPLETE) {
-        return new Start(new LogPosition(marker.term(), index), metadata.configuration());
+        return new Start(
+            new LogPosition(marker.term(), index), metadata.configuration(), metadata.termJumps());
       }
     }
     return null;
@@ -143,9 +152,11 @@ public final class SalvagedLog {
       int groupId, KeyValueReader store, long appliedIndex, List<ScannedLog> logs) {
     SnapshotMarker history = AppliedHistory.readMarker(store, groupId, appliedIndex);
     if (history != null) {
+      GroupMetadata stored = GroupMetadata.decode(history.metadata());
       return new Start(
           new LogPosition(history.term(), appliedIndex),
-          GroupMetadata.decode(history.metadata()).configuration());
+          stored.configuration(),
+          stored.termJumps());
     }
     // Without the history, a gap can hide a later term or configuration.
     ScannedGroup local = logs.get(0).getGroup(groupId);
@@ -160,13 +171,17 @@ public final class SalvagedLog {
             .findFirst()
             .orElse(local)
             .estimateTerm(appliedIndex);
-    Configuration configuration =
-        marker == null
-            ? Configuration.NONE
-            : GroupMetadata.decode(marker.getValue().metadata()).configuration();
+    GroupMetadata metadata =
+        GroupMetadata.decode(marker == null ? new byte[0] : marker.getValue().metadata());
+    CommitHistory knownHistory = metadata.termJumps();
+    for (long index :
+        local.getIndexes().subSet(marker == null ? 0 : marker.getKey(), appliedIndex)) {
+      knownHistory = knownHistory.extendTo(new LogPosition(local.estimateTerm(index), index));
+    }
     return new Start(
         new LogPosition(Math.max(1, term), appliedIndex),
-        change == null ? configuration : MembershipEntry.decode(change.payload()));
+        change == null ? metadata.configuration() : MembershipEntry.decode(change.payload()),
+        knownHistory);
   }
 
   /** Returns what a state machine gets for {@code entry}. */
@@ -189,7 +204,11 @@ public final class SalvagedLog {
       sizeBytes += entry.payload().length + EntryCache.ENTRY_OVERHEAD_BYTES;
       // A leader appends its second entry only once its first has committed.
       isTermCommitted = entry.term() == last.term();
-      last = new LogPosition(entry.term(), entry.index());
+      LogPosition position = new LogPosition(entry.term(), entry.index());
+      if (!isTermCommitted) {
+        history = history.extendTo(last).extendTo(position);
+      }
+      last = position;
       if (entry.kind() == ReplicaLog.MEMBERSHIP_ENTRY) {
         committed = latest;
         latest = MembershipEntry.decode(entry.payload());
@@ -227,6 +246,11 @@ public final class SalvagedLog {
   /** Describes the entries that have been read. */
   public LogSummary summarize() {
     return LogSummary.create(last, new Quorum(committed, latest));
+  }
+
+  /** Returns the history through the entries that have been read. */
+  public CommitHistory getHistory() {
+    return history.extendTo(last);
   }
 
   /** If two of {@code groups} have different entries of one term, the earlier element wins. */

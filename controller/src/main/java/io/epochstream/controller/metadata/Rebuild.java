@@ -15,8 +15,8 @@ import java.util.List;
  * @param replacedIds the groups whose replicas were known, also those without a range
  * @param participantIds the nodes whose replicas were compared. Any other node may hold later
  *     commits
- * @param comparedLogs the participants' logs of the replaced groups. A participant that returns
- *     with an old disk can have another history
+ * @param comparedLogs the participants' logs of the replaced groups, and those of the sources. A
+ *     node with an old disk can have another history
  * @param seed with {@code timeMs}, determines how the source of a group records its loss
  * @param groups have consecutive ids. A controller is the only group of its record
  */
@@ -31,7 +31,7 @@ public record Rebuild(
   /** The log index of a rebuilt shard's first state. */
   public static final long STATE_INDEX = 1;
 
-  /** One sealed log of a replaced group, with its end and its commits. */
+  /** One log of a replaced group, with its end and its commits. */
   public record ComparedLog(int groupId, LogPosition last, CommitHistory history) {}
 
   /** Where the first state of a group comes from. */

@@ -117,6 +117,7 @@ public record NodeSurvey(
   /**
    * The state that a salvage has reached for one shard.
    *
+   * @param history is empty for {@link Origin#REPLICA}, whose {@link Replica} has it
    * @param lastSeenIndex the highest index of the shard in any of the logs
    * @param damagedStreams the streams that have lost stored records
    */
@@ -124,6 +125,7 @@ public record NodeSurvey(
       ShardRoute route,
       Origin origin,
       LogSummary log,
+      CommitHistory history,
       long lastSeenIndex,
       List<String> damagedStreams) {}
 }

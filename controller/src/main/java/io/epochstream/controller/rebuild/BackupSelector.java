@@ -8,10 +8,13 @@ import com.google.common.collect.TreeRangeSet;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.replication.CommitHistory;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces the lossy sources of a rebuild wherever a backup has a later state. */
 final class BackupSelector {
@@ -41,6 +44,7 @@ final class BackupSelector {
                         group.endHash(),
                         group.source().groupId(),
                         group.source().last(),
+                        CommitHistory.EMPTY,
                         group.source().backup()));
     Stream.concat(pending, sources.stream())
         .sorted(ORDER)
@@ -75,31 +79,34 @@ final class BackupSelector {
 
   /** Divides {@code planned} where its best source changes, in hash order. */
   List<Replacement> selectSources(Replacement planned) {
-    RangeMap<Long, Rebuild.Source> sources = TreeRangeMap.create();
-    sources.put(getHashes(planned), planned.source());
+    RangeMap<Long, Optional<BackupSource>> sources = TreeRangeMap.create();
+    sources.put(getHashes(planned), Optional.empty());
     latestSources
         .subRangeMap(getHashes(planned))
         .asMapOfRanges()
         .forEach(
             (hashes, backup) -> {
               if (isBetter(backup, planned, keepsDamagedShards)) {
-                sources.put(hashes, backup.toSource(planned.voters().nodeIds().get(0)));
+                sources.put(hashes, Optional.of(backup));
               }
             });
     return sources.asMapOfRanges().entrySet().stream()
-        .map(
-            entry ->
-                new Replacement(
-                    new ClusterSurvey.FailedRange(
-                        planned.range().shardId(),
-                        entry.getKey().lowerEndpoint(),
-                        entry.getKey().upperEndpoint()),
-                    planned.voters(),
-                    planned.generation(),
-                    entry.getValue(),
-                    planned.lossless(),
-                    entry.getValue().equals(planned.source()) ? planned.candidate() : null))
+        .map(entry -> createReplacement(planned, entry.getKey(), entry.getValue().orElse(null)))
         .toList();
+  }
+
+  /** Returns the part of {@code planned} with {@code hashes}, from {@code backup} if not null. */
+  private static Replacement createReplacement(
+      Replacement planned, Range<Long> hashes, @Nullable BackupSource backup) {
+    return new Replacement(
+        new ClusterSurvey.FailedRange(
+            planned.range().shardId(), hashes.lowerEndpoint(), hashes.upperEndpoint()),
+        planned.voters(),
+        planned.generation(),
+        backup == null ? planned.source() : backup.toSource(planned.voters().nodeIds().get(0)),
+        backup == null ? planned.history() : backup.history(),
+        planned.lossless(),
+        backup == null ? planned.candidate() : null);
   }
 
   /** A backup has only committed entries, so a log that lacks its last one lacks a commit. */

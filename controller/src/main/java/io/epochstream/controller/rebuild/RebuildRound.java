@@ -16,6 +16,7 @@ import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.controller.rebuild.RebuildReport.State;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.LogPosition;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,7 +170,13 @@ public final class RebuildRound {
         new Rebuild.Source(
             Rebuild.SourceKind.NONE, oldId, LogPosition.ORIGIN, List.of(context.nodeId()));
     return new Replacement(
-        range, voters, generation + GENERATION_GAP, source, /* lossless= */ true, null);
+        range,
+        voters,
+        generation + GENERATION_GAP,
+        source,
+        CommitHistory.EMPTY,
+        /* lossless= */ true,
+        null);
   }
 
   /**
@@ -386,7 +394,13 @@ public final class RebuildRound {
                     sourceIds.stream().filter(voters.nodeIds()::contains).toList());
         replacements.add(
             new Replacement(
-                selection.range(), voters, 0, source, sources.isLossless(selection), candidate));
+                selection.range(),
+                voters,
+                0,
+                source,
+                candidate == null ? CommitHistory.EMPTY : candidate.history(),
+                sources.isLossless(selection),
+                candidate));
       }
     }
     return replacements;
@@ -407,18 +421,20 @@ public final class RebuildRound {
   private Rebuild createRebuild(
       ClusterSurvey survey, List<Integer> replacedIds, List<Replacement> replacements) {
 
-    return new Rebuild(
-        replacedIds,
-        List.copyOf(survey.nodes.keySet()),
+    Stream<Rebuild.ComparedLog> replicaLogs =
         replacedIds.stream()
             .flatMap(id -> survey.listReplicas(id).stream())
             .map(ClusterSurvey.HostedReplica::replica)
             .map(
                 replica ->
                     new Rebuild.ComparedLog(
-                        replica.route().id(), replica.log().last(), replica.history()))
-            .distinct()
-            .toList(),
+                        replica.route().id(), replica.log().last(), replica.history()));
+    Stream<Rebuild.ComparedLog> sourceLogs =
+        replacements.stream().flatMap(replacement -> replacement.findSourceLog().stream());
+    return new Rebuild(
+        replacedIds,
+        List.copyOf(survey.nodes.keySet()),
+        Stream.concat(replicaLogs, sourceLogs).distinct().toList(),
         context.loop().getRandom().nextLong(),
         context.loop().currentTimeMillis(),
         replacements.stream().map(Replacement::toGroup).toList());

@@ -2,18 +2,21 @@ package io.epochstream.controller.rebuild;
 
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.CommitHistory;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The planned successor for one range, before it has an id. {@code candidate} is null without a
- * source.
+ * source on a node. {@code history} is that of the source.
  */
 record Replacement(
     ClusterSurvey.FailedRange range,
     VoterSelector.Voters voters,
     long generation,
     Rebuild.Source source,
+    CommitHistory history,
     boolean lossless,
     SourceSelector.@Nullable Candidate candidate) {
   Rebuild.Group toGroup() {
@@ -26,6 +29,15 @@ record Replacement(
         generation,
         source,
         lossless);
+  }
+
+  /** Returns the log of a source that is no surveyed replica. */
+  Optional<Rebuild.ComparedLog> findSourceLog() {
+    return switch (source.kind()) {
+      case SALVAGE, BACKUP ->
+          Optional.of(new Rebuild.ComparedLog(source.groupId(), source.last(), history));
+      case REPLICA, NONE -> Optional.empty();
+    };
   }
 
   RebuildReport.RangeReport toReport() {

@@ -4,6 +4,7 @@ import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.LogLoss;
 import io.epochstream.replication.LogPosition;
 import io.epochstream.replication.LogSummary;
@@ -34,6 +35,7 @@ final class SourceSelector {
       Rebuild.SourceKind kind,
       ShardRoute route,
       LogSummary log,
+      CommitHistory history,
       long stateIndex,
       Trust trust,
       long lastSeenIndex,
@@ -195,6 +197,7 @@ final class SourceSelector {
                 Rebuild.SourceKind.REPLICA,
                 replica.route(),
                 replica.log(),
+                replica.history(),
                 Math.max(replica.appliedIndex(), replica.log().last().index()),
                 replica.diverged() ? Trust.DIVERGED : Trust.FULL,
                 findLastSeenIndex(replica),
@@ -219,6 +222,7 @@ final class SourceSelector {
                   : Rebuild.SourceKind.SALVAGE,
               shard.route(),
               shard.log(),
+              shard.history(),
               shard.log().last().index(),
               shard.origin() == NodeSurvey.Origin.REPLACED_FILES ? Trust.REPLACED : Trust.FULL,
               shard.lastSeenIndex(),

@@ -7,6 +7,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.runtime.EventLoop;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -78,12 +79,13 @@ public final class BackupSearch implements BackupSourceFinder {
       for (LogChain listed :
           catalog.listChains(
               range.lowerEndpoint(), range.upperEndpoint(), LogChain.ObjectFilter.ALL)) {
+        boolean isRead = isUseful.test(toSource(listed, CommitHistory.EMPTY));
         List<LogChain> chains =
-            isUseful.test(toSource(listed))
+            isRead
                 ? catalog.listChains(listed.startHash(), listed.endHash(), filter)
                 : List.of(listed);
         for (LogChain chain : chains) {
-          sources.add(toSource(chain));
+          sources.add(toSource(chain, isRead ? chain.readHistory(store) : CommitHistory.EMPTY));
           if (catalog.endsAtLostObject(chain)) {
             notes.add(
                 "the log of shard %d is usable only until %s, because the object with index %d is missing or damaged"
@@ -102,8 +104,8 @@ public final class BackupSearch implements BackupSourceFinder {
     return new Result(sources, notes, null);
   }
 
-  private BackupSource toSource(LogChain chain) {
-    return chain.toSource(requireNonNull(environment.url()), Long.MAX_VALUE);
+  private BackupSource toSource(LogChain chain, CommitHistory history) {
+    return chain.toSource(requireNonNull(environment.url()), Long.MAX_VALUE, history);
   }
 
   /** Reads each intact object once for all rounds of a rebuild. One search at a time uses it. */

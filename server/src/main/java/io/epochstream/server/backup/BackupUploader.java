@@ -252,6 +252,7 @@ public final class BackupUploader {
                     context,
                     base,
                     previous,
+                    uploader.log.getHistory(snapshot.getIndex()),
                     snapshot,
                     () -> {
                       releaseSlot();

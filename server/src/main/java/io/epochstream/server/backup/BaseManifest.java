@@ -1,5 +1,6 @@
 package io.epochstream.server.backup;
 
+import io.epochstream.replication.CommitHistory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,5 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storedBytes the size of those objects
  * @param previous the shard's latest base when the upload began, if it had one
+ * @param history that of the shard's log, through the base
  */
-public record BaseManifest(int objectCount, long storedBytes, @Nullable BaseId previous) {}
+public record BaseManifest(
+    int objectCount, long storedBytes, @Nullable BaseId previous, CommitHistory history) {}

@@ -1,5 +1,6 @@
 package io.epochstream.server.backup;
 
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,7 @@ final class BaseUploader {
   private final UploadContext context;
   private final BaseId base;
   private final @Nullable BaseId previous;
+  private final CommitHistory history;
   private final SnapshotReader snapshot;
   private final Runnable callback;
   private int objectCount;
@@ -36,11 +38,13 @@ final class BaseUploader {
       UploadContext context,
       BaseId base,
       @Nullable BaseId previous,
+      CommitHistory history,
       SnapshotReader snapshot,
       Runnable callback) {
     this.context = context;
     this.base = base;
     this.previous = previous;
+    this.history = history;
     this.snapshot = snapshot;
     this.callback = callback;
   }
@@ -107,7 +111,7 @@ final class BaseUploader {
   }
 
   private void writeManifest() {
-    BaseManifest manifest = new BaseManifest(objectCount, storedBytes, previous);
+    BaseManifest manifest = new BaseManifest(objectCount, storedBytes, previous, history);
     writeWithRetries(
         () -> {
           context.store().writeManifest(base, manifest);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.LogPosition;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -109,12 +110,28 @@ public record LogChain(
     return new LogPosition(last.shardId() == shardId ? last.lastTerm() : 0, last.lastIndex());
   }
 
-  BackupSource toSource(String url, long untilMs) {
+  /** Returns the history of the shard in which the chain ends. Blocks. */
+  CommitHistory readHistory(BackupStore store) {
+    CommitHistory history =
+        base.shardId() == shardId ? store.readManifest(base).history() : CommitHistory.EMPTY;
+    for (LogObject object : objects) {
+      if (object.shardId() == shardId) {
+        history =
+            history
+                .extendTo(new LogPosition(object.lastTerm(), object.firstIndex()))
+                .extendTo(new LogPosition(object.lastTerm(), object.lastIndex()));
+      }
+    }
+    return history;
+  }
+
+  BackupSource toSource(String url, long untilMs, CommitHistory history) {
     return new BackupSource(
         startHash,
         endHash,
         shardId,
         getLastPosition(),
+        history,
         new Rebuild.BackupLocation(url, base.toPath(), untilMs));
   }
 

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Identifies an object with the committed entries {@code [firstIndex, lastIndex]} of one shard.
  * Objects of different uploaders may overlap, and then agree. A split is always the last entry of
- * its object, so a listing shows how ranges have passed between shards.
+ * its object, so a listing shows how ranges have passed between shards. All entries of an object
+ * have the term {@code lastTerm}, so a listing also shows the history.
  *
  * @param previousIndex the last index that was uploaded before, or 0. If it is below {@code
  *     firstIndex - 1}, the uploader no longer had the entries between, which is a <em>gap</em>

@@ -225,6 +225,7 @@ final class LogUploader {
     private long lastTerm;
     private long sizeBytes;
     private @Nullable ShardRoute child;
+    private boolean endsTerm;
 
     Cycle(ShardHead previous, Runnable callback) {
       this.previous = previous;
@@ -267,11 +268,15 @@ final class LogUploader {
     }
 
     private boolean isFull() {
-      return child != null || sizeBytes >= context.settings().maxObjectBytes();
+      return endsTerm || child != null || sizeBytes >= context.settings().maxObjectBytes();
     }
 
     private void addEntries(List<LogEntry> entries) {
       for (int i = 0; i < entries.size() && !isFull(); i++) {
+        if (!payloads.isEmpty() && entries.get(i).term() != lastTerm) {
+          endsTerm = true;
+          break;
+        }
         byte[] payload = SalvagedLog.getStateMachinePayload(entries.get(i));
         payloads.add(payload);
         sizeBytes += payload.length + 1L;

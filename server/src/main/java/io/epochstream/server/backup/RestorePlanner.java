@@ -1,6 +1,7 @@
 package io.epochstream.server.backup;
 
 import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.storage.object.ObjectStore;
 import java.util.List;
 import java.util.Set;
@@ -45,7 +46,7 @@ public final class RestorePlanner {
     checks.forEach(BackupVerifier::joinRead);
     return new Plan(
         store.getClusterId(),
-        chains.stream().map(chain -> chain.toSource(url, untilMs)).toList(),
+        chains.stream().map(chain -> chain.toSource(url, untilMs, CommitHistory.EMPTY)).toList(),
         Math.min(untilMs, chains.stream().mapToLong(LogChain::getTimeMs).reduce(0, Math::max)),
         Stream.concat(
                 catalog.describeStaleChains(chains).stream(),

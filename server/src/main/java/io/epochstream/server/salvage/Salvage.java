@@ -11,6 +11,7 @@ import io.epochstream.controller.network.NodeSurvey.SalvageState;
 import io.epochstream.controller.network.NodeSurvey.SalvagedShard;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.GroupReplacer;
 import io.epochstream.replication.LogSummary;
 import io.epochstream.replication.SalvageLogs;
@@ -422,6 +423,7 @@ public final class Salvage {
             route,
             origin,
             result.log(),
+            result.history(),
             findLastSeenIndex(route.id()),
             damagedStreams.stream()
                 .filter(name -> route.containsHash(StreamHash.hashName(name)))
@@ -467,7 +469,13 @@ public final class Salvage {
 
   private void addReplica(ShardRoute route, LogSummary log) {
     shards.add(
-        new SalvagedShard(route, Origin.REPLICA, log, findLastSeenIndex(route.id()), List.of()));
+        new SalvagedShard(
+            route,
+            Origin.REPLICA,
+            log,
+            CommitHistory.EMPTY,
+            findLastSeenIndex(route.id()),
+            List.of()));
   }
 
   private static LogSummary summarizeLog(SalvagedLog log) {

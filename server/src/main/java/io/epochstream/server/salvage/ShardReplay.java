@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.LogSummary;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.SalvageLogs;
@@ -48,7 +49,8 @@ final class ShardReplay {
    *
    * @param coveredIds the shard, and the children whose ranges it still has
    */
-  record Result(ShardRoute route, LogSummary log, List<Integer> coveredIds) {}
+  record Result(
+      ShardRoute route, LogSummary log, CommitHistory history, List<Integer> coveredIds) {}
 
   ShardReplay(Workspace workspace, ShardRow row, SalvagedLog log) {
     this.workspace = workspace;
@@ -73,7 +75,8 @@ final class ShardReplay {
     replica.writeCheckpoint(
         unused -> {
           replica.close();
-          resultListener.accept(new Result(row.route(), log.summarize(), coveredIds));
+          resultListener.accept(
+              new Result(row.route(), log.summarize(), log.getHistory(), coveredIds));
           Steps.forEach(children, (child, next) -> child.run(resultListener, next), callback);
         });
   }
