@@ -181,6 +181,7 @@ public final class Node {
       log.close();
       throw new CorruptStorageException("the log is missing, but store/ has shards");
     }
+    log.enableBlockCopies(environment.logCopyExecutor(), settings.slowSyncNanos());
     if (identity.previousStamp() != null) {
       identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
     }

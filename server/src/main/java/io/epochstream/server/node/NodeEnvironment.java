@@ -12,6 +12,7 @@ import io.epochstream.storage.KeyValueStore;
  * @param loop the shard loop
  * @param disk the directory of the write-ahead log and the identity file
  * @param logExecutor serial; writes and syncs the log
+ * @param logCopyExecutor writes copies of the log's blocks on a slow disk
  * @param storeWriteExecutor serial; writes to {@code store}
  * @param storeFlushExecutor serial; flushes {@code store}
  * @param readExecutor reads the log, and the rows that commands wait for
@@ -23,6 +24,7 @@ public record NodeEnvironment(
     Disk disk,
     KeyValueStore store,
     BlockingExecutor logExecutor,
+    BlockingExecutor logCopyExecutor,
     BlockingExecutor storeWriteExecutor,
     BlockingExecutor storeFlushExecutor,
     BlockingExecutor readExecutor,

@@ -1,4 +1,5 @@
 package io.epochstream.server.node;
+import io.epochstream.storage.wal.WriteAheadLog;
 
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.protocol.Feature;
@@ -9,6 +10,7 @@ import io.epochstream.shard.ReplicaSettings;
 /**
  * The settings of a {@link Node}.
  *
+ * @param slowSyncNanos see {@link WriteAheadLog#enableBlockCopies}
  * @param featureLevels the levels at which the node may run
  */
 public record NodeSettings(
@@ -16,16 +18,21 @@ public record NodeSettings(
     ReplicationSettings replication,
     ControllerSettings controller,
     long logSegmentBytes,
+    long slowSyncNanos,
     VersionRange featureLevels) {
   public NodeSettings(
       ReplicaSettings replica,
       ReplicationSettings replication,
       ControllerSettings controller,
       long logSegmentBytes) {
-    this(replica, replication, controller, logSegmentBytes, Feature.SUPPORTED_LEVELS);
+    this(replica, replication, controller, logSegmentBytes, WriteAheadLog.DEFAULT_SLOW_SYNC_NANOS, Feature.SUPPORTED_LEVELS);
   }
 
   public NodeSettings withFeatureLevels(VersionRange levels) {
-    return new NodeSettings(replica, replication, controller, logSegmentBytes, levels);
+    return new NodeSettings(replica, replication, controller, logSegmentBytes, slowSyncNanos, levels);
+  }
+
+  public NodeSettings withSlowSyncNanos(long nanos) {
+    return new NodeSettings(replica, replication, controller, logSegmentBytes, nanos, featureLevels);
   }
 }

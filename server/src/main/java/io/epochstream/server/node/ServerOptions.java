@@ -192,6 +192,7 @@ public final class ServerOptions {
                 streamMemoryBytes / STREAM_MEMORY_BYTES_PER_LOG_CACHE_BYTE)),
         cluster.createSettings(seeds),
         Math.min(checkpointBytes, WriteAheadLog.DEFAULT_SEGMENT_BYTES),
+        WriteAheadLog.DEFAULT_SLOW_SYNC_NANOS,
         getFeatureLevels());
   }
 }

@@ -1,4 +1,5 @@
 package io.epochstream.storage.wal;
+import java.util.function.Consumer;
 
 import io.epochstream.storage.Disk;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.List;
 final class Block {
   final Segment segment;
   final long startPosition;
-  final List<LogRecord> records = new ArrayList<>();
+  private final List<LogRecord> records = new ArrayList<>();
   private final int alignmentBytes;
   private long nextRecordPosition;
 
@@ -30,6 +31,21 @@ final class Block {
 
   long getNextRecordPosition() {
     return nextRecordPosition;
+  }
+
+  /** Passes the bytes of the header and the records to {@code output}, without the padding. */
+  void encodeContents(Consumer<byte[]> output) {
+    output.accept(
+        segment.encodeBlockHeader(
+            nextRecordPosition - startPosition - Segment.BLOCK_HEADER_BYTES, getPaddingBytes()));
+    for (LogRecord record : records) {
+      output.accept(record.encodeHeader(segment.salt));
+      output.accept(record.payload());
+    }
+  }
+
+  int getPaddingBytes() {
+    return (int) (getEndPosition() - nextRecordPosition);
   }
 
   /** Includes the padding, which keeps a later write from touching a durable sector. */

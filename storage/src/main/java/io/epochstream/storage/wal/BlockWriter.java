@@ -35,15 +35,8 @@ final class BlockWriter {
       fileOffset = 0;
       writeBytes(file, segment.encodeHeader());
     }
-    int paddingBytes = (int) (block.getEndPosition() - block.getNextRecordPosition());
-    long recordBytes =
-        block.getNextRecordPosition() - block.startPosition - Segment.BLOCK_HEADER_BYTES;
-    writeBytes(file, segment.encodeBlockHeader(recordBytes, paddingBytes));
-    for (LogRecord record : block.records) {
-      writeBytes(file, record.encodeHeader(segment.salt));
-      writeBytes(file, record.payload());
-    }
-    writeBytes(file, zeros, paddingBytes);
+    block.encodeContents(bytes -> writeBytes(file, bytes));
+    writeBytes(file, zeros, block.getPaddingBytes());
     flushBuffer(file);
     file.sync();
     syncListener.run();

@@ -8,10 +8,10 @@ import java.nio.ByteBuffer;
 
 /**
  * Records the durable position outside the segments. Without it, a log that has lost its end looks
- * like one whose last write was interrupted. Owned by the write executor.
+ * like one whose last write was interrupted. Thread-safe.
  *
- * <p>The file is written and synced after the log's fsync, so it never fails an intact log, and
- * before the block is reported durable, so it covers every acknowledged block. It is within one
+ * <p>The file is written and synced after the log's fsync, so it never fails an intact log.
+ * It covers every acknowledged block that has no {@link BlockCopy}. It is within one
  * sector, so a power loss cannot tear it, and it is durable before the first segment exists. So a
  * missing or invalid file beside a segment that {@link Segment#requiresEndFile} is corruption.
  *
@@ -26,6 +26,7 @@ final class LogEndFile {
 
   private final DiskFile file;
   private final long ownerStamp;
+  private long position;
 
   /** Creates the file if it is absent, and records {@code durablePosition}. Blocks. */
   LogEndFile(Disk disk, long ownerStamp, long durablePosition) {
@@ -52,11 +53,11 @@ final class LogEndFile {
         : -1;
   }
 
-  /** Returns {@code durablePosition}. Blocks. */
-  long writePosition(long durablePosition) {
-    file.write(0, encodeContents(ownerStamp, durablePosition));
+  /** Records {@code durablePosition}, unless another thread has passed a higher one. Blocks. */
+  synchronized void writePosition(long durablePosition) {
+    position = Math.max(position, durablePosition);
+    file.write(0, encodeContents(ownerStamp, position));
     file.sync();
-    return durablePosition;
   }
 
   /** The executor must have stopped. */

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Rebuilds the heap state of a log from its segments, holding one block in memory at a time.
  *
  * <p>A block is written only after the previous one is durable, so a crash can damage only the last
- * block of the last segment. That <em>torn tail</em> was never reported durable, and is removed.
+ * block of the last segment. That block is taken from its {@link BlockCopy}. Without an intact copy
+ * it is a <em>torn tail</em>, which was never reported durable, and is removed.
  * Damage with any later write behind it is corruption, and so is a log that ends before the
  * position in its {@link LogEndFile}. No file of a corrupt log is changed.
  */
@@ -53,12 +54,9 @@ final class LogRecovery {
         throw new CorruptStorageException(
             LogEndFile.FILE_NAME + " is missing or damaged, so the log may have lost its end");
       }
-      if (recovery.endPosition < expectedEndPosition) {
-        throw new CorruptStorageException(
-            "the log is truncated or damaged at position "
-                + recovery.endPosition
-                + ", but was durable up to "
-                + expectedEndPosition);
+      recovery.verifyEndPosition(expectedEndPosition);
+      if (!recovery.segments.isEmpty()) {
+        recovery.replayCopy(BlockCopy.readAll(disk));
       }
       recovery.groups.forEach(LogRecovery::verifyGroup);
       requiredIndexes.forEach(recovery::verifyLastIndex);
@@ -107,6 +105,34 @@ final class LogRecovery {
     endPosition = segment.basePosition + offset;
   }
 
+  private void verifyEndPosition(long durablePosition) {
+    if (endPosition < durablePosition) {
+      throw new CorruptStorageException(
+          "the log is truncated or damaged at position "
+              + endPosition
+              + ", but was durable up to "
+              + durablePosition);
+    }
+  }
+
+  /** Continues the log with the copy of its next block, if {@code copies} has that. */
+  private void replayCopy(List<BlockCopy> copies) {
+    Segment segment = segments.lastEntry().getValue();
+    List<BlockCopy> ownCopies = copies.stream().filter(copy -> copy.belongsTo(segment)).toList();
+    ownCopies.forEach(copy -> verifyEndPosition(copy.position));
+    long offset = endPosition - segment.basePosition;
+    for (BlockCopy copy : ownCopies) {
+      if (copy.position == endPosition
+          && segment.findBlockAfter(offset, segment.getFileSize()) < 0) {
+        LOG.info("Taking the block at position {} of the log from its copy", endPosition);
+        segment.replaceBlock(copy);
+        lastBlockOffset = offset;
+        endPosition = segment.basePosition + replayBlock(segment, offset, segment.getFileSize());
+        return;
+      }
+    }
+  }
+
   /** Removes a torn tail, and gives all segments the owner's current stamp. */
   private void prepareForWriting() {
     Segment segment = segments.lastEntry().getValue();
@@ -121,8 +147,8 @@ final class LogRecovery {
       LOG.info("Removing a torn tail at offset {} of log segment {}", offset, fileName);
     }
     file.truncate(offset);
-    // The last block may be readable but not durable. After a failed sync, its pages are not even
-    // dirty.
+    // The last block may come from its copy, or be readable but not durable. After a failed sync, its
+    // pages are not even dirty.
     file.write(
         lastBlockOffset,
         segment.readBytes(lastBlockOffset, Math.toIntExact(offset - lastBlockOffset)));

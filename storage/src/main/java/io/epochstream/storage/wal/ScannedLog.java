@@ -24,6 +24,7 @@ public final class ScannedLog implements Closeable {
   private final Map<Integer, DamagedRange> rangesByGapIndex = new HashMap<>();
 
   private long endPosition = -1;
+  private long durablePosition;
   private int gapCount;
   private boolean hasDamagedHeader;
 
@@ -34,13 +35,15 @@ public final class ScannedLog implements Closeable {
   public ScannedLog(Disk disk, StorageOwner owner) {
     try {
       List<String> names = Segment.listFileNames(disk);
-      long durablePosition = Math.max(0, LogEndFile.readPosition(disk, owner));
+      durablePosition = Math.max(0, LogEndFile.readPosition(disk, owner));
+      List<BlockCopy> copies = BlockCopy.readAll(disk);
 
       for (int i = 0; i < names.size(); i++) {
         scanSegment(
             names.get(i),
             new ZeroFillingFile(disk.openFile(names.get(i))),
             owner,
+            copies,
             i + 1 < names.size() ? Segment.parseBasePosition(names.get(i + 1)) : durablePosition);
       }
       gapCount += durablePosition > endPosition ? 1 : 0;
@@ -108,8 +111,23 @@ public final class ScannedLog implements Closeable {
                     record.groupId() == groupId && record.type() != LogRecord.Type.HARD_STATE);
   }
 
+  /** Returns the size of the segment with the replacements. */
+  private long replaceDamagedBlocks(Segment segment, List<BlockCopy> copies) {
+    for (BlockCopy copy : copies) {
+      if (copy.belongsTo(segment)) {
+        durablePosition = Math.max(durablePosition, copy.position + copy.blockBytes.length);
+        long offset = copy.position - segment.basePosition;
+        if (offset <= segment.getFileSize()
+            && segment.readBlock(offset, segment.getFileSize()) == null) {
+          segment.replaceBlock(copy);
+        }
+      }
+    }
+    return segment.getFileSize();
+  }
+
   /** A block of the segment should end at {@code knownPosition}. */
-  private void scanSegment(String fileName, DiskFile file, StorageOwner owner, long knownPosition) {
+  private void scanSegment(String fileName, DiskFile file, StorageOwner owner, List<BlockCopy> copies, long knownPosition) {
     files.add(file);
     Segment segment = Segment.readHeader(fileName, file);
 
@@ -126,7 +144,7 @@ public final class ScannedLog implements Closeable {
     }
 
     owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
-    long fileSize = file.getSize();
+    long fileSize = replaceDamagedBlocks(segment, copies);
     endPosition = endPosition < 0 ? segment.basePosition : endPosition;
     endPosition += Segment.HEADER_BYTES;
     long offset = Segment.HEADER_BYTES;

@@ -208,6 +208,17 @@ final class Segment {
     return bytes.flip();
   }
 
+  /** Makes later reads return the block of {@code copy}. Only for recovery; writes nothing. */
+  void replaceBlock(BlockCopy copy) {
+    cachedFile =
+        new RepairedFile(requireNonNull(cachedFile), copy.position - basePosition, copy.blockBytes);
+  }
+
+  /** Only for recovery. */
+  long getFileSize() {
+    return requireNonNull(cachedFile).getSize();
+  }
+
   boolean isWritable() {
     return cachedFile == null;
   }

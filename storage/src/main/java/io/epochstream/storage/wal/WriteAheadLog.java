@@ -41,16 +41,21 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog implements AutoCloseable {
   public static final long DEFAULT_SEGMENT_BYTES = 32 << 20;
   public static final int MAX_PAYLOAD_BYTES = 64 << 20;
+
+  /** Below it, a second fsync costs less than a copy of the block. */
+  public static final long DEFAULT_SLOW_SYNC_NANOS = 1_000_000;
+
+  /** One writes a block's copy while the other syncs the end file. */
+  public static final int COPY_THREAD_COUNT = 2;
+
   private static final long MAX_COPY_BATCH_BYTES = 4 << 20;
 
   private final Disk disk;
   private final EventLoop loop;
-  private final BlockingExecutor writeExecutor;
   private final BlockingExecutor readExecutor;
   private final long segmentBytes;
-  private final BlockWriter writer;
+  private final BlockCommitter committer;
   private final SpareFiles spareFiles;
-  private final LogEndFile endFile;
   private final Queue<Runnable> diskProbes = new ArrayDeque<>();
   private final long ownerStamp;
   private final CommitPacer pacer;
@@ -87,13 +92,12 @@ public final class WriteAheadLog implements AutoCloseable {
       LogRecovery recovery) {
     this.disk = disk;
     this.loop = loop;
-    this.writeExecutor = writeExecutor;
     this.readExecutor = readExecutor;
     this.segmentBytes = segmentBytes;
 
     ownerStamp = owner.stamp();
-    endFile = new LogEndFile(disk, ownerStamp, recovery.endPosition);
-    writer = new BlockWriter(disk, segmentBytes, () -> writeStartNanos = loop.nanoTime());
+    BlockWriter writer = new BlockWriter(disk, segmentBytes, () -> writeStartNanos = loop.nanoTime());
+    committer = new BlockCommitter(disk, loop, writeExecutor, writer, ownerStamp, recovery.endPosition);
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);
     segments =
@@ -155,7 +159,7 @@ public final class WriteAheadLog implements AutoCloseable {
     return Streams.concat(
             Segment.listFileNames(disk).stream(),
             SpareFiles.listFileNames(disk).stream(),
-            disk.listFiles().stream().filter(LogEndFile.FILE_NAME::equals))
+            disk.listFiles().stream().filter(WriteAheadLog::describesLogEnd))
         .toList();
   }
 
@@ -165,9 +169,23 @@ public final class WriteAheadLog implements AutoCloseable {
    */
   public static List<String> listScannedFileNames(Disk disk) {
     return Streams.concat(
-            disk.listFiles().stream().filter(LogEndFile.FILE_NAME::equals),
+            disk.listFiles().stream().filter(WriteAheadLog::describesLogEnd),
             Segment.listFileNames(disk).stream())
         .toList();
+  }
+
+  private static boolean describesLogEnd(String fileName) {
+    return fileName.equals(LogEndFile.FILE_NAME) || BlockCopy.FILE_NAMES.contains(fileName);
+  }
+
+  /**
+   * Lets a group commit wait for one fsync instead of two, while a sync takes {@code slowSyncNanos}
+   * or more. See {@link BlockCommitter}.
+   *
+   * @param executor has {@link #COPY_THREAD_COUNT} threads that run nothing else
+   */
+  public void enableBlockCopies(BlockingExecutor executor, long slowSyncNanos) {
+    committer.enableCopies(executor, slowSyncNanos);
   }
 
   /** Appends {@code entry}, whose index must follow the group's last index. */
@@ -330,8 +348,7 @@ public final class WriteAheadLog implements AutoCloseable {
   public void probeDisk(Runnable callback) {
     diskProbes.add(callback);
     if (!writing && openBlock == null) {
-      long position = durablePosition;
-      submitWrite(() -> position, /* startsSegment= */ false);
+      submitWrite(null);
     }
   }
 
@@ -457,7 +474,7 @@ public final class WriteAheadLog implements AutoCloseable {
   @Override
   public void close() {
     segments.closeFiles();
-    endFile.close();
+    committer.close();
   }
 
   private long getRetentionBoundary(long retainedBytes) {
@@ -528,22 +545,22 @@ public final class WriteAheadLog implements AutoCloseable {
       return;
     }
     openBlock = null;
-    submitWrite(() -> writer.writeBlock(block), block.isFirstInSegment());
+    submitWrite(block);
   }
 
-  /** Runs {@code write}, and then records the end position that it returns. */
-  private void submitWrite(LongSupplier write, boolean startsSegment) {
+  /** Without a block, it only probes the disk. */
+  private void submitWrite(@Nullable Block block) {
     writing = true;
     writeStartNanos = loop.nanoTime();
-    writeExecutor.submit(
-        () -> endFile.writePosition(write.getAsLong()),
+    committer.commitBlock(
+        block,
         endPosition -> {
           writing = false;
           durablePosition = endPosition;
           if (writeOverdue) {
             startWrite();
           }
-          if (startsSegment) {
+          if (block != null && block.isFirstInSegment()) {
             segments.deleteUnusedSegments();
           }
           for (int remaining = diskProbes.size(); remaining > 0; remaining--) {

@@ -1,4 +1,5 @@
 package io.epochstream.storage.wal;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -405,13 +406,20 @@ class WriteAheadLogTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition(boolean rewritesSuffixes) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition(boolean rewritesSuffixes, boolean copiesBlocks) {
     for (int seed = 0; seed < 300; seed++) {
       RandomGenerator random = new SplittableRandom(seed);
       disk = new MemoryDisk();
       openLog(disk);
       for (int crash = 0; crash < 8; crash++) {
+        if (copiesBlocks) {
+          log.enableBlockCopies(executor, 0);
+          for (int i = 0; i < BlockCommitter.MODE_CHANGE_SYNC_COUNT; i++) {
+            log.probeDisk(() -> {});
+            loop.runUntilIdle();
+          }
+        }
         TreeMap<Long, String> statesByPosition =
             new TreeMap<>(Map.of(log.getAppendedPosition(), describeLog()));
         disk.setSyncListener(

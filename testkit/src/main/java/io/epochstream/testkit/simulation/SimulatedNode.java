@@ -1,4 +1,5 @@
 package io.epochstream.testkit.simulation;
+import io.epochstream.storage.wal.WriteAheadLog;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -391,6 +392,7 @@ final class SimulatedNode {
         storage.disk(),
         new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
         process.createExecutor(loop, 1, latencyNanos),
+        process.createExecutor(loop, WriteAheadLog.COPY_THREAD_COUNT, latencyNanos),
         process.createExecutor(loop, 1, latencyNanos),
         process.createExecutor(loop, 1, 10 * latencyNanos),
         process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2),
