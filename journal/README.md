@@ -61,6 +61,7 @@ that a later one has replaced in whole or in part.
 | Entry | Decision |
 | --- | --- |
 | [write-ahead-log](write-ahead-log.md) | Use one log per node, with a salted block per fsync and direct writes into recycled files |
+| [block-copies](block-copies.md) | On a slow disk, sync a copy of each log block beside it, instead of `wal.end` after it |
 | [group-commit-pacing](group-commit-pacing.md) | Seal, send and sync all shards in rounds whose interval follows the load, and whose phase the nodes share |
 | [write-behind-batches](write-behind-batches.md) | Write all of a shard's applied changes as one batch |
 | [chunk-storage](chunk-storage.md) | Store records in flat segment files, with RocksDB as their index |

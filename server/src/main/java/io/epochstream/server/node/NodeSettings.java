@@ -1,11 +1,11 @@
 package io.epochstream.server.node;
-import io.epochstream.storage.wal.WriteAheadLog;
 
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.storage.wal.WriteAheadLog;
 
 /**
  * The settings of a {@link Node}.
@@ -25,14 +25,22 @@ public record NodeSettings(
       ReplicationSettings replication,
       ControllerSettings controller,
       long logSegmentBytes) {
-    this(replica, replication, controller, logSegmentBytes, WriteAheadLog.DEFAULT_SLOW_SYNC_NANOS, Feature.SUPPORTED_LEVELS);
+    this(
+        replica,
+        replication,
+        controller,
+        logSegmentBytes,
+        WriteAheadLog.DEFAULT_SLOW_SYNC_NANOS,
+        Feature.SUPPORTED_LEVELS);
   }
 
   public NodeSettings withFeatureLevels(VersionRange levels) {
-    return new NodeSettings(replica, replication, controller, logSegmentBytes, slowSyncNanos, levels);
+    return new NodeSettings(
+        replica, replication, controller, logSegmentBytes, slowSyncNanos, levels);
   }
 
   public NodeSettings withSlowSyncNanos(long nanos) {
-    return new NodeSettings(replica, replication, controller, logSegmentBytes, nanos, featureLevels);
+    return new NodeSettings(
+        replica, replication, controller, logSegmentBytes, nanos, featureLevels);
   }
 }

@@ -91,7 +91,7 @@ class ClockSkewTest implements RuntimeDecorator {
         environment.disk(),
         environment.store(),
         environment.logExecutor(),
-environment.logCopyExecutor(),
+        environment.logCopyExecutor(),
         environment.storeWriteExecutor(),
         environment.storeFlushExecutor(),
         environment.readExecutor(),

@@ -1,9 +1,9 @@
 package io.epochstream.storage.wal;
-import java.util.function.Consumer;
 
 import io.epochstream.storage.Disk;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The records of one group commit. The loop fills it, then hands it to the write executor. */
 final class Block {

@@ -87,10 +87,16 @@ final class BlockCommitter {
         Executors.callable(() -> copyWriter.writeCopy(block), true), unused -> finishWrite.run());
   }
 
-  /** The executors must have stopped. */
+  /** The executors must have stopped. Blocks. */
   void close() {
-    endFile.close();
-    copyWriter.close();
+    try {
+      if (isEndFileWritePending) {
+        endFile.writePosition(durablePosition);
+      }
+    } finally {
+      endFile.close();
+      copyWriter.close();
+    }
   }
 
   private void scheduleEndFileWrite(BlockingExecutor executor) {

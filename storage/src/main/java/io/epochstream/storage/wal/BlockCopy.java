@@ -1,8 +1,8 @@
 package io.epochstream.storage.wal;
-import java.util.Comparator;
 
 import io.epochstream.storage.Disk;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.zip.CRC32C;

@@ -10,10 +10,10 @@ import java.nio.ByteBuffer;
  * Records the durable position outside the segments. Without it, a log that has lost its end looks
  * like one whose last write was interrupted. Thread-safe.
  *
- * <p>The file is written and synced after the log's fsync, so it never fails an intact log.
- * It covers every acknowledged block that has no {@link BlockCopy}. It is within one
- * sector, so a power loss cannot tear it, and it is durable before the first segment exists. So a
- * missing or invalid file beside a segment that {@link Segment#requiresEndFile} is corruption.
+ * <p>The file is written and synced after the log's fsync, so it never fails an intact log. It
+ * covers every acknowledged block that has no {@link BlockCopy}. It is within one sector, so a
+ * power loss cannot tear it, and it is durable before the first segment exists. So a missing or
+ * invalid file beside a segment that {@link Segment#requiresEndFile} is corruption.
  *
  * <pre>
  * ownerStamp:8 position:8 crc32c:4

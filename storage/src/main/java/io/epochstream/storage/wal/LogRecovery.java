@@ -19,9 +19,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A block is written only after the previous one is durable, so a crash can damage only the last
  * block of the last segment. That block is taken from its {@link BlockCopy}. Without an intact copy
- * it is a <em>torn tail</em>, which was never reported durable, and is removed.
- * Damage with any later write behind it is corruption, and so is a log that ends before the
- * position in its {@link LogEndFile}. No file of a corrupt log is changed.
+ * it is a <em>torn tail</em>, which was never reported durable, and is removed. Damage with any
+ * later write behind it is corruption, and so is a log that ends before the position in its {@link
+ * LogEndFile}. No file of a corrupt log is changed.
  */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -147,7 +147,8 @@ final class LogRecovery {
       LOG.info("Removing a torn tail at offset {} of log segment {}", offset, fileName);
     }
     file.truncate(offset);
-    // The last block may come from its copy, or be readable but not durable. After a failed sync, its
+    // The last block may come from its copy, or be readable but not durable. After a failed sync,
+    // its
     // pages are not even dirty.
     file.write(
         lastBlockOffset,

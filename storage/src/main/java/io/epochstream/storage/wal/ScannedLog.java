@@ -127,7 +127,12 @@ public final class ScannedLog implements Closeable {
   }
 
   /** A block of the segment should end at {@code knownPosition}. */
-  private void scanSegment(String fileName, DiskFile file, StorageOwner owner, List<BlockCopy> copies, long knownPosition) {
+  private void scanSegment(
+      String fileName,
+      DiskFile file,
+      StorageOwner owner,
+      List<BlockCopy> copies,
+      long knownPosition) {
     files.add(file);
     Segment segment = Segment.readHeader(fileName, file);
 

@@ -20,7 +20,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,8 +95,10 @@ public final class WriteAheadLog implements AutoCloseable {
     this.segmentBytes = segmentBytes;
 
     ownerStamp = owner.stamp();
-    BlockWriter writer = new BlockWriter(disk, segmentBytes, () -> writeStartNanos = loop.nanoTime());
-    committer = new BlockCommitter(disk, loop, writeExecutor, writer, ownerStamp, recovery.endPosition);
+    BlockWriter writer =
+        new BlockWriter(disk, segmentBytes, () -> writeStartNanos = loop.nanoTime());
+    committer =
+        new BlockCommitter(disk, loop, writeExecutor, writer, ownerStamp, recovery.endPosition);
     spareFiles = new SpareFiles(disk, readExecutor);
     pacer = new CommitPacer(loop, this::startWrite);
     segments =

@@ -136,6 +136,8 @@ class BlockCopyTest {
       startPosition = log.getDurablePosition();
       appendEntry(log, 9_000);
     }
+    assertThat(LogEndFile.readPosition(files, OWNER)).isGreaterThan(startPosition);
+    new LogEndFile(files, OWNER.stamp(), startPosition).close();
     try (DiskFile segment = files.openFile(Segment.listFileNames(files).get(0))) {
       segment.truncate(startPosition);
     }
@@ -179,7 +181,9 @@ class BlockCopyTest {
       byte[] contents = original.readFile(name);
       for (int offset = 0; offset < contents.length; offset += 7) {
         MemoryDisk flipped = original.copy();
-        flipped.openFile(name).write(offset, ByteBuffer.wrap(new byte[] {(byte) ~contents[offset]}));
+        flipped
+            .openFile(name)
+            .write(offset, ByteBuffer.wrap(new byte[] {(byte) ~contents[offset]}));
         MemoryDisk truncated = original.copy();
         truncated.openFile(name).truncate(offset);
         copies.addAll(List.of(flipped, truncated));

@@ -1,5 +1,4 @@
 package io.epochstream.storage.wal;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +30,7 @@ import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteAheadLogTest {
   private static final int SEGMENT_BYTES = 1_000;
@@ -407,7 +406,8 @@ class WriteAheadLogTest {
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
-  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition(boolean rewritesSuffixes, boolean copiesBlocks) {
+  void crashRetainsTheStateAfterSomeTaskAtOrAboveTheDurablePosition(
+      boolean rewritesSuffixes, boolean copiesBlocks) {
     for (int seed = 0; seed < 300; seed++) {
       RandomGenerator random = new SplittableRandom(seed);
       disk = new MemoryDisk();

@@ -44,7 +44,7 @@ public final class FaultInjectingNode implements RuntimeDecorator {
         new FaultInjectingDisk(environment.disk(), () -> faults),
         new FaultInjectingStore(environment.store(), () -> faults),
         environment.logExecutor(),
-environment.logCopyExecutor(),
+        environment.logCopyExecutor(),
         environment.storeWriteExecutor(),
         environment.storeFlushExecutor(),
         environment.readExecutor(),

@@ -1,5 +1,4 @@
 package io.epochstream.testkit.simulation;
-import io.epochstream.storage.wal.WriteAheadLog;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -33,6 +32,7 @@ import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.wal.WriteAheadLog;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;

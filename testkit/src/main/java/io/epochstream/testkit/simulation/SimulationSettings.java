@@ -98,9 +98,9 @@ record SimulationSettings(
         scheduler.drawLogUniform(50_000, 5_000_000),
         scheduler.drawLogUniform(200_000, 20_000_000),
         new NodeSettings(
-            replica, replication, controller, scheduler.drawLogUniform(1 << 10, 32 << 10))
-  // A simulated sync takes no time within its operation, so only 0 enables block copies.
-  .withSlowSyncNanos(retainedLogBytes % 3 == 0 ? 0 : Long.MAX_VALUE));
+                replica, replication, controller, scheduler.drawLogUniform(1 << 10, 32 << 10))
+            // A simulated sync takes no time within its operation, so only 0 enables block copies.
+            .withSlowSyncNanos(retainedLogBytes % 3 == 0 ? 0 : Long.MAX_VALUE));
   }
 
   /**

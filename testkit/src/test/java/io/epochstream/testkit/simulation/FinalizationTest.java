@@ -113,11 +113,11 @@ class FinalizationTest {
   private static SimulatedCluster startUpgradedCluster(long seed) {
     NodeSettings node =
         new NodeSettings(
-            ReplicaSettings.DEFAULT,
-            ReplicationSettings.DEFAULTS,
-            ControllerSettings.DEFAULTS,
-            64 << 10,
-            OLD_RELEASE);
+                ReplicaSettings.DEFAULT,
+                ReplicationSettings.DEFAULTS,
+                ControllerSettings.DEFAULTS,
+                64 << 10)
+            .withFeatureLevels(OLD_RELEASE);
     SimulatedCluster cluster =
         ClusterFixture.startCluster(
             seed,
