@@ -29,7 +29,25 @@ was logged and nothing moved.
   suspended, and the shard then had no quorum even for reads. Only the leader knows who acknowledges. It now marks appends as
   optional under the same condition under which it admits records.
 
+## A failed write is a state
+
+Margins did not converge. A large one [refused backlogs that fit](bugs/catch-up-margins.md), and a small one let an [index compaction](bugs/index-compaction-space.md) or
+[mass deletes](bugs/mass-delete-space.md) end the process. Every estimate had to be right, because its error was fatal. So the error is now survivable, and the margin that grew with the backlog is gone.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| How does a node continue after ENOSPC? | Retry the write, which needs a resume in RocksJava and an answer for a failed fsync. Or stop and reopen everything | Reopen, in the same process. That is the crash recovery that the simulation already tests |
+| Where does the space for that come from? | A file on every node costs 256 MiB of writes per first start, since Java has no `fallocate` | A reserve that is written only below 4 GiB. A disk that fills before that waits for an operator, with the process alive |
+| Which compactions may run? | Refusing all whose input does not fit made the index grow, because deletes leave little output | All, until one write has failed. Then RocksDB's `SstFileManager` postpones them, and level 0 stalls no write |
+| How large is an unflushed memtable? | Its size includes overwritten rows | Flush it, once it exceeds a quarter of the free space and still fits |
+
+A failed write of a segment used to be the process's last. Now other threads run for a moment, and a later write could have indexed its bytes, so the store refuses all further changes.
+
+On a tmpfs of 3 GiB, one node held 60,000 streams with names of 1,000 bytes, and another file left 81 MiB. The deletes of 59,000 still filled that, so pacing alone is no fix. The node released its reserve,
+was running again after 1.3 s, and finished all deletes in 37 s. With the last byte taken, it then waited and answered `/healthz`. It served the checked streams correctly within 3 s after the file was removed.
+
 ## Limits
 
 The planner knows no sizes, so a move can fill its target; it then redirects the move. A paused replica that restarts or is needed again may
 lack the space to catch up.
+No commit is possible without a majority that stores the log, so a shard still waits for a replica whose backlog is larger than its disk's free space. The simulation injects no ENOSPC.

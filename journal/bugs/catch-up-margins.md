@@ -14,4 +14,4 @@ In one run on three real processes, the node served 24 of 24 streams with 48 MiB
 
 **Limits.** A shard still waits for a replica whose backlog does not fit. No commit is possible without a majority that stores the log.
 
-**Test.** `LogSpaceTest.groupsCommitAsFarAsTheirBacklogsFit`. `groupCommitsAlthoughItsBacklogDoesNotFit` is the expected failure for the wait.
+**Test.** `LogSpaceTest.groupsCommitAsFarAsTheirBacklogsFit`. The margin was [removed later](../full-disk.md#a-failed-write-is-a-state).

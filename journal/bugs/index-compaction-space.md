@@ -1,6 +1,6 @@
 # A compaction of the index can stop an almost full node
 
-**Open.** **Found by** an independent model-run test of the [smaller margins](catch-up-margins.md), which made it more likely.
+**Found by** an independent model-run test of the [smaller margins](catch-up-margins.md), which made it more likely.
 Release 0.2.0 exits during the catch-up itself.
 
 **Trigger.** A node has an index of 40 MiB and 60 MiB free. It lacks 18 MB when a second node dies. A later flush, such as that of a
@@ -23,8 +23,6 @@ RocksDB 11.8 requeues an aborted compaction on `setOptions`, but not on `resumeA
 instead of four. After 90,000 deletes, a compaction still filled the disk. An independent model-run review also found that the test depended on the
 thread's timing, and that the final flush ran unmonitored. No independent test ran the change.
 
-**Fix left to try.** Defer a compaction whose output does not fit, for example with a limit on RocksDB's `SstFileManager` that follows the free space.
-Flushes must still succeed, and the growing level 0 must not stall deletes. Compactions by key range would bound the space of each step.
+**Fix.** [A failed write is a state](../full-disk.md#a-failed-write-is-a-state).
 
-**Test.** `LogSpaceTest.catchUpLeavesSpaceForAnIndexCompaction` is the expected failure. It shows that a catch-up leaves less than 56 MiB, but
-runs no RocksDB. A fix in the store needs a test on a small file system instead.
+**Test.** `NodeSupervisorTest`, and `CompactionLimitTest`.

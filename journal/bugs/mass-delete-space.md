@@ -1,6 +1,6 @@
 # Mass deletes can stop an almost full node
 
-**Open.** **Found by** an independent model-run test of the [suspension of index compactions](index-compaction-space.md). It also occurs without that change.
+**Found by** an independent model-run test of the [suspension of index compactions](index-compaction-space.md). It also occurs without that change.
 
 **Trigger.** A single node with 70 to 160 MiB free deletes all its streams, which have long names and small records. With default options, 120,000 deletes
 also filled 400 MiB.
@@ -13,7 +13,6 @@ also filled 400 MiB.
 120,000 deletes with 400 MiB free, but not 30,000 with 70 MiB, because a tombstone holds its name twice. An independent model-run review found, from the code,
 that a lagging replica could then need a snapshot that does not fit.
 
-**Fix left to try.** A refusal of deletes would remove the way to free space. Deletes would have to wait for an early checkpoint that shortens the
-retained log, and for compactions that fit.
+**Fix.** [A failed write is a state](../full-disk.md#a-failed-write-is-a-state).
 
-**Test.** `UnwrittenChangesTest.deletesDoNotUseTheLastFreeBytes` is the expected failure. It covers the log, and runs no RocksDB.
+**Test.** `NodeSupervisorTest`, and `UnwrittenChangesTest.deletesDoNotUseTheLastFreeBytes`.

@@ -1,6 +1,5 @@
 package io.epochstream.replication;
 
-import com.google.common.primitives.Longs;
 import io.epochstream.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Limits the entries and snapshot pages that a node with a full disk accepts from its peers,
- * because a failed write stops the node. Owned by the shard loop.
+ * because a failed write restarts the node. Owned by the shard loop.
  *
  * <p>The last {@link #CRITICAL_BYTES} go only to replicas whose whole backlog fits, and each of
  * those reserves its backlog. Otherwise the replicas would share that space, and none might finish.
@@ -24,18 +23,12 @@ final class CatchUpQuota {
   /** Above this, any backlog is accepted, because it may contain deletes and trims. */
   static final long CRITICAL_BYTES = 256L << 20;
 
-  /**
-   * Backlogs leave {@link #MIN_AVAILABLE_BYTES} plus as much free space as they have bytes, up to
-   * this total, because the error of their estimate grows with their size.
-   */
-  private static final long MAX_MARGIN_BYTES = 56L << 20;
-
-  /** The minimum margin of a snapshot, whose size is estimated from a sample. */
-  private static final long MIN_SNAPSHOT_MARGIN_BYTES = 16L << 20;
+  /** The margin of a snapshot, whose size is estimated from a sample. */
+  private static final long SNAPSHOT_MARGIN_BYTES = 16L << 20;
 
   /**
-   * The free space that a replica without a backlog leaves: the disk usage of {@link #QUOTA_BYTES},
-   * and 1 MiB for errors of estimates.
+   * The free space that entries leave: the disk usage of {@link #QUOTA_BYTES}, and 1 MiB for errors
+   * of estimates.
    */
   private static final long MIN_AVAILABLE_BYTES = 3L << 20;
 
@@ -128,7 +121,7 @@ final class CatchUpQuota {
     return tryReserve(groupId, batchBytes, backlogBytes, MIN_AVAILABLE_BYTES);
   }
 
-  private boolean tryReserve(int groupId, long batchBytes, long backlogBytes, long minMarginBytes) {
+  private boolean tryReserve(int groupId, long batchBytes, long backlogBytes, long marginBytes) {
     if (batchBytes == 0 || !isDiskFull()) {
       return true;
     }
@@ -141,7 +134,7 @@ final class CatchUpQuota {
             .sum();
     if (backlogBytes == 0
         ? hasSpaceForBatch(batchBytes)
-        : hasSpaceForBacklogs(reservedBytes + batchBytes + backlogBytes, minMarginBytes)) {
+        : hasSpaceForBacklogs(reservedBytes + batchBytes + backlogBytes, marginBytes)) {
       reservationsByGroup.put(groupId, new Reservation(backlogBytes, loop.nanoTime()));
       return true;
     }
@@ -167,7 +160,7 @@ final class CatchUpQuota {
         groupId,
         PAGE_BYTES,
         Math.max(1, remainingDiskBytes / WRITE_AMPLIFICATION),
-        MIN_SNAPSHOT_MARGIN_BYTES);
+        SNAPSHOT_MARGIN_BYTES);
   }
 
   /**
@@ -180,6 +173,13 @@ final class CatchUpQuota {
     }
     return getBytesAboveMinimum()
         - reservationsByGroup.values().stream().mapToLong(Reservation::backlogBytes).sum();
+  }
+
+  /**
+   * Returns the size that a log of {@code logBytes} may keep: on a full disk, half of its space.
+   */
+  long getAffordableLogBytes(long logBytes) {
+    return hasMeasurement ? Math.max(0, logBytes + availableBytes) / 2 : Long.MAX_VALUE;
   }
 
   void releaseReservation(int groupId) {
@@ -204,9 +204,8 @@ final class CatchUpQuota {
         || batchBytes <= Math.min(MAX_QUOTA_BATCH_BYTES, QUOTA_BYTES - usedQuotaBytes);
   }
 
-  private boolean hasSpaceForBacklogs(long totalBytes, long minMarginBytes) {
-    long marginBytes =
-        Longs.constrainToRange(MIN_AVAILABLE_BYTES + totalBytes, minMarginBytes, MAX_MARGIN_BYTES);
+  private boolean hasSpaceForBacklogs(long totalBytes, long marginBytes) {
+
     return WRITE_AMPLIFICATION * totalBytes + marginBytes <= availableBytes;
   }
 

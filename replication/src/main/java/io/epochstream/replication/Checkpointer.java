@@ -91,7 +91,8 @@ final class Checkpointer {
   void maintainLog() {
     releaseEntries();
     replicas.values().forEach(replica -> saveCommitIndex(replica.getLog()));
-    long limitBytes = isEarly() ? settings.retainedLogBytes() : settings.checkpointBytes();
+    long limitBytes =
+        limitToFreeSpace(isEarly() ? settings.retainedLogBytes() : settings.checkpointBytes());
     if (running) {
       return;
     }
@@ -104,6 +105,11 @@ final class Checkpointer {
       lastStartPosition = wal.getAppendedPosition();
       writeCheckpoint(/* reusesWrites= */ !membershipChanged, () -> running = false);
     }
+  }
+
+  /** An almost full node shortens its log, so that deletes have space to commit. */
+  private long limitToFreeSpace(long logBytes) {
+    return Math.min(logBytes, pressure.getCatchUpQuota().getAffordableLogBytes(wal.getSizeBytes()));
   }
 
   private boolean isEarly() {
@@ -124,7 +130,8 @@ final class Checkpointer {
           if (reusesWrites
               && driver.hasState()
               && driver.hasWrittenThrough(
-                  wal.getLastPinningIndex(groupId, settings.retainedLogBytes()))) {
+                  wal.getLastPinningIndex(
+                      groupId, limitToFreeSpace(settings.retainedLogBytes())))) {
             markerUpdates.add(driver.reuseRecentWrite());
           } else {
             groupIds.add(groupId);
@@ -215,7 +222,7 @@ final class Checkpointer {
   }
 
   private void releaseEntries() {
-    long retainedBytes = updateRetainedBytes();
+    long retainedBytes = limitToFreeSpace(updateRetainedBytes());
     boolean honorPins = mayHonorPins(retainedBytes);
     boolean pinned = false;
     for (int groupId : wal.getPinningGroups(retainedBytes)) {

@@ -2,7 +2,6 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -85,11 +84,12 @@ class LogSpaceTest {
     cluster.awaitProgress();
   }
 
-  /** A backlog takes twice its size, and its size plus 3 MiB must remain. */
+  /** A backlog takes twice its size, and 3 MiB must remain. */
   @ParameterizedTest
   @CsvSource({
     "0, 1, -2",
-    "38, 1, 36",
+    "26, 1, 24",
+    "38, 2, 12",
     "50, 2, 24",
     "75, 3, 25",
     "90, 4, 16",
@@ -107,24 +107,8 @@ class LogSpaceTest {
     assertThat(freeBytes.getAsLong()).isGreaterThan(minFreeMebibytes << 20);
   }
 
-  /** A compaction needs as much free space as the index, which is assumed to have 56 MiB. */
   @ParameterizedTest
-  @ValueSource(ints = {90, 115})
-  void catchUpLeavesSpaceForAnIndexCompaction(int freeMebibytes) throws Exception {
-    TestCluster cluster = startClusterWithBacklogs(12, 12, 12, 0);
-    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), freeMebibytes);
-
-    cluster.getNode(2).crash();
-
-    assertThat(listCommittingGroups(cluster)).contains(3);
-    KnownIssues.expectFailure(
-        "A compaction of the index can stop an almost full node",
-        "to be greater than: 58720256L",
-        () -> assertThat(freeBytes.getAsLong()).isGreaterThan(56L << 20));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {50, 80})
+  @ValueSource(ints = {50, 60})
   void restartedNodeRecoversTheGroupsWhoseBacklogsFit(int freeMebibytes) {
     TestCluster cluster = startClusterWithBacklogs(30, 12, 0);
     cluster.restartNode(3);
@@ -148,18 +132,26 @@ class LogSpaceTest {
   }
 
   @Test
-  void groupCommitsAlthoughItsBacklogDoesNotFit() throws Exception {
+  void groupCommitsIfItsBacklogBarelyFits() {
     TestCluster cluster = startClusterWithBacklogs(32, 0);
-    limitFreeSpace(cluster.getNode(3), 70);
-
+    LongSupplier freeBytes = limitFreeSpace(cluster.getNode(3), 70);
     cluster.getNode(2).crash();
 
-    List<Integer> groupIds = listCommittingGroups(cluster);
-    assertThat(groupIds).contains(1);
-    KnownIssues.expectFailure(
-        "A shard waits for a lagging replica whose disk is almost full",
-        "could not find the following element(s): [0]",
-        () -> assertThat(groupIds).contains(0));
+    assertThat(listCommittingGroups(cluster)).containsExactly(0, 1);
+    assertThat(freeBytes.getAsLong()).isGreaterThan(3L << 20);
+  }
+
+  @Test
+  void almostFullNodeShortensItsLog() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    TestNode node = cluster.getNode(1);
+    assertThat(measurePeakLogBytes(cluster, node)).isGreaterThan(RETAINED_BYTES);
+
+    node.service.setFreeSpaceSource(
+        () -> true, callback -> callback.accept(RETAINED_BYTES - node.wal.getSizeBytes()));
+    cluster.runMillis(2000);
+
+    assertThat(measurePeakLogBytes(cluster, node)).isLessThan(RETAINED_BYTES);
   }
 
   @Test
@@ -209,7 +201,7 @@ class LogSpaceTest {
     TestNode fullNode = cluster.getNode(3);
     fullNode.stateMachines.values().forEach(machine -> machine.applyBacklogBytes = 9 << 20);
     // Beside those 18 MiB, both backlogs fit into the log, but only one also into the store.
-    long capacityBytes = fullNode.wal.getSizeBytes() + (75 << 20);
+    long capacityBytes = fullNode.wal.getSizeBytes() + (60 << 20);
     fullNode.service.setFreeSpaceSource(
         () -> true, callback -> callback.accept(capacityBytes - fullNode.wal.getSizeBytes()));
 

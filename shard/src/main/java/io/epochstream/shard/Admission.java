@@ -99,6 +99,9 @@ public final class Admission {
     if (refusal != null) {
       return refusal;
     }
+    if (!context.deleteBudget.tryAdmit(request)) {
+      return DeleteBudget.REFUSAL;
+    }
     if (startsWork) {
       long nowNanos = context.loop.nanoTime();
       if (!rateLimiter.tryAdmit(isCongested(requestCount, nowNanos), nowNanos)) {

@@ -28,6 +28,7 @@ public final class ShardContext {
   private static final int DISK_POLL_TICKS = 5;
   private static final int RECLAIM_TICKS = 20;
   private static final int MAX_SPARE_OPERATIONS = 4096;
+  private static final long MIN_EARLY_FLUSH_BYTES = 1 << 20;
 
   final EventLoop loop;
   final BackgroundTaskQueue backgroundTasks;
@@ -44,6 +45,7 @@ public final class ShardContext {
   final ObjectPool<AttemptOperation> operationPool =
       new ObjectPool<>(AttemptOperation::new, MAX_SPARE_OPERATIONS);
   final SlabPool slabPool = new SlabPool();
+  final DeleteBudget deleteBudget = new DeleteBudget();
   final ShardCounters counters = new ShardCounters();
 
   /** The memory of cached streams. */
@@ -242,10 +244,23 @@ public final class ShardContext {
     long unwrittenBytes = getUnwrittenBytes();
     readExecutor.submit(
         () -> {
+          flushIfEstimateMatters();
           long pendingBytes = unwrittenBytes + store.getUnflushedBytes();
           return readFreeBytes() - pendingBytes;
         },
         callback::accept);
+  }
+
+  /**
+   * The estimate of a flush includes overwritten rows, and only the flush shows its size. Blocks.
+   */
+  private void flushIfEstimateMatters() {
+    long unflushedBytes = store.getUnflushedBytes();
+    long freeBytes = readFreeBytes();
+    if (unflushedBytes > Math.max(MIN_EARLY_FLUSH_BYTES, freeBytes / 4)
+        && unflushedBytes <= freeBytes) {
+      store.flush();
+    }
   }
 
   /** Blocks. The store may be on a file system of its own. */
@@ -311,6 +326,7 @@ public final class ShardContext {
           this::readFreeBytes,
           bytes -> {
             pollingDisk = false;
+            deleteBudget.resetBudget(bytes - getUnwrittenBytes());
             // A quarter of the minimum is for unwritten changes. A large budget may need more.
             long minBytes = settings.minFreeDiskBytes();
             spareDiskBytes = bytes - minBytes - Math.max(0, getUnwrittenBytes() - minBytes / 4);

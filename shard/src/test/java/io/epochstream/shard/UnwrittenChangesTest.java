@@ -14,7 +14,6 @@ import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,7 +79,7 @@ class UnwrittenChangesTest {
 
   /** The rows take 12 MiB in the memtable, and 1 MiB after a flush. The disk has 16 MiB free. */
   @Test
-  void overwrittenRowsDoNotCountAsUsedDiskSpace(@TempDir Path directory) throws Exception {
+  void overwrittenRowsDoNotCountAsUsedDiskSpace(@TempDir Path directory) {
     ShuffledLoop loop = new ShuffledLoop(new Random(1), TestShard.START_MS);
     try (KeyValueStore store = RocksDbStore.open(directory, RocksDbStore.Settings.DEFAULT)) {
       for (int i = 0; i < 12; i++) {
@@ -101,17 +100,13 @@ class UnwrittenChangesTest {
         assertThat(loop.runStep()).isTrue();
       }
 
-      assertThat(measurements.get(0)).isBetween((4L << 20) - (64 << 10), 16L << 20);
-      KnownIssues.expectFailure(
-          "An almost full node refuses a small backlog that fits",
-          "to be greater than: 14680064L",
-          () -> assertThat(measurements.get(0)).isGreaterThan(14L << 20));
+      assertThat(measurements.get(0)).isBetween(14L << 20, 16L << 20);
     }
   }
 
   /** No checkpoint runs, so the log keeps every delete. */
   @Test
-  void deletesDoNotUseTheLastFreeBytes() throws Exception {
+  void deletesDoNotUseTheLastFreeBytes() {
     TestShard shard = new TestShard(1, ReplicaSettings.DEFAULT, 1);
     List<String> names = IntStream.range(0, 200).mapToObj(i -> "s".repeat(997) + i).toList();
     names.forEach(name -> shard.execute(new TestAttempt(name, 1, 1).writeAll("record")));
@@ -125,10 +120,12 @@ class UnwrittenChangesTest {
     shard.runUntilIdle();
 
     long loggedBytes = shard.log.stream().skip(startIndex).mapToLong(entry -> entry.length).sum();
-    KnownIssues.expectFailure(
-        "Mass deletes can stop an almost full node",
-        "to be less than: 100000L",
-        () -> assertThat(loggedBytes).isLessThan(freeBytes));
+    assertThat(loggedBytes).isPositive().isLessThan(freeBytes);
+
+    for (String name : names) {
+      shard.runFor(ShardContext.TICK_MS);
+      assertThat(shard.call(new Command.Delete(name, 0))).isNotEqualTo(DeleteBudget.REFUSAL);
+    }
   }
 
   @Test

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -39,6 +40,7 @@ public final class RocksDbStore implements KeyValueStore {
 
   private final Path directory;
   private final RocksDbOptions options;
+  private final @Nullable CompactionLimit compactionLimit;
   private final RocksDB database;
   private final Map<Table, ColumnFamilyHandle> families = new EnumMap<>(Table.class);
   private final WriteOptions writeOptions;
@@ -70,9 +72,11 @@ public final class RocksDbStore implements KeyValueStore {
     }
   }
 
-  private RocksDbStore(Path directory, RocksDbOptions options) throws RocksDBException {
+  private RocksDbStore(Path directory, RocksDbOptions options, @Nullable LongSupplier freeBytes)
+      throws RocksDBException {
     this.directory = directory;
     this.options = options;
+    compactionLimit = freeBytes == null ? null : new CompactionLimit(options, directory, freeBytes);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     database =
         RocksDB.open(options.database, directory.toString(), options.columnFamilies, handles);
@@ -88,6 +92,12 @@ public final class RocksDbStore implements KeyValueStore {
    * @throws CorruptStorageException if the store is damaged
    */
   public static RocksDbStore open(Path directory, Settings settings) {
+    return open(directory, settings, null);
+  }
+
+  /** Unless {@code freeBytes} is null, the store has a {@link CompactionLimit} that follows it. */
+  public static RocksDbStore open(
+      Path directory, Settings settings, @Nullable LongSupplier freeBytes) {
     FileDisk disk = new FileDisk(directory);
     disk.syncParents();
     CorruptionMarker.checkAbsent(disk);
@@ -96,7 +106,7 @@ public final class RocksDbStore implements KeyValueStore {
     NativeLibraries.loadLibraries(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
-      return new RocksDbStore(directory, options);
+      return new RocksDbStore(directory, options, freeBytes);
     } catch (RocksDBException e) {
       options.close();
       RuntimeException failure = translateException(directory, e);
@@ -187,7 +197,24 @@ public final class RocksDbStore implements KeyValueStore {
   }
 
   @Override
+  public boolean reclaimSpace() {
+    updateCompactionLimit();
+    return false;
+  }
+
+  private void updateCompactionLimit() {
+    if (compactionLimit != null) {
+      callDatabase(
+          () -> {
+            compactionLimit.updateLimit();
+            return true;
+          });
+    }
+  }
+
+  @Override
   public void flush() {
+    updateCompactionLimit();
     // RocksDB 11.8 can wait for one family's memtable id in another family, and return early. With
     // every family in one atomic flush, waiting for any of them suffices. See
     // journal/library-assumptions.md.
@@ -253,11 +280,13 @@ public final class RocksDbStore implements KeyValueStore {
   private static RuntimeException translateException(Path directory, RocksDBException cause) {
     Status status = cause.getStatus();
     if (status == null || status.getCode() != Status.Code.Corruption) {
-      return ReadFailureMarker.recordFailure(
-          new FileDisk(directory),
-          ReadFailureMarker.INDEX_FILES,
+      UncheckedIOException failure =
           new UncheckedIOException(
-              "store " + directory + " failed: " + cause.getMessage(), new IOException(cause)));
+              "store " + directory + " failed: " + cause.getMessage(), new IOException(cause));
+      return FullDisk.isCauseOf(failure)
+          ? failure
+          : ReadFailureMarker.recordFailure(
+              new FileDisk(directory), ReadFailureMarker.INDEX_FILES, failure);
     }
     String message = "store " + directory + " is corrupt: " + cause.getMessage();
     return CorruptionMarker.recordCorruption(

@@ -115,6 +115,7 @@ final class DataDirectory implements AutoCloseable {
   /** Moves the log and the store into quarantine. */
   void quarantineReplicas(CorruptStorageException damage) {
 
+    new SpaceReserve(new FileDisk(path.resolve(STORE_NAME))).releaseSpace();
     Path entry;
     try {
       entry =
@@ -165,11 +166,13 @@ final class DataDirectory implements AutoCloseable {
       StorageOwner owner,
       RocksDbStore.Settings settings,
       SegmentSettings segmentSettings,
+      boolean limitsCompactions,
       RuntimeDecorator decorator) {
     Path storePath = path.resolve(STORE_NAME);
+    Disk storeDisk = decorator.decorateSegmentDisk(new FileDisk(storePath));
     return SegmentedStore.open(
-        RocksDbStore.open(storePath, settings),
-        decorator.decorateSegmentDisk(new FileDisk(storePath)),
+        RocksDbStore.open(storePath, settings, limitsCompactions ? storeDisk::getFreeBytes : null),
+        storeDisk,
         owner,
         segmentSettings);
   }

@@ -12,7 +12,7 @@ public interface RuntimeDecorator {
     return environment;
   }
 
-  /** Wraps the disk of the record store's segment files. */
+  /** Wraps the disk of the record store's segment files, or of a {@link SpaceReserve}. */
   default Disk decorateSegmentDisk(Disk disk) {
     return disk;
   }

@@ -61,24 +61,19 @@ public final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerOptions options = resolveOptions(System.getenv());
-    NodeServer server;
+    NodeSupervisor supervisor = new NodeSupervisor(options, decorator, ServerCommand::haltProcess);
     try {
-      server = startServer(options);
+      supervisor.runNode(
+          () -> {
+            if (options.reservesCpus) {
+              CpuReservation.start();
+            }
+            Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close, "shutdown"));
+          });
+      return 0;
     } catch (UncheckedIOException e) {
       CommandLines.printFailure(e, requireNonNull(spec).commandLine());
       return FAILURE_EXIT_CODE;
-    }
-    if (options.reservesCpus) {
-      CpuReservation.start();
-    }
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "shutdown"));
-    Thread.currentThread().join();
-    return 0;
-  }
-
-  private NodeServer startServer(ServerOptions options) throws IOException {
-    try {
-      return NodeServer.start(options, decorator, ServerCommand::haltProcess);
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       throw new IOException(CommandLines.describeFailure(e, sourcesByOption), e);
     }

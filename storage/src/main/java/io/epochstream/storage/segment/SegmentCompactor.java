@@ -140,27 +140,29 @@ final class SegmentCompactor {
                 segment, startOffset, stepBytes, MAX_DECODED_FACTOR * stepBytes, rows::put);
     boolean isFinished = endOffset == segment.fileBytes();
     // The lock covers the scan, because moving a row that is deleted meanwhile would bring it back.
-    synchronized (writer) {
-      IndexSpace.DELETIONS.scan(
-          index,
-          encodePosition(segmentId, startOffset),
-          encodePosition(segmentId, endOffset),
-          (key, value) -> {
-            rows.remove(RowLocation.decode(key));
-            return true;
-          });
-      List<Mutation> indexChanges = new ArrayList<>();
-      writer.appendRows(rows.values().stream().map(Mutation.LazyPut::of).toList(), indexChanges);
-      if (isFinished) {
-        writer.removeSegment(segmentId, indexChanges);
-        indexChanges.add(
-            IndexSpace.DELETIONS.createDeleteRange(
-                encodePosition(segmentId, 0), encodePosition(segmentId, endOffset)));
-      } else {
-        writer.setMovedBytes(segmentId, endOffset, indexChanges);
-      }
-      index.write(indexChanges);
-    }
+    writer.runChange(
+        () -> {
+          IndexSpace.DELETIONS.scan(
+              index,
+              encodePosition(segmentId, startOffset),
+              encodePosition(segmentId, endOffset),
+              (key, value) -> {
+                rows.remove(RowLocation.decode(key));
+                return true;
+              });
+          List<Mutation> indexChanges = new ArrayList<>();
+          writer.appendRows(
+              rows.values().stream().map(Mutation.LazyPut::of).toList(), indexChanges);
+          if (isFinished) {
+            writer.removeSegment(segmentId, indexChanges);
+            indexChanges.add(
+                IndexSpace.DELETIONS.createDeleteRange(
+                    encodePosition(segmentId, 0), encodePosition(segmentId, endOffset)));
+          } else {
+            writer.setMovedBytes(segmentId, endOffset, indexChanges);
+          }
+          index.write(indexChanges);
+        });
     source = isFinished ? null : segment.withMovedBytes(endOffset);
     if (isFinished) {
       files.retireSegment(segmentId);

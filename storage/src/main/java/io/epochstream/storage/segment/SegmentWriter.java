@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends rows to the active segment, and keeps the counters of all segments. Its methods add the
- * matching index changes to a list, which the caller writes before it releases this object's lock.
+ * matching index changes to a list, which the caller writes within the same {@link #runChange}.
  */
 final class SegmentWriter implements AutoCloseable {
   /** Bounds one disk request, and so the time for which it can delay the log's fsync. */
@@ -33,6 +33,7 @@ final class SegmentWriter implements AutoCloseable {
   private final ByteBuf output = Unpooled.buffer(0);
   private int activeSegmentId;
   private @Nullable DiskFile activeFile;
+  private @Nullable RuntimeException failure;
 
   SegmentWriter(
       Disk disk,
@@ -51,6 +52,22 @@ final class SegmentWriter implements AutoCloseable {
     files.setActiveSegmentId(activeSegmentId);
     if (!segments.isEmpty() && getUsage(activeSegmentId).movedBytes() > 0) {
       startNextSegment();
+    }
+  }
+
+  /**
+   * Runs {@code change}, which ends with the write to the index, under this object's lock. After a
+   * failure the counters may cover rows that the index lacks, so all later changes fail too.
+   */
+  synchronized void runChange(Runnable change) {
+    if (failure != null) {
+      throw new IllegalStateException("an earlier write to the store has failed", failure);
+    }
+    try {
+      change.run();
+    } catch (RuntimeException e) {
+      failure = e;
+      throw e;
     }
   }
 

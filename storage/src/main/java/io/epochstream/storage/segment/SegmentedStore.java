@@ -94,13 +94,15 @@ public final class SegmentedStore implements KeyValueStore {
     }
     checkArgument(
         rows.isEmpty() || deletions.isEmpty(), "one write must not both put and delete chunk rows");
-    synchronized (writer) {
-      removeUnindexedBytes();
-      writer.appendRows(rows, indexChanges);
-      RowDeletion.deleteRanges(index, deletions, indexChanges)
-          .forEach((segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
-      index.write(indexChanges);
-    }
+    writer.runChange(
+        () -> {
+          removeUnindexedBytes();
+          writer.appendRows(rows, indexChanges);
+          RowDeletion.deleteRanges(index, deletions, indexChanges)
+              .forEach(
+                  (segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
+          index.write(indexChanges);
+        });
   }
 
   /**
@@ -164,8 +166,9 @@ public final class SegmentedStore implements KeyValueStore {
   @Override
   public boolean reclaimSpace() {
     removeUnindexedBytes();
+    boolean indexHasWork = index.reclaimSpace();
     synchronized (compactor) {
-      return compactor.runStep();
+      return compactor.runStep() || indexHasWork;
     }
   }
 

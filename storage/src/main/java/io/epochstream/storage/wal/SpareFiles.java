@@ -22,6 +22,9 @@ final class SpareFiles {
   /** A filled file only saves time, so it takes at most one part in this many of the free space. */
   private static final int MIN_FREE_SPACE_FACTOR = 16;
 
+  /** With less free space, the store needs the space of a released segment. */
+  private static final long MIN_RECYCLING_FREE_BYTES = 512L << 20;
+
   private static final String SUFFIX = ".spare";
   private static final int FILL_BYTES = 256 << 10;
 
@@ -72,25 +75,26 @@ final class SpareFiles {
 
   /**
    * Durably takes {@code segment} out of the log, then runs {@code callback}. Its file is kept if
-   * there are fewer than {@code maxCount} spare ones.
+   * there are fewer than {@code maxCount} spare ones, and the disk has space.
    */
   void recycleSegment(Segment segment, int maxCount, Runnable callback) {
-    boolean isKept = names.size() < maxCount;
+    boolean isNeeded = names.size() < maxCount;
     String spareName = segment.basePosition + SUFFIX;
     executor.submit(
         () -> {
           segment.closeFiles();
+          boolean isKept = isNeeded && disk.getFreeBytes() >= MIN_RECYCLING_FREE_BYTES;
           if (isKept) {
             disk.renameFile(segment.getFileName(), spareName);
           } else {
             disk.deleteFile(segment.getFileName());
           }
           disk.syncDirectory();
-          return spareName;
+          return isKept;
         },
-        name -> {
-          if (isKept && !names.contains(name)) {
-            names.add(name);
+        isKept -> {
+          if (isKept && !names.contains(spareName)) {
+            names.add(spareName);
           }
           callback.run();
         });

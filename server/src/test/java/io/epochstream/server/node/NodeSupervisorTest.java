@@ -1,0 +1,128 @@
+package io.epochstream.server.node;
+
+import static io.epochstream.server.node.DirectoryFixtures.createStream;
+import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.reflect.Reflection;
+import io.epochstream.storage.Disk;
+import io.epochstream.storage.DiskFile;
+import io.epochstream.storage.FileDisk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs one node whose writes of segment files fail while {@link #writeError} is set. */
+class NodeSupervisorTest {
+  private static final long LOW_FREE_BYTES = 2L << 30;
+  private static final long AMPLE_FREE_BYTES = 100L << 30;
+
+  @TempDir Path directory;
+
+  private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
+  private final int port = LoopbackPorts.reserveFreePort();
+  private final URI url = URI.create("http://127.0.0.1:" + port);
+  private volatile long freeBytes = AMPLE_FREE_BYTES;
+  private volatile String writeError = "";
+  private NodeSupervisor supervisor;
+  private FutureTask<Boolean> run;
+
+  @BeforeEach
+  void startNode() {
+    new FoundingRequest(1, 1).writeTo(new FileDisk(directory));
+    RuntimeDecorator decorator =
+        new RuntimeDecorator() {
+          @Override
+          public Disk decorateSegmentDisk(Disk disk) {
+            return injectFailures(Disk.class, disk);
+          }
+        };
+    supervisor =
+        new NodeSupervisor(
+            ServerOptions.parse(List.of("--data-dir=" + directory, "--port=" + port)),
+            decorator,
+            fatalFailure::complete);
+    run =
+        new FutureTask<>(
+            () -> {
+              supervisor.runNode(() -> {});
+              return true;
+            });
+    new Thread(run, "supervisor").start();
+    waitUntil(() -> sendRequest(url, "GET", "/readyz", "").statusCode() == 200);
+  }
+
+  @AfterEach
+  void stopNode() throws Exception {
+    supervisor.close();
+    run.get(1, TimeUnit.MINUTES);
+    LoopbackPorts.releasePort(port);
+  }
+
+  @Test
+  void nodeWaitsForSpaceAndKeepsItsRecords() {
+    Path reserve = directory.resolve(SpaceReserve.FILE_NAME);
+    assertThat(reserve).doesNotExist();
+    freeBytes = LOW_FREE_BYTES;
+    waitUntil(() -> Files.size(reserve) == SpaceReserve.SIZE_BYTES);
+
+    writeError = "No space left on device";
+    createStream(url, "/v1/stream/before", "acknowledged");
+    freeBytes = 0;
+
+    waitUntil(() -> sendRequest(url, "GET", "/readyz", "").body().contains("the disk is full"));
+    assertThat(sendRequest(url, "GET", "/healthz", "").statusCode()).isEqualTo(200);
+    assertThat(reserve).doesNotExist();
+
+    writeError = "";
+    freeBytes = AMPLE_FREE_BYTES;
+    waitUntil(() -> sendRequest(url, "GET", "/v1/stream/before", "").body().equals("acknowledged"));
+    createStream(url, "/v1/stream/after", "record");
+    assertThat(fatalFailure).isNotDone();
+  }
+
+  @Test
+  void otherWriteErrorStopsTheProcess() throws Exception {
+    writeError = "Input/output error";
+    createStream(url, "/v1/stream/before", "acknowledged");
+
+    assertThat(fatalFailure.get(1, TimeUnit.MINUTES)).hasRootCauseMessage(writeError);
+  }
+
+  private <T> T injectFailures(Class<T> type, T delegate) {
+    return Reflection.newProxy(
+        type,
+        (proxy, method, arguments) -> {
+          String error = writeError;
+          if (method.getName().equals("getFreeBytes")) {
+            return freeBytes;
+          } else if (method.getName().equals("write") && !error.isEmpty()) {
+            throw new UncheckedIOException(new IOException(error));
+          }
+          try {
+            Object result = method.invoke(delegate, arguments);
+            return result instanceof DiskFile file ? injectFailures(DiskFile.class, file) : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
+  }
+
+  private static void waitUntil(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).ignoreExceptions().until(condition);
+  }
+}
