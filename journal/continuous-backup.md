@@ -1,4 +1,4 @@
-# Continuous backup, and the layout for tiering
+# Continuous backup
 
 ## Problem
 
@@ -58,36 +58,4 @@ A million Saltgrove appends took 155 writes, 78 reads and 134 MB. The lag peaked
 An idle node took 230 to 239 MB without a store, as much with `file://`, and 267 to 307 MB with S3, three minutes after its start. A backup of 255 MB restored onto four nodes in 23 s.
 
 Extrapolated to the full load with 30 days of output, at an assumed $22 per TB-month and $5 per million writes: two bases of 154 TB and about 50 TB of log cost $7,900 a month. The writes cost $830 for 128 shards,
-and $6,600 for the 1,024 that such a cluster has without tiering.
-
-## Tiering: the design, not built
-
-### Records are uploaded twice, and stored once
-
-A commit must be in the store within 10 s, so 50 turns that are minutes apart first reach 50 log objects. A read in five requests therefore needs a second, clustered
-copy; S3 copies only parts of 5 MiB or more by itself. Pointers into log objects would also keep withdrawn and deleted records of other streams. So the log is the
-temporary copy, which expires with the retention, and a *record object* is the permanent one. It serves both the tier and the backup, and no base repeats it.
-
-1. **Pack.** Every few minutes the leader pins a snapshot, as `BaseUploader` does. It takes the committed `C` rows, with their `R` rows, of the hashes that have been idle for an hour or have 1 MiB without a
-   pointer. It writes them in hash order to `ID/records/SHARD/NAME`, in `BlockFormat`, with blocks of up to 64 KiB. All generations of a name and its conversation have one hash, so they form one
-   *extent*: consecutive blocks, which one ranged read fetches and verifies. `ObjectStore` needs that read.
-2. **Point.** The leader logs `Offload(object, extents)` behind a feature level. Each extent names its streams' incarnations and end offsets, so an apply ignores what was deleted or trimmed meanwhile. It writes one
-   row per hash, with at most four extents.
-3. **Drop.** At `--offload-after-ms`, a `G` row deletes the local rows. Until then reads stay local. A base omits every row that has a pointer, so it holds only state, staged records and about an hour of output.
-   A snapshot for a replica omits them too.
-4. **Merge.** A pack that would add a fifth extent includes the hash's smaller extents. Only conversations that resume after four idle hours pay that, and each byte is copied a logarithmic number of times.
-5. **Evict names.** The rows of a hash that has ended and is dropped move to sorted *index objects* in the same format, by one more entry. A replica keeps the first hash of each block, and a 64-bit fingerprint and run number per name,
-   so that a create never waits for the store. That is about 10 bytes per stream, the only part of a base that still grows. A cold conversation takes one index read and at most four extent reads.
-
-Packing reads and compresses each record once, where the bases that it replaces do so about twice while a shard grows. So tiering should cost no more CPU than the backup alone.
-
-### Deleting shared objects
-
-A split gives both halves pointers into one object, so no shard may delete it. Make each manifest list the record and index objects that its rows name. An object is garbage if it is older than the horizon, and no retained base
-lists it, and every range has a base from after the object's `Offload` deadline. That deadline is a shard time in the object's name, after which an apply refuses the entry. `RetentionHorizon` has the bases, so the collector needs
-no reference counts. A restored cluster names objects under the old prefix, and packs them again under its own in the background, as a merge does.
-
-Erasure is a merge too. A delete or trim marks its extents' objects, the leader rewrites the live extents of those within the deadline, and a base follows. The base's maximum age then becomes 24 hours instead of the retention,
-which small bases can afford. Deleted bytes leave the store after that deadline plus the retention.
-
-Tiering needs the probe objects before its first `Offload`, because a `file://` directory that is not shared would then hold the only copy. A backup in such a directory merely fails `backup verify`.
+and $6,600 for the 1,024 that such a cluster has without [tiering](tiering.md).

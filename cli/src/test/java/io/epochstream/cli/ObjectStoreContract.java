@@ -64,6 +64,18 @@ abstract class ObjectStoreContract {
   }
 
   @Test
+  void readsRangesUpToTheEnd() {
+    try (ObjectStore store = openStore("ranges")) {
+      store.putObject("a", new byte[] {0, 1, 2, 3});
+
+      assertThat(store.getObjectRange("a", 1, 2)).containsExactly(1, 2);
+      assertThat(store.getObjectRange("a", 3, 2)).containsExactly(3);
+      assertThat(store.getObjectRange("a", 5, 2)).isEmpty();
+      assertThat(store.getObjectRange("b", 0, 2)).isNull();
+    }
+  }
+
+  @Test
   void listsMoreKeysThanOnePageInOrderAndOnlyItsOwn() {
     List<String> keys = IntStream.range(0, 1010).mapToObj(i -> "log/1/" + i).sorted().toList();
     try (ObjectStore store = openStore("listing");
@@ -99,12 +111,16 @@ abstract class ObjectStoreContract {
     S3Server.CLIENT_PROPERTIES.forEach((name, value) -> jvmOptions.add("-D" + name + "=" + value));
     LocalClusterSettings settings =
         LocalClusterSettings.of(directory.resolve("original"))
-            .withOptions(jvmOptions, List.of("--object-store=" + url));
+            .withOptions(jvmOptions, List.of("--object-store=" + url, "--offload-after-ms=1"));
     List<String> offsets = new ArrayList<>();
     try (LocalCluster cluster = LocalCluster.start(settings)) {
       URI node = cluster.getUrls().get(0);
       for (int i = 0; i < 20; i++) {
         offsets.add(getOffset(sendRequest(node, "PUT", "/v1/stream/s" + i, "record " + i)));
+      }
+      try (ObjectStore store = openStore("cluster")) {
+        String prefix = BackupStore.openExisting(store).getClusterId() + "/records/";
+        await().atMost(Duration.ofMinutes(2)).until(() -> !store.listKeys(prefix, "").isEmpty());
       }
       long writtenNanos = System.nanoTime();
       for (URI member : cluster.getUrls()) {

@@ -81,6 +81,13 @@ final class ProducerTable {
     idleBytes = 0;
   }
 
+  /** Takes the contents of {@code source}, which must have no producer but an idle owner. */
+  void takeContents(ProducerTable source) {
+    reset(source.incarnation, 0, 0);
+    owner = source.owner;
+    idleBytes = source.idleBytes;
+  }
+
   void setIncarnation(long value) {
     incarnation = value;
   }

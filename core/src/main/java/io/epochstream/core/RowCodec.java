@@ -5,6 +5,7 @@ import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Limits;
@@ -48,6 +49,14 @@ public final class RowCodec {
   /** The version of a shard row with {@link Feature#STORED_LEVEL}. */
   private static final int FEATURE_LEVEL_VERSION = 8;
 
+  /**
+   * The first byte of a {@link NameStub}. It shares its number space with a stream row's version.
+   */
+  private static final int STUB_VERSION = 127;
+
+  /** Replaces {@link #FEATURE_LEVEL_VERSION} once {@link ShardState#hasArchivedNames} holds. */
+  private static final int ARCHIVED_NAMES_VERSION = 9;
+
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 7;
   private static final int LOWEST_OFFSET_VERSION = 5;
@@ -59,6 +68,10 @@ public final class RowCodec {
 
   /** Returns the row of a live stream or a tombstone, or null if the name needs no row. */
   public static byte @Nullable [] encodeStream(StreamState stream) {
+    NameStub stub = stream.getStub();
+    if (stub != null) {
+      return encodeRow(STUB_VERSION, stub, (output, value) -> value.writeTo(output));
+    }
     if (!stream.exists()
         && stream.header.retentionDeadlineMs == StreamState.NO_DEADLINE
         && !stream.header.startThreshold.isSet()) {
@@ -72,6 +85,12 @@ public final class RowCodec {
    * there is none.
    */
   public static StreamState decodeStream(String name, byte @Nullable [] row) {
+    NameStub stub = row == null ? null : decodeStub(row);
+    if (stub != null) {
+      StreamState stream = new StreamState(name);
+      stream.header.stub = stub;
+      return stream;
+    }
     return row == null
         ? new StreamState(name)
         : decodeRow(
@@ -79,6 +98,13 @@ public final class RowCodec {
             ROW_VERSION,
             row,
             (input, version) -> StreamRowFormat.readStream(input, version, name));
+  }
+
+  /** Returns null unless the stream row {@code row} is a stub. */
+  public static @Nullable NameStub decodeStub(byte[] row) {
+    return row.length == 0 || row[0] != STUB_VERSION
+        ? null
+        : decodeRow("stub", STUB_VERSION, row, (input, version) -> NameStub.readFrom(input));
   }
 
   public static byte[] encodeProducer(ProducerState producer) {
@@ -94,7 +120,7 @@ public final class RowCodec {
       return encodeRow(ROW_VERSION, shard, RowCodec::writeShard);
     }
     return encodeRow(
-        FEATURE_LEVEL_VERSION,
+        shard.hasArchivedNames() ? ARCHIVED_NAMES_VERSION : FEATURE_LEVEL_VERSION,
         shard,
         (output, value) -> {
           writeShard(output, value);
@@ -121,7 +147,7 @@ public final class RowCodec {
   }
 
   public static ShardState decodeShard(byte[] row) {
-    return decodeRow("shard", FEATURE_LEVEL_VERSION, row, RowCodec::readShard);
+    return decodeRow("shard", ARCHIVED_NAMES_VERSION, row, RowCodec::readShard);
   }
 
   private static ShardState readShard(ByteBuf input, int version) {
@@ -140,6 +166,9 @@ public final class RowCodec {
     }
     if (version >= FEATURE_LEVEL_VERSION) {
       shard.raiseFeatureLevel(readVarInt(input));
+    }
+    if (version >= ARCHIVED_NAMES_VERSION) {
+      shard.markNamesArchived();
     }
     return shard;
   }

@@ -26,6 +26,7 @@ public final class ShardState {
 
   private DataLoss dataLoss = DataLoss.NONE;
   private int featureLevel = INITIAL_FEATURE_LEVEL;
+  private boolean hasArchivedNames;
 
   /** Set by each log entry, so it is neither stored nor copied. */
   private boolean legacyEntry;
@@ -69,6 +70,7 @@ public final class ShardState {
     copy.unprovenTimeMs = unprovenTimeMs;
     copy.dataLoss = dataLoss;
     copy.featureLevel = featureLevel;
+    copy.hasArchivedNames = hasArchivedNames;
     return copy;
   }
 
@@ -82,6 +84,15 @@ public final class ShardState {
 
   public void raiseFeatureLevel(int level) {
     featureLevel = Math.max(featureLevel, level);
+  }
+
+  /** Returns false only if no name was ever archived, so that a stream without a row is absent. */
+  public boolean hasArchivedNames() {
+    return hasArchivedNames;
+  }
+
+  void markNamesArchived() {
+    hasArchivedNames = true;
   }
 
   public DataLoss getDataLoss() {

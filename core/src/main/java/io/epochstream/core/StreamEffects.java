@@ -76,4 +76,13 @@ public interface StreamEffects {
    * StreamState#getProducersIncarnation} is still positive. Its attempts were withdrawn first.
    */
   default void onDeleted(StreamState stream, long incarnation) {}
+
+  /** The extents must be stored, and the local records of their offsets can then be deleted. */
+  default void onOffloaded(StreamState stream, StreamUpdate.Offload offload) {}
+
+  /** All rows of {@code stream}, which has not changed yet and may be encoded, can be deleted. */
+  default void onArchiving(StreamState stream, StreamUpdate.Archive archive) {}
+
+  /** The stream has its archived state again, and its extents must be stored. */
+  default void onRecalled(StreamState stream, StreamUpdate.Recall recall) {}
 }

@@ -2,6 +2,7 @@ package io.epochstream.core;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.math.LongMath;
+import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
@@ -106,6 +107,9 @@ final class StreamHeader {
   /** Only a conversation and its tombstone have another value. */
   NameDirectory directory = NameDirectory.EMPTY;
 
+  /** Set only for the plain name of an archived name, whose other fields are then unset. */
+  @Nullable NameStub stub;
+
   /**
    * Configures the next incarnation. It is set only inside a group of operations, so no row has it.
    */
@@ -137,6 +141,7 @@ final class StreamHeader {
     StreamHeader copy = createSuccessor(incarnation, startThreshold);
     copy.keptProducersIncarnation = keptProducersIncarnation;
     copy.seedPlan = seedPlan;
+    copy.stub = stub;
     copy.conversationDelta = conversationDelta;
     copy.visibleIncarnation = visibleIncarnation;
     copy.deletedIncarnation = deletedIncarnation;

@@ -2,6 +2,7 @@ package io.epochstream.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
@@ -170,6 +171,33 @@ public final class StreamState {
     return header.keptProducersIncarnation != 0
         ? header.keptProducersIncarnation
         : header.incarnation;
+  }
+
+  /** Returns the stub if this is the plain name of an archived name, and otherwise null. */
+  public @Nullable NameStub getStub() {
+    return header.stub;
+  }
+
+  /** Returns whether the stream has no running writer, and its row has all its state. */
+  public boolean isArchivable() {
+    return (!exists() || hasEnded() || StreamNames.isConversation(name))
+        && getProducerRowCount() == 0
+        && getActiveProducerCount() == 0
+        && header.stub == null;
+  }
+
+  /** Takes the state of {@code source}, which is {@link #isArchivable} and is not used again. */
+  void replaceContents(StreamState source) {
+    header = source.header;
+    producers.takeContents(source.producers);
+    lastWriteMs = source.lastWriteMs;
+    ttlRenewedAtMs = source.ttlRenewedAtMs;
+    markChanged();
+  }
+
+  /** Returns the shard time of the last write. */
+  public long getLastWriteMs() {
+    return lastWriteMs;
   }
 
   public boolean isGeneration() {

@@ -32,6 +32,7 @@ public final class StreamStateMachine {
   private final AttemptOutcomes attemptOutcomes;
   private final PlainWrites plainWrites;
   private final GenerationWrites generationWrites;
+  private final TierWrites tierWrites;
 
   public StreamStateMachine(ShardState shard, StreamEffects effects) {
     this.shard = shard;
@@ -41,6 +42,7 @@ public final class StreamStateMachine {
     attemptOutcomes = new AttemptOutcomes(shard, transitions, lifecycle);
     plainWrites = new PlainWrites(shard, effects, transitions, lifecycle);
     generationWrites = new GenerationWrites(shard, effects, transitions, lifecycle);
+    tierWrites = new TierWrites(shard, effects);
   }
 
   /**
@@ -79,6 +81,9 @@ public final class StreamStateMachine {
       return generationWrites.executeRedirect(redirect, stream);
     } else if (command instanceof Command.Register register) {
       return generationWrites.executeRegister(register, stream);
+    } else if (command instanceof StreamUpdate.TierUpdate update) {
+      tierWrites.executeUpdate(update, stream);
+      return DONE;
     } else if (command instanceof StreamUpdate update) {
       return generationWrites.executeUpdate(update, stream);
     }
@@ -131,6 +136,11 @@ public final class StreamStateMachine {
       long nowMs) {
     shard.advanceTime(nowMs);
     return attemptWrites.tryStageRecords(stream, attempt, sequence, recordCount, sizeBytes);
+  }
+
+  /** See {@link ShardState#hasArchivedNames}. */
+  public boolean hasArchivedNames() {
+    return shard.hasArchivedNames();
   }
 
   /** See {@link ShardState#mayLackCommits}. */

@@ -1,5 +1,7 @@
 package io.epochstream.core;
 
+import io.epochstream.core.tier.Extent;
+import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Expiry;
@@ -77,4 +79,38 @@ public sealed interface StreamUpdate extends Command.Internal {
    */
   record CopyCommit(String stream, int partIndex, CommitInfo source, RecordBatch records)
       implements StreamUpdate {}
+
+  /** Moves records or rows between the local disks and the object store. */
+  sealed interface TierUpdate extends StreamUpdate {}
+
+  /**
+   * Stores {@code extents}, whose blocks are durable, unless the stream was deleted.
+   *
+   * @param incarnation the stream's storage incarnation
+   * @param replacedEndOffsets those of the earlier extents whose records {@code extents} repeat
+   */
+  record Offload(
+      String stream, long incarnation, List<Long> replacedEndOffsets, List<Extent> extents)
+      implements TierUpdate {}
+
+  /**
+   * Removes all rows of a stream. One group does so for all streams of a name.
+   *
+   * @param endOffsets those of the stream's stored extents
+   * @param stub the new row of the plain name, and null for any other stream
+   */
+  record Archive(String stream, List<Long> endOffsets, @Nullable NameStub stub)
+      implements TierUpdate {}
+
+  /**
+   * Undoes an {@link Archive}, but leaves the records in the object store.
+   *
+   * @param row the stream's row. It is empty for a plain name that had none
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Recall(String stream, byte[] row, List<Extent> extents) implements TierUpdate {
+    public StreamState decodeState() {
+      return RowCodec.decodeStream(stream, row.length == 0 ? null : row);
+    }
+  }
 }

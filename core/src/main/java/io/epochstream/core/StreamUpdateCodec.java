@@ -10,6 +10,8 @@ import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
 
+import io.epochstream.core.tier.Extent;
+import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.RecordBatch;
@@ -28,6 +30,9 @@ public final class StreamUpdateCodec {
   private static final int POSTPONE = 5;
   private static final int BEGIN_SEED = 6;
   private static final int COPY_COMMIT = 7;
+  private static final int OFFLOAD = 8;
+  private static final int ARCHIVE = 9;
+  private static final int RECALL = 10;
 
   private StreamUpdateCodec() {}
 
@@ -56,6 +61,16 @@ public final class StreamUpdateCodec {
       writeVarLong(output, seed.firstOffset());
       writeList(output, seed.parts(), (buffer, part) -> part.writeTo(buffer));
       writeOptional(output, seed.notice(), (buffer, notice) -> notice.writeTo(buffer));
+    } else if (update instanceof StreamUpdate.Offload offload) {
+      writeVarLong(output.writeByte(OFFLOAD), offload.incarnation());
+      writeList(output, offload.replacedEndOffsets(), Fields::writeVarLong);
+      writeList(output, offload.extents(), (buffer, extent) -> extent.writeTo(buffer));
+    } else if (update instanceof StreamUpdate.Archive archive) {
+      writeList(output.writeByte(ARCHIVE), archive.endOffsets(), Fields::writeVarLong);
+      writeOptional(output, archive.stub(), (buffer, stub) -> stub.writeTo(buffer));
+    } else if (update instanceof StreamUpdate.Recall recall) {
+      Fields.writeBytes(output.writeByte(RECALL), recall.row());
+      writeList(output, recall.extents(), (buffer, extent) -> extent.writeTo(buffer));
     } else {
       StreamUpdate.CopyCommit copy = (StreamUpdate.CopyCommit) update;
       writeVarLong(output.writeByte(COPY_COMMIT), copy.partIndex());
@@ -97,6 +112,20 @@ public final class StreamUpdateCodec {
               readVarInt(input),
               ValueCodec.readCommitInfo(input),
               RecordBatch.readFrom(input));
+      case OFFLOAD ->
+          new StreamUpdate.Offload(
+              stream,
+              readVarLong(input),
+              readList(input, Fields::readVarLong),
+              readList(input, Extent::readFrom));
+      case ARCHIVE ->
+          new StreamUpdate.Archive(
+              stream,
+              readList(input, Fields::readVarLong),
+              readOptional(input, NameStub::readFrom));
+      case RECALL ->
+          new StreamUpdate.Recall(
+              stream, Fields.readBytes(input), readList(input, Extent::readFrom));
       default -> throw new MalformedDataException("unknown update tag " + tag);
     };
   }

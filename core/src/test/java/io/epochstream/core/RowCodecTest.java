@@ -29,9 +29,9 @@ class RowCodecTest {
         RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
     assertCorruptionRejected(
         replica.producerRows.get(AttemptId.DEFAULT_PRODUCER), RowCodec::decodeProducer);
-    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 8, RowCodec::decodeShard);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 9, RowCodec::decodeShard);
     replica.shard.raiseFeatureLevel(2);
-    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 8, RowCodec::decodeShard);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 9, RowCodec::decodeShard);
     replica.deleteStream();
     assertCorruptionRejected(
         RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));

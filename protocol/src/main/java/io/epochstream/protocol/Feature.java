@@ -15,7 +15,10 @@ public enum Feature {
   READER_BALANCING(2),
 
   /** {@link Command.Rollback}, and the rows and messages of an attempt that has one. */
-  SAVEPOINTS(2);
+  SAVEPOINTS(2),
+
+  /** The log operations and rows that refer to record objects. */
+  TIERING(2);
 
   /** The levels at which this release can run: its own, and the previous one. */
   public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 2);

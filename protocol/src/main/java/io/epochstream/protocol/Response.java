@@ -126,6 +126,10 @@ public sealed interface Response {
      */
     @InternalApi public static final String STREAM_OVERLOAD_PREFIX = "undecided attempts ";
 
+    /** Starts the {@code detail} of an {@code UNAVAILABLE} that only offloaded streams get. */
+    @InternalApi
+    public static final String OBJECT_STORE_PREFIX = "the object store is unavailable: ";
+
     public Refused(
         ErrorCode code,
         String detail,
@@ -137,6 +141,14 @@ public sealed interface Response {
 
     public Refused(ErrorCode code, String detail) {
       this(code, detail, List.of(), null, null);
+    }
+
+    /**
+     * Returns whether the object store caused this refusal, so that no other node would do better.
+     */
+    @InternalApi
+    public boolean isObjectStoreFailure() {
+      return code == ErrorCode.UNAVAILABLE && detail.startsWith(OBJECT_STORE_PREFIX);
     }
   }
 }

@@ -31,7 +31,7 @@ final class AppliedState {
     clock = new ShardClock(context.loop, shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
     cache = new StreamCache(context, readExecutor, loadListener);
-    loader = new StreamLoader(cache);
+    loader = new StreamLoader(shard, cache);
     subscriptions = new Subscriptions(cache);
     writer = new StoreWriter(context, row, cache, subscriptions);
     applier = new Applier(context, shard, clock, cache, writer, subscriptions);

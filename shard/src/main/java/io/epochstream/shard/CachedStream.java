@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.StreamNames;
@@ -71,6 +72,12 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   /** Rises when a producer row that is being read may have become stale. */
   int producerGeneration;
 
+  /** The stream's row while it is archived, if this entry has applied that. */
+  byte @Nullable [] archivedRow;
+
+  /** Rises when the stream is archived or recalled, which invalidates a running read's miss. */
+  int archiveVersion;
+
   CachedStream(String name, long hash) {
     super(computeKey(name, hash));
     this.hash = (int) hash;
@@ -93,6 +100,11 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
 
   StreamState getState() {
     return requireNonNull(state, "the stream is not loaded");
+  }
+
+  /** Returns the state that a listing shows, which archiving does not change. */
+  StreamState getListedState() {
+    return archivedRow == null ? getState() : RowCodec.decodeStream(name, archivedRow);
   }
 
   /** Returns the state that includes the leader's operations in flight. */

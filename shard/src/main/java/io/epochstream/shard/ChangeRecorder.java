@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ProducerState;
+import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.core.StreamUpdate;
+import io.epochstream.core.tier.Extent;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
@@ -289,6 +292,58 @@ final class ChangeRecorder implements StreamEffects {
     }
     stream.listUnwrittenChanges().forEach(StreamChanges::discardRecords);
     subscriptions.markDeleted(stream);
+  }
+
+  @Override
+  public void onOffloaded(StreamState state, StreamUpdate.Offload offload) {
+    List<Extent> extents = offload.extents();
+    writer.replaceExtents(
+        getStream().getId(),
+        offload.replacedEndOffsets(),
+        extents.stream().filter(extent -> extent.endOffset() > state.getFirstOffset()).toList());
+    if (!extents.isEmpty()) {
+      discardLocalRecords(
+          state, extents.get(0).offset(), extents.get(extents.size() - 1).endOffset());
+    }
+  }
+
+  @Override
+  public void onArchiving(StreamState state, StreamUpdate.Archive archive) {
+    CachedStream stream = getStream();
+    stream.archivedRow = RowCodec.encodeStream(state);
+    stream.archiveVersion++;
+    cache.archivedStreamCount++;
+    if (state.exists()) {
+      writer.replaceExtents(stream.getId(), archive.endOffsets(), List.of());
+      discardLocalRecords(state, 0, state.getNextOffset());
+      stream.listUnwrittenChanges().forEach(StreamChanges::discardRecords);
+      if (state.isGeneration()) {
+        writer.setGeneration(stream.getId(), null);
+      }
+    }
+  }
+
+  @Override
+  public void onRecalled(StreamState state, StreamUpdate.Recall recall) {
+    CachedStream stream = getStream();
+    stream.archivedRow = null;
+    stream.archiveVersion++;
+    if (state.exists()) {
+      writer.replaceExtents(stream.getId(), List.of(), recall.extents());
+      writer.openChanges(stream).recalledExtents = recall.extents();
+      if (state.isGeneration()) {
+        writer.setGeneration(stream.getId(), state.getName());
+      }
+    }
+  }
+
+  /** An ended stream gets no further row, so its rows can be deleted without being read. */
+  private void discardLocalRecords(StreamState state, long fromOffset, long toOffset) {
+    StreamId id = getStream().getId();
+    writer.addGarbage(
+        state.hasEnded() && toOffset == state.getNextOffset()
+            ? new Garbage(id, Garbage.Type.OFFLOADED_RECORDS, 0, 0)
+            : new Garbage(id, Garbage.Type.OFFLOADED_OFFSETS, fromOffset, toOffset));
   }
 
   /** Active producer rows are deleted at once, because the attempt listing reads them. */

@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
@@ -48,9 +49,16 @@ final class ConversationSubscription implements ShardService.Subscriber, Cancell
       subscriber.onChange(change);
     } else {
       phase = Phase.LOADING;
-      // In a new task, because a command may be running. A closed state ends the row's
-      // subscription.
-      state.context.loop.execute(() -> state.loader.runWhenLoaded(this::trySendSnapshot, () -> {}));
+      // In a new task, because a command may be running.
+      state.context.loop.execute(
+          () -> state.loader.runWhenLoaded(this::trySendSnapshot, this::endIfLoading));
+    }
+  }
+
+  private void endIfLoading() {
+    if (phase == Phase.LOADING) {
+      cancel();
+      subscriber.onNotLeader();
     }
   }
 
@@ -76,6 +84,12 @@ final class ConversationSubscription implements ShardService.Subscriber, Cancell
   public void onNotLeader() {
     phase = Phase.CLOSED;
     subscriber.onNotLeader();
+  }
+
+  @Override
+  public void onRefused(Response.Refused refusal) {
+    phase = Phase.CLOSED;
+    subscriber.onRefused(refusal);
   }
 
   @Override

@@ -98,10 +98,34 @@ final class FollowerReads {
           || state.shard.mayLackCommits(loaded)) {
         // Only the leader can run the maintenance that is due.
         refuse();
+      } else if (loaded.isUnused() && state.shard.hasArchivedNames()) {
+        runUnlessArchived();
       } else {
         markRunning();
         run();
       }
+    }
+
+    /** Only the leader can recall an archived name. */
+    private void runUnlessArchived() {
+      state.loader.runWhenLoaded(
+          streams -> {
+            if (streams.findStream(stream.name) == null) {
+              return false;
+            }
+            if (!stream.getState().isUnused()) {
+              startRead(this);
+            } else if (waitingReads.contains(this)) {
+              markRunning();
+              run();
+            }
+            return true;
+          },
+          () -> {
+            if (waitingReads.contains(this)) {
+              refuse();
+            }
+          });
     }
 
     @Override

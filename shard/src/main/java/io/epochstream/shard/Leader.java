@@ -13,6 +13,7 @@ import io.epochstream.core.StreamEffects;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.core.StreamUpdate;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -54,6 +55,7 @@ final class Leader {
   private final ExpiryScheduler expiryScheduler;
   private final LeaderDelayMonitor delayMonitor;
   private final ResolverQueue resolverQueue;
+  private final NameRecaller recaller;
 
   /** A subset of the attempts that were prepared with {@code close} before a data loss. */
   private final Set<AttemptId> attemptsWithClosedContinuation = new HashSet<>();
@@ -73,12 +75,14 @@ final class Leader {
   private @Nullable GenerationCoordinator coordinator;
   private final StreamLookup streamLookup = this::findSpeculativeState;
   private @Nullable DataLossRecorder dataLossRecorder;
+  private @Nullable Offloader offloader;
   private boolean closed;
 
   /**
    * A request that waits for the rows of {@code command}, or only for the stream if that is null.
    */
-  record BlockedRequest(@Nullable Command command, RequestContext context, Runnable action) {}
+  record BlockedRequest(
+      @Nullable Command command, RequestContext context, Reply reply, Runnable action) {}
 
   Leader(AppliedState state, ReplicaGroup group) {
     this.state = state;
@@ -92,6 +96,7 @@ final class Leader {
     queryHandler = new QueryHandler(state, bulkReadExecutor);
     resolverQueue = new ResolverQueue(context.loop, state.route.endHash());
     expiryScheduler = new ExpiryScheduler(state, readExecutor, this::maintainStream);
+    recaller = new NameRecaller(state, this);
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
@@ -117,6 +122,7 @@ final class Leader {
     wallClockRecorder = new WallClockRecorder(state.clock, group, proposer, speculativeShard);
     wallClockRecorder.recordIfDue();
     resolverGate = new ResolverGate(resolverQueue, speculativeShard::getLastAttemptNumber);
+    offloader = new Offloader(state, this, proposer, recaller, bulkReadExecutor);
     machine = new StreamStateMachine(speculativeShard, StreamEffects.NONE);
     coordinator = new GenerationCoordinator(speculativeShard, machine);
     earlyRequests.forEach(Runnable::run);
@@ -133,6 +139,9 @@ final class Leader {
     proposer.close();
     pendingRequests.close();
     resolverQueue.close();
+    if (offloader != null) {
+      offloader.close();
+    }
   }
 
   void runTick() {
@@ -143,6 +152,7 @@ final class Leader {
       requireNonNull(wallClockRecorder).recordIfDue();
       requireNonNull(dataLossRecorder).runTick();
       expiryScheduler.runTick();
+      requireNonNull(offloader).runTick();
     }
   }
 
@@ -227,12 +237,21 @@ final class Leader {
     CachedStream stream = state.cache.getStream(name, null);
     Reply reply =
         pendingRequests.trackRequest(
-            new Query.Describe(name), stream, response -> subscription.endWithNotLeader());
+            new Query.Describe(name),
+            stream,
+            response -> {
+              if (response instanceof Response.Refused refusal) {
+                subscription.endWithRefusal(refusal);
+              } else {
+                subscription.endWithNotLeader();
+              }
+            });
     Runnable request =
         () ->
             whenReadable(
                 stream,
                 requestContext,
+                reply,
                 () -> {
                   reply.untrack();
                   subscription.start(stream.getState(), state.clock.getTimeMs());
@@ -248,7 +267,7 @@ final class Leader {
   /** Runs the stream's blocked requests, in order, as far as their rows are loaded. */
   void resumeRequests(CachedStream stream) {
     ArrayDeque<BlockedRequest> blocked = stream.blockedRequests;
-    if (blocked == null) {
+    if (blocked == null || closed) {
       return;
     }
     while (!blocked.isEmpty()
@@ -258,6 +277,48 @@ final class Leader {
     if (blocked.isEmpty()) {
       stream.blockedRequests = null;
     }
+  }
+
+  /** Answers all blocked requests of {@code stream} with {@code refusal}. */
+  void refuseRequests(CachedStream stream, Response refusal) {
+    ArrayDeque<BlockedRequest> blocked = stream.blockedRequests;
+    if (blocked != null && !closed) {
+      stream.blockedRequests = null;
+      blocked.forEach(request -> request.reply().send(refusal));
+    }
+  }
+
+  /**
+   * Passes the speculative states to {@code task} once the streams {@code names} are loaded, unless
+   * this leader has stopped serving.
+   */
+  void whenLoaded(List<String> names, Consumer<StreamLookup> task) {
+    if (!closed
+        && machine != null
+        && state.loader.tryRun(
+            CachedStream::getState,
+            streams -> names.stream().filter(name -> streams.findStream(name) == null).count() == 0,
+            () -> whenLoaded(names, task))) {
+      proposer.refreshOperationTimeMs();
+      task.accept(streamLookup);
+    }
+  }
+
+  /**
+   * Proposes {@code updates} as one group, from a task of {@link #whenLoaded} for their streams.
+   */
+  void proposeUpdates(List<? extends StreamUpdate> updates) {
+    List<GenerationCoordinator.Step> steps = new ArrayList<>();
+    for (StreamUpdate update : updates) {
+      StreamState speculative = streamLookup.getStream(update.stream());
+      long changeCount = speculative.getChangeCount();
+      Response unused =
+          requireNonNull(machine).execute(update, speculative, proposer.getOperationTimeMs());
+      if (speculative.getChangeCount() != changeCount) {
+        steps.add(new GenerationCoordinator.Step(update.stream(), update));
+      }
+    }
+    proposeGroup(steps, null, null);
   }
 
   private void dispatchRequest(
@@ -298,6 +359,7 @@ final class Leader {
     whenReadable(
         stream,
         RequestContext.NON_OBSERVING,
+        reply,
         () ->
             reply.send(
                 requireNonNull(resolverGate)
@@ -312,7 +374,10 @@ final class Leader {
       answerAfterRenewal(query, requestContext, stream, reply);
     } else {
       whenReadable(
-          stream, requestContext, () -> answerAfterRenewal(query, requestContext, stream, reply));
+          stream,
+          requestContext,
+          reply,
+          () -> answerAfterRenewal(query, requestContext, stream, reply));
     }
   }
 
@@ -363,6 +428,7 @@ final class Leader {
           stream,
           command,
           requestContext,
+          reply,
           () -> executeCommand(stream, command, handle, requestContext, reply.untrack()));
     }
   }
@@ -406,11 +472,12 @@ final class Leader {
   }
 
   /** Runs {@code action} once the stream's applied state is linearizable. */
-  private void whenReadable(CachedStream stream, RequestContext requestContext, Runnable action) {
+  private void whenReadable(
+      CachedStream stream, RequestContext requestContext, Reply reply, Runnable action) {
     if (stream.blockedRequests == null && prepareStream(stream, null, requestContext)) {
       proposer.awaitBarrier(action);
     } else {
-      blockRequest(stream, null, requestContext, () -> proposer.awaitBarrier(action));
+      blockRequest(stream, null, requestContext, reply, () -> proposer.awaitBarrier(action));
     }
   }
 
@@ -418,11 +485,12 @@ final class Leader {
       CachedStream stream,
       @Nullable Command command,
       RequestContext requestContext,
+      Reply reply,
       Runnable action) {
     if (stream.blockedRequests == null) {
       stream.blockedRequests = new ArrayDeque<>(2);
     }
-    stream.blockedRequests.add(new BlockedRequest(command, requestContext, action));
+    stream.blockedRequests.add(new BlockedRequest(command, requestContext, reply, action));
   }
 
   /** Runs due maintenance, and returns whether the rows for {@code command} are in memory. */
@@ -432,6 +500,11 @@ final class Leader {
       return false;
     }
     StreamState speculative = stream.getSpeculativeState();
+    if (speculative.isUnused()
+        && machine.hasArchivedNames()
+        && !recaller.requireLocalName(stream)) {
+      return false;
+    }
     // executeCommand reuses nowMs, so that no deadline passes between the two.
     long nowMs = proposer.refreshOperationTimeMs();
     if (machine.mayLackCommits(speculative) && !tryRunMaintenance(stream, nowMs)) {
@@ -483,11 +556,7 @@ final class Leader {
                     ? related.getSpeculativeState()
                     : null,
             streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
-            () -> {
-              if (!closed) {
-                resumeRequests(stream);
-              }
-            });
+            () -> resumeRequests(stream));
     if (isLoaded) {
       proposeGroup(
           requireNonNull(coordinator)
@@ -668,6 +737,9 @@ final class Leader {
       @Nullable Command command,
       @Nullable Consumer<Response> callback) {
     operation.callback = callback;
+    if (operation instanceof StreamOperation) {
+      requireNonNull(offloader).recordChange(stream.getHash());
+    }
     pendingRequests.startOperation(operation, command, stream);
     proposer.addOperation(operation);
   }

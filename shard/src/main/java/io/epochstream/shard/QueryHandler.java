@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +48,14 @@ final class QueryHandler {
   private static final int MAX_RUNNING_SCANS = 2;
   private static final int SCANNED_STREAMS_PER_TASK = 256;
 
+  private static final Response RETRY = new Response.NotLeader(false);
+
   private final AppliedState state;
   private final KeyValueStore store;
   private final BlockingExecutor readExecutor;
   private final SlicedIteration slices;
   private final TailedStreamIndex tailedStreams;
+  private final OffloadedReads offloadedReads;
   private final ReadScheduler historyReads = new ReadScheduler(MAX_RUNNING_READS);
 
   /** Separate, because the commits of caught-up readers must not wait for other readers. */
@@ -66,6 +68,7 @@ final class QueryHandler {
     this.state = state;
     this.store = state.context.store;
     this.readExecutor = readExecutor;
+    offloadedReads = new OffloadedReads(state.context, readExecutor);
     tailedStreams = new TailedStreamIndex(state);
     slices = new SlicedIteration(state.context.backgroundTasks, SCANNED_STREAMS_PER_TASK);
   }
@@ -173,17 +176,19 @@ final class QueryHandler {
       if (response != null) {
         callback.accept(response);
       } else {
-        selectScheduler(read).queueRead(() -> readCommitted(read, stream, callback));
+        queueRead(
+            selectScheduler(read), stream, callback, reply -> readCommitted(read, stream, reply));
       }
     } else if (query instanceof Query.ReadStaged read) {
       Response response = readStagedInline(read, stream);
       if (response != null) {
         callback.accept(response);
       } else {
-        selectScheduler(read).queueRead(() -> readStaged(read, stream, callback));
+        queueRead(
+            selectScheduler(read), stream, callback, reply -> readStaged(read, stream, reply));
       }
     } else if (query instanceof Query.ListCommits list) {
-      historyReads.queueRead(() -> listCommits(list, stream, callback));
+      queueRead(historyReads, stream, callback, reply -> listCommits(list, stream, reply));
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
     } else {
@@ -196,6 +201,22 @@ final class QueryHandler {
       callback.accept(
           refusal != null ? refusal : new Response.Described(getInfo(stream.getState())));
     }
+  }
+
+  /** A stream that is archived meanwhile seems to be absent, so its refusal becomes a retry. */
+  private static void queueRead(
+      ReadScheduler scheduler,
+      CachedStream stream,
+      Consumer<Response> callback,
+      Consumer<Consumer<Response>> read) {
+    int archiveVersion = stream.archiveVersion;
+    Consumer<Response> reply =
+        response ->
+            callback.accept(
+                response instanceof Response.Refused && stream.archiveVersion != archiveVersion
+                    ? RETRY
+                    : response);
+    scheduler.queueRead(() -> read.accept(reply));
   }
 
   private Response describeAwaited(Query.DescribeAwaited query, StreamState stream) {
@@ -230,6 +251,7 @@ final class QueryHandler {
 
   void close() {
     slices.close();
+    offloadedReads.close();
   }
 
   /**
@@ -267,10 +289,18 @@ final class QueryHandler {
     HashOrderedStreams.Snapshot unwritten = state.writer.snapshotUnwrittenStreams();
     submitRead(
         scans,
-        Executors.callable(() -> scan.readRows(store), true),
-        result ->
-            finishPage(
-                scan, unwritten.selectStreams(scan::coversHash), stream -> stream, callback));
+        () -> scan.readRows(store),
+        stubs ->
+            offloadedReads.addArchivedStreams(
+                scan,
+                stubs,
+                () ->
+                    finishPage(
+                        scan,
+                        unwritten.selectStreams(scan::coversHash),
+                        stream -> stream,
+                        callback),
+                callback));
   }
 
   private void scanTailedPage(Query.ListTailed query, Consumer<Response> callback) {
@@ -329,7 +359,7 @@ final class QueryHandler {
             }
           }
           state.context.prefetcher.loadCachedStreams(covered);
-          covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getState()));
+          covered.forEach(stream -> scan.replaceStream(stream.getHash(), stream.getListedState()));
         },
         () -> scans.releaseSlot(() -> callback.accept(scan.createPage())));
   }
@@ -391,9 +421,14 @@ final class QueryHandler {
     List<RecordReader.BufferedRow> commits = copyUnwrittenCommits(stream, query.offset(), maxBytes);
     long storedEndOffset = commits.isEmpty() ? info.nextOffset() : commits.get(0).offset();
     RecordReader reader = new RecordReader(store, stream.getId(), maxBytes);
-    submitRead(
+    readWithOffloaded(
         selectScheduler(query),
+        stream,
+        query.offset(),
         () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
+        (block, incarnation, extent) ->
+            block.readCommitted(incarnation, extent, query.offset(), maxBytes),
+        callback,
         ranges -> {
           if (!ranges.isEmpty()) {
             callback.accept(new Response.Records(info, ranges));
@@ -433,9 +468,14 @@ final class QueryHandler {
     List<RecordReader.BufferedRow> rows = copyUnwrittenCommits(stream, offset, MAX_READ_BYTES);
     long storedEndOffset = rows.isEmpty() ? info.nextOffset() : rows.get(0).offset();
     RecordReader reader = new RecordReader(store, stream.getId(), MAX_COMMIT_PAGE_BYTES);
-    submitRead(
+    readWithOffloaded(
         historyReads,
+        stream,
+        offset,
         () -> reader.listCommits(offset, storedEndOffset, rows),
+        (block, incarnation, extent) ->
+            block.listCommits(incarnation, extent, offset, MAX_COMMIT_PAGE_BYTES),
+        callback,
         commits -> {
           if (!commits.isEmpty() || offset == info.nextOffset()) {
             callback.accept(
@@ -457,6 +497,34 @@ final class QueryHandler {
                 offset,
                 stream.name);
             answerQuery(query, stream, callback);
+          }
+        });
+  }
+
+  /**
+   * Passes {@code callback} the result of {@code localRead}, or that of {@code blockRead} if the
+   * record at {@code offset} is offloaded. It is empty if neither has the record.
+   */
+  private <T> void readWithOffloaded(
+      ReadScheduler scheduler,
+      CachedStream stream,
+      long offset,
+      Callable<List<T>> localRead,
+      OffloadedReads.BlockRead<T> blockRead,
+      Consumer<Response> failureHandler,
+      Consumer<List<T>> callback) {
+    OffloadedReads.Read<T> read = offloadedReads.createRead(stream, offset, localRead);
+    int archiveVersion = stream.archiveVersion;
+    submitRead(
+        scheduler,
+        read::readLocally,
+        items -> {
+          if (read.isOffloaded()) {
+            read.readBlock(scheduler, blockRead, callback, failureHandler);
+          } else if (items.isEmpty() && stream.archiveVersion != archiveVersion) {
+            failureHandler.accept(RETRY);
+          } else {
+            callback.accept(items);
           }
         });
   }

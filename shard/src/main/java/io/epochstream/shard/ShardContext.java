@@ -1,20 +1,27 @@
 package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
+import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.Response;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LoadMeter;
 import io.epochstream.runtime.ObjectPool;
+import io.epochstream.shard.tier.Block;
+import io.epochstream.shard.tier.BlockFetcher;
+import io.epochstream.shard.tier.ObjectTier;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Its methods must be called on the shard loop.
  */
 public final class ShardContext {
+  /** The threads of the {@link ObjectTier} that uploads can occupy. */
+  public static final int MAX_PACKED_OBJECTS = 2;
+
   static final long TICK_MS = 100;
   private static final int DISK_POLL_TICKS = 5;
   private static final int RECLAIM_TICKS = 20;
@@ -47,6 +57,12 @@ public final class ShardContext {
   final SlabPool slabPool = new SlabPool();
   final DeleteBudget deleteBudget = new DeleteBudget();
   final ShardCounters counters = new ShardCounters();
+
+  /** Limits the record objects that leaders hold in memory. */
+  final ReadScheduler packSlots = new ReadScheduler(MAX_PACKED_OBJECTS);
+
+  @Nullable ObjectTier objectTier;
+  private @Nullable BlockFetcher blockFetcher;
 
   /** The memory of cached streams. */
   final MemoryAccount cacheMemory = new MemoryAccount(null);
@@ -180,6 +196,30 @@ public final class ShardContext {
 
   boolean isNameLimitLowered() {
     return nameLimitLowered;
+  }
+
+  /** Gives the replicas access to record objects, before any of them serves a request. */
+  public void setObjectTier(ObjectTier tier) {
+    objectTier = tier;
+    blockFetcher =
+        new BlockFetcher(
+            loop,
+            tier,
+            settings.memoryBudgetBytes() / 32,
+            () -> counters.addCount(ShardCounters.Counter.OBJECT_READS, 1));
+  }
+
+  /** See {@link BlockFetcher#fetchBlock}. */
+  void fetchBlock(
+      BlockLocation location, Consumer<Block> callback, Consumer<Response> refusalHandler) {
+    requireNonNull(blockFetcher, "the node has no object tier")
+        .fetchBlock(
+            location,
+            callback,
+            refusal -> {
+              counters.addCount(ShardCounters.Counter.OBJECT_READ_FAILURES, 1);
+              refusalHandler.accept(refusal);
+            });
   }
 
   public ShardCounters getCounters() {

@@ -13,7 +13,14 @@ public final class ShardCounters {
     APPLIED_ENTRIES("Log entries that this node's shard replicas applied."),
     APPLIED_OPERATIONS("Operations in the applied log entries."),
     ROW_LOADS("Stream and producer rows requested from the store."),
-    ROW_WRITES("Mutations in the store's write batches.");
+    ROW_WRITES("Mutations in the store's write batches."),
+    OBJECT_READS("Blocks that requests have read from the object store."),
+    OBJECT_READ_FAILURES("Requests that got UNAVAILABLE because of the object store."),
+    OBJECT_UPLOADS("Record objects that this node has uploaded."),
+    OBJECT_UPLOAD_FAILURES(
+        "Record objects that this node has abandoned. Their records stay local."),
+    ARCHIVED_NAMES("Names whose rows this node, as leader, moved to the object store."),
+    RECALLED_NAMES("Names whose rows this node, as leader, brought back from the object store.");
 
     private final String description;
 

@@ -74,5 +74,10 @@ public interface ShardService {
      * Ends the subscription, because this replica has no leader, lags, or has given up the stream.
      */
     void onNotLeader();
+
+    /** Ends a subscription that has had no change, because its stream's rows are unavailable. */
+    default void onRefused(Response.Refused refusal) {
+      onNotLeader();
+    }
   }
 }

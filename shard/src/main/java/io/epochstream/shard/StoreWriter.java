@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
+import io.epochstream.core.tier.Extent;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.Garbage;
@@ -204,6 +205,22 @@ final class StoreWriter {
     openBatch.rows.putGarbage(garbage);
     openBatch.hasGarbage = true;
     openMemory.addBytes(CHANGED_STREAM_BYTES);
+  }
+
+  /**
+   * Deletes the extents that end at {@code replacedEndOffsets}, and then stores {@code extents}.
+   */
+  void replaceExtents(StreamId stream, List<Long> replacedEndOffsets, List<Extent> extents) {
+    replacedEndOffsets.forEach(endOffset -> openBatch.rows.deleteExtent(stream, endOffset));
+    extents.forEach(extent -> openBatch.rows.putExtent(stream, extent));
+    openMemory.addBytes((long) CHANGED_STREAM_BYTES * extents.size());
+  }
+
+  /** Returns whether the store has all changes of streams up to the log entry at {@code index}. */
+  boolean hasWritten(long index) {
+    return sealedBatch == null
+        ? sealedIndex >= index || openBatch.streams.isEmpty()
+        : writtenIndex >= index;
   }
 
   /**

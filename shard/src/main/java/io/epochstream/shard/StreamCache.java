@@ -81,6 +81,10 @@ final class StreamCache {
   private long[] idleAttemptNumbers = {};
 
   private long idleCutoffMs = NO_CUTOFF;
+
+  /** The number of streams that this replica has archived since the cache was created. */
+  long archivedStreamCount;
+
   private boolean storedAttemptsCounted;
   private int remainingSweepCount;
   private boolean closed;

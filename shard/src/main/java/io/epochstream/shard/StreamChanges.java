@@ -4,6 +4,7 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.ProducerState;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
+import io.epochstream.core.tier.Extent;
 import io.epochstream.shard.store.CommitRow;
 import io.epochstream.shard.store.StreamId;
 import io.epochstream.shard.store.WriteBatch;
@@ -33,6 +34,9 @@ final class StreamChanges {
 
   /** The captured rows of evicted producers. They serve loads until the batch is in the store. */
   @Nullable Map<String, byte[]> evictedProducerRows;
+
+  /** The extents of a recalled stream. They serve reads until the batch is in the store. */
+  List<Extent> recalledExtents = List.of();
 
   /** Returns whether {@code commit} starts a new row. */
   boolean addCommit(FragmentTable fragments, CommitRow commit, AttemptBuffer buffer) {
@@ -136,5 +140,6 @@ final class StreamChanges {
   void discardRecords() {
     lastCommits = null;
     earlierCommits = null;
+    recalledExtents = List.of();
   }
 }

@@ -6,8 +6,10 @@ import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multiset;
+import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.StreamId;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * stay in memory until it has run again.
  */
 final class StreamLoader {
+  private final ShardState shard;
   private final StreamCache cache;
   private final ListMultimap<CachedStream, Wait> waitsByStream =
       MultimapBuilder.linkedHashKeys().arrayListValues(1).build();
@@ -43,7 +46,8 @@ final class StreamLoader {
     }
   }
 
-  StreamLoader(StreamCache cache) {
+  StreamLoader(ShardState shard, StreamCache cache) {
+    this.shard = shard;
     this.cache = cache;
   }
 
@@ -83,26 +87,67 @@ final class StreamLoader {
 
   /**
    * Runs {@code task} on the applied states until it returns true, or else {@code onClosed} once.
+   * That also runs if the task asks for a stream of an archived name, which only a request to the
+   * leader recalls.
    */
   void runWhenLoaded(Predicate<StreamLookup> task, Runnable onClosed) {
     if (closed) {
       onClosed.run();
-    } else {
-      boolean unused = tryRun(CachedStream::getState, task, () -> runWhenLoaded(task, onClosed));
+      return;
+    }
+    boolean unused =
+        tryRun(
+            CachedStream::getState,
+            streams -> {
+              LocalLookup local = new LocalLookup(streams);
+              if (task.test(local)) {
+                return true;
+              }
+              if (!local.isLoading) {
+                onClosed.run();
+              }
+              return !local.isLoading;
+            },
+            () -> runWhenLoaded(task, onClosed));
+  }
+
+  /** Returns null for a stream of an archived name too, which would otherwise seem to be absent. */
+  private final class LocalLookup implements StreamLookup {
+    private final StreamLookup streams;
+    boolean isLoading;
+
+    LocalLookup(StreamLookup streams) {
+      this.streams = streams;
+    }
+
+    @Override
+    public @Nullable StreamState findStream(String name) {
+      StreamState stream = streams.findStream(name);
+      StreamState plain =
+          stream != null && stream.isUnused() && shard.hasArchivedNames()
+              ? streams.findStream(StreamNames.getPlainName(name))
+              : stream;
+      isLoading |= plain == null;
+      return plain == null || plain.getStub() != null ? null : stream;
     }
   }
 
   /**
    * Like {@link StreamCache#readGenerationName}, but runs {@code onClosed} instead if the replica's
-   * state closes first.
+   * state closes first, or if the row may be missing because its name was archived meanwhile.
    */
   void readGenerationName(StreamId id, Consumer<Optional<String>> callback, Runnable onClosed) {
     indexReads.add(onClosed);
+    long archivedCount = cache.archivedStreamCount;
     cache.readGenerationName(
         id,
         name -> {
           indexReads.remove(onClosed);
-          callback.accept(name);
+          if (name.isEmpty() && cache.archivedStreamCount != archivedCount) {
+            onClosed.run();
+          } else {
+            callback.accept(name);
+          }
         });
   }
 

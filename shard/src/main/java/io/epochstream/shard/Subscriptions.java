@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamNames;
@@ -84,6 +85,13 @@ final class Subscriptions {
                   provisional ? stream.listVisibleAttempts() : List.of(),
                   stream.getDeletedIncarnation())
               : new StreamChange.Snapshot(null, List.of()));
+    }
+
+    void endWithRefusal(Response.Refused refusal) {
+      if (!cancelled) {
+        cancel();
+        subscriber.onRefused(refusal);
+      }
     }
 
     void endWithNotLeader() {

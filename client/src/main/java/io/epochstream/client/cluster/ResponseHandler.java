@@ -118,7 +118,7 @@ final class ResponseHandler {
     RequestPipeline pipeline = request.pipeline;
     // Set if a copy was valid when this one was sent, so that it may have followed this one.
     boolean mayBeOvertaken = request.copyValidity != null && tracker.role != ChannelRole.RELAY;
-    if (refusal.code() == ErrorCode.UNAVAILABLE) {
+    if (refusal.code() == ErrorCode.UNAVAILABLE && !refusal.isObjectStoreFailure()) {
       tracker.topology.onUnavailable(pipeline.getRoutingHash(), source);
       request.markUnanswered();
       retryRequest(request);

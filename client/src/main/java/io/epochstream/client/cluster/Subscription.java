@@ -137,7 +137,8 @@ final class Subscription implements Cancellable {
 
   /** Handles the server's end of the subscription. The next tick or route change resubscribes. */
   void onEnd(Response cause) {
-    if (cause instanceof Response.Refused refusal && !refusal.code().isRetryable()) {
+    if (cause instanceof Response.Refused refusal
+        && (!refusal.code().isRetryable() || refusal.isObjectStoreFailure())) {
       failSubscription(refusal);
       return;
     }

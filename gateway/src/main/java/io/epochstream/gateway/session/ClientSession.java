@@ -287,10 +287,10 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
           }
 
           @Override
-          void onReplicaLost() {
+          void onReplicaLost(Response.@Nullable Refused refusal) {
             cancel();
-            if (lease == null) {
-              endSubscription(subscriptionId, NOT_LEADER);
+            if (lease == null || refusal != null) {
+              endSubscription(subscriptionId, refusal != null ? refusal : NOT_LEADER);
             } else {
               // The entry stays until the client's UNSUBSCRIBE, which stops the renewals.
               lease.followStream();

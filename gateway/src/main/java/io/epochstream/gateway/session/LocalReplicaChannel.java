@@ -11,6 +11,7 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The channel of one I/O loop's tails. The node's own replica of a stream serves its subscriptions
@@ -101,9 +102,13 @@ final class LocalReplicaChannel implements ClusterChannel {
           }
 
           @Override
-          void onReplicaLost() {
+          void onReplicaLost(Response.@Nullable Refused refusal) {
             if (lease != null) {
               lease.stopRenewals(/* releases= */ false);
+            }
+            if (refusal != null) {
+              subscriber.onFailure(refusal);
+              return;
             }
             leaderSubscription =
                 leaderChannel.resubscribe(

@@ -1,6 +1,7 @@
 package io.epochstream.gateway.session;
 
 import io.epochstream.client.cluster.TailReader;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
@@ -32,8 +33,12 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Called on the I/O loop. */
   abstract void deliverChange(StreamChange change);
 
-  /** Called on the I/O loop, once no local replica serves the stream. No change follows. */
-  abstract void onReplicaLost();
+  /**
+   * Called on the I/O loop, once no local replica serves the stream. No change follows.
+   *
+   * @param refusal null if another replica may serve it
+   */
+  abstract void onReplicaLost(Response.@Nullable Refused refusal);
 
   /** Must be called on the I/O loop. */
   final void start(String stream, boolean provisional, @Nullable TailReader reader) {
@@ -100,10 +105,19 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
 
   @Override
   public void onNotLeader() {
+    reportEnd(null);
+  }
+
+  @Override
+  public void onRefused(Response.Refused refusal) {
+    reportEnd(refusal);
+  }
+
+  private void reportEnd(Response.@Nullable Refused refusal) {
     group.toIoLoop.execute(
         () -> {
           if (!cancelled) {
-            onReplicaLost();
+            onReplicaLost(refusal);
           }
         });
   }

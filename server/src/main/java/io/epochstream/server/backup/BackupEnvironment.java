@@ -1,8 +1,13 @@
 package io.epochstream.server.backup;
 
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.tier.BlockFetcher;
+import io.epochstream.shard.tier.UnreadableBlockException;
 import io.epochstream.storage.object.ObjectStore;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -14,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  * @param url the node's {@code --object-store}, or null if it writes no backup
  * @param storeOpener returns a client for a URL, without blocking
  * @param executor runs the requests to object stores, on at least {@link #THREAD_COUNT} threads
+ * @param offloadAfter the node's {@code --offload-after-ms}, or null if it offloads nothing
+ * @param previousUrls the node's {@code --previous-object-store}
  */
 public record BackupEnvironment(
     @Nullable String url,
     Function<String, ObjectStore> storeOpener,
     BlockingExecutor executor,
-    BackupSettings settings) {
-  /** Serves the concurrent log uploads, two bases, the collector and a restore. */
-  public static final int THREAD_COUNT = 16;
+    BackupSettings settings,
+    @Nullable Duration offloadAfter,
+    List<String> previousUrls) {
+  /** Serves the concurrent log uploads, two bases, the collectors, a restore and the tier. */
+  public static final int THREAD_COUNT =
+      18 + ShardContext.MAX_PACKED_OBJECTS + BlockFetcher.MAX_RUNNING_FETCHES;
 
   /**
    * Runs {@code operation} on the executor. A failure of the store, or a damaged object, is passed
@@ -34,7 +44,7 @@ public record BackupEnvironment(
           try {
             T result = operation.get();
             return () -> callback.accept(result);
-          } catch (UncheckedIOException | BackupException e) {
+          } catch (UncheckedIOException | BackupException | UnreadableBlockException e) {
             return () -> failureHandler.accept(e);
           }
         },

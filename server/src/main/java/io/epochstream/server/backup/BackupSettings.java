@@ -11,17 +11,36 @@ import java.time.Duration;
  * @param minBaseLogBytes a shard gets a new base once its log since the last one exceeds both this
  *     size and that base's
  * @param retention how long a state stays restorable after a later one has replaced it
+ * @param erasureDeadline the time within which deleted records leave the disks and the latest state
  */
 public record BackupSettings(
-    Duration uploadInterval, int maxObjectBytes, long minBaseLogBytes, Duration retention) {
+    Duration uploadInterval,
+    int maxObjectBytes,
+    long minBaseLogBytes,
+    Duration retention,
+    Duration erasureDeadline) {
   public static final BackupSettings DEFAULTS =
-      new BackupSettings(Duration.ofSeconds(4), 8 << 20, 64 << 20, Duration.ofDays(7));
+      new BackupSettings(
+          Duration.ofSeconds(4), 8 << 20, 64 << 20, Duration.ofDays(7), Duration.ofDays(1));
 
   private static final Duration MAX_CHECK_INTERVAL = Duration.ofMinutes(10);
 
+  public BackupSettings(
+      Duration uploadInterval, int maxObjectBytes, long minBaseLogBytes, Duration retention) {
+    this(uploadInterval, maxObjectBytes, minBaseLogBytes, retention, DEFAULTS.erasureDeadline());
+  }
+
   /** Returns how often expired objects are deleted, and each uploader reloads its shard's state. */
   Duration getCheckInterval() {
-    return Comparators.min(
-        MAX_CHECK_INTERVAL, Comparators.max(uploadInterval, retention.dividedBy(4)));
+    return getCheckInterval(MAX_CHECK_INTERVAL);
+  }
+
+  Duration getCheckInterval(Duration maxInterval) {
+    return Comparators.min(maxInterval, Comparators.max(uploadInterval, retention.dividedBy(4)));
+  }
+
+  /** Returns the longest wait of each step that a deleted record takes out of the object store. */
+  Duration getErasureStep() {
+    return erasureDeadline.dividedBy(4);
   }
 }

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * ID/bases/SHARD/NAME          the {@link BaseManifest} of a {@link BaseId}
  * ID/pages/SHARD/NAME.NUMBER   that base's snapshot pages
  * ID/horizons/TIME             empty; objects that only earlier states need may be deleted
+ * ID/records/NAME              offloaded records; see {@link RecordObjects}
+ * ID/probes/NODE               empty; see {@link SharingProbe}
  * </pre>
  */
 public final class BackupStore {
@@ -55,7 +57,9 @@ public final class BackupStore {
     LOG,
     BASES,
     PAGES,
-    HORIZONS
+    HORIZONS,
+    RECORDS,
+    PROBES
   }
 
   public BackupStore(ObjectStore objects, String clusterId) {
@@ -107,7 +111,7 @@ public final class BackupStore {
     return ownerId.equals(clusterId)
         ? Optional.empty()
         : Optional.of(
-            "the object store holds the backup of cluster %s, and this is cluster %s. Give --object-store a prefix that no other cluster has used; a restored cluster needs a new one too"
+            "the object store holds the backup of cluster %s, and this is cluster %s. Give --object-store a prefix that no other cluster has used; a restored cluster needs a new one too. If this one has its offloaded records, keep it, and pass it to --previous-object-store"
                 .formatted(ownerId, clusterId));
   }
 
@@ -158,6 +162,14 @@ public final class BackupStore {
 
   List<Integer> listShardIds() {
     return listObjects(Kind.HEADS, "", "", Ints::tryParse);
+  }
+
+  Set<Integer> listProbeIds() {
+    return Set.copyOf(listObjects(Kind.PROBES, "", "", Ints::tryParse));
+  }
+
+  void writeProbe(int nodeId) {
+    var unused = writeBlocks(getKey(Kind.PROBES, Integer.toString(nodeId)), List.of());
   }
 
   /** Returns the time from which all states are retained, or 0 if nothing was ever deleted. */
@@ -226,8 +238,12 @@ public final class BackupStore {
 
   /** Returns what a state machine gets for each index of {@code object}. */
   public List<byte[]> readEntries(LogObject object) {
+    return splitEntries(readBlocks(getKey(Kind.LOG, object.toPath())));
+  }
+
+  static List<byte[]> splitEntries(List<byte[]> blocks) {
     List<byte[]> entries = new ArrayList<>();
-    for (byte[] block : readBlocks(getKey(Kind.LOG, object.toPath()))) {
+    for (byte[] block : blocks) {
       for (ByteBuf input = Unpooled.wrappedBuffer(block); input.isReadable(); ) {
         entries.add(Fields.readBytes(input));
       }

@@ -24,6 +24,7 @@ public final class BackupUploader {
 
   private final ControlContext control;
   private final UploadContext context;
+  private final NodeTier tier;
   private final IntFunction<@Nullable ShardReplica> shards;
   private final Map<Integer, LogUploader> uploaders = new TreeMap<>();
 
@@ -46,9 +47,11 @@ public final class BackupUploader {
       ControlContext control,
       BackupEnvironment environment,
       BackupStore store,
+      NodeTier tier,
       IntFunction<@Nullable ShardReplica> shards) {
     this.control = control;
     this.shards = shards;
+    this.tier = tier;
     context = new UploadContext(control, environment, store);
     collectionDueNanos = control.loop().nanoTime();
     control.loop().execute(this::runTick);
@@ -107,6 +110,7 @@ public final class BackupUploader {
       routineSlot.releaseIfStalled();
       dispatchUploads();
       collectIfDue();
+      tier.runTick(leadsController());
     }
   }
 
@@ -184,15 +188,18 @@ public final class BackupUploader {
                 >= settings.retention().toMillis());
   }
 
+  private boolean leadsController() {
+    GroupStatus status = control.replication().getGroupStatus(control.map().getControllerId());
+    return status != null && status.leaderId() == control.nodeId();
+  }
+
   /** The controller's leader records rebuilds, and deletes the expired objects of all shards. */
   private void collectIfDue() {
     int controllerId = control.map().getControllerId();
-    GroupStatus status = control.replication().getGroupStatus(controllerId);
     long nowNanos = control.loop().nanoTime();
     int rebuildCount = control.map().getRebuilds().size();
     if (collecting
-        || status == null
-        || status.leaderId() != control.nodeId()
+        || !leadsController()
         || (nowNanos - collectionDueNanos < 0 && rebuildCount == recordedRebuildCount)) {
       return;
     }
@@ -253,6 +260,7 @@ public final class BackupUploader {
                     base,
                     previous,
                     uploader.log.getHistory(snapshot.getIndex()),
+                    tier.listPreviousUrls(),
                     snapshot,
                     () -> {
                       releaseSlot();

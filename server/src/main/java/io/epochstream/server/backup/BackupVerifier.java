@@ -12,7 +12,9 @@ import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstream.core.tier.ObjectId;
 import io.epochstream.server.backup.BackupStore.Kind;
+import io.epochstream.shard.EntryReferences;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -33,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads all objects of a backup, which a cluster may be writing. A missing object shows because
  * another names it: a head names the last log object and base, each of those its predecessor, a
- * manifest its pages, and a split or the head of a replaced shard the next shard. Every method
- * blocks.
+ * manifest its pages and record objects, a log entry its new record objects, and a split or the
+ * head of a replaced shard the next shard. Every method blocks.
  */
 public final class BackupVerifier {
   private static final int BATCH_KEYS = 256;
@@ -44,6 +47,9 @@ public final class BackupVerifier {
   private final Set<String> problems = new LinkedHashSet<>();
   private final Set<String> storedKeys = new HashSet<>();
   private long storedBytes;
+
+  /** The record objects that the log's entries name for the first time. */
+  private final Set<ObjectId> loggedObjects = ConcurrentHashMap.newKeySet();
 
   /**
    * The result of a verification.
@@ -81,6 +87,8 @@ public final class BackupVerifier {
     List<LogObject> log = readKind(Kind.LOG, LogObject::parsePath);
     Map<BaseId, BaseManifest> manifests = readManifests(readKind(Kind.BASES, BaseId::parsePath));
     var unusedPages = readKind(Kind.PAGES, path -> path);
+    var unusedRecords = readKind(Kind.RECORDS, path -> path);
+    var unusedProbes = readKind(Kind.PROBES, Ints::tryParse);
     var unusedHorizons = readKind(Kind.HORIZONS, Longs::tryParse);
     Set<Integer> headIds = new HashSet<>(readKind(Kind.HEADS, Ints::tryParse));
 
@@ -95,9 +103,14 @@ public final class BackupVerifier {
             Optional.ofNullable(manifest.previous()).ifPresent(namedBases::add);
             IntStream.range(0, manifest.objectCount())
                 .forEach(index -> checkStored(store.getPagesKey(base, index)));
+            manifest
+                .references()
+                .recordObjects()
+                .forEach(name -> checkStored(store.getKey(Kind.RECORDS, name)));
             checkHead(headIds, base.shardId());
           }
         });
+    checkLoggedObjects(new RecordRetention(store, horizon));
     ListMultimap<Integer, LogObject> logs = Multimaps.index(log, LogObject::shardId);
     for (ShardHead head : catalog.getHeads()) {
       Optional.ofNullable(head.base()).ifPresent(namedBases::add);
@@ -121,7 +134,7 @@ public final class BackupVerifier {
         Lists.partition(store.objects.listKeys(store.getKey(kind, ""), ""), BATCH_KEYS)) {
       List<CompletableFuture<ReadResult>> reads =
           keys.stream()
-              .map(key -> CompletableFuture.supplyAsync(() -> readObject(key), executor))
+              .map(key -> CompletableFuture.supplyAsync(() -> readObject(kind, key), executor))
               .toList();
       for (CompletableFuture<ReadResult> read : reads) {
         ReadResult result = joinRead(read);
@@ -150,13 +163,18 @@ public final class BackupVerifier {
     }
   }
 
-  private ReadResult readObject(String key) {
+  private ReadResult readObject(Kind kind, String key) {
     byte[] contents = store.objects.getObject(key);
     if (contents == null) {
       return new ReadResult(key, -1, null);
     }
     try {
-      var unused = BlockFormat.decodeObject(key, contents);
+      List<byte[]> blocks =
+          BlockFormat.decodeObject(kind == Kind.RECORDS ? store.getPath(kind, key) : key, contents);
+      if (kind == Kind.LOG) {
+        BackupStore.splitEntries(blocks)
+            .forEach(entry -> EntryReferences.collectObjects(entry, loggedObjects));
+      }
       return new ReadResult(key, contents.length, null);
     } catch (BackupException e) {
       return new ReadResult(key, contents.length, e.getMessage());
@@ -190,6 +208,20 @@ public final class BackupVerifier {
                 problems.add(
                     "the log object of shard %d that ends with index %d is missing"
                         .formatted(head.shardId(), index)));
+  }
+
+  /** An object that precedes the starting bases is needed only if a manifest names it. */
+  private void checkLoggedObjects(RecordRetention retention) {
+    for (ObjectId object : loggedObjects) {
+      String key = store.getKey(Kind.RECORDS, RecordObjects.formatName(object));
+      try {
+        if (!storedKeys.contains(key) && !retention.precedesStartingBases(object)) {
+          checkStored(key);
+        }
+      } catch (BackupException e) {
+        // The manifest's damage is reported already, or it has just expired.
+      }
+    }
   }
 
   private void checkHead(Set<Integer> headIds, int shardId) {

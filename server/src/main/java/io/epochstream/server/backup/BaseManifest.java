@@ -11,4 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param history that of the shard's log, through the base
  */
 public record BaseManifest(
-    int objectCount, long storedBytes, @Nullable BaseId previous, CommitHistory history) {}
+    int objectCount,
+    long storedBytes,
+    @Nullable BaseId previous,
+    CommitHistory history,
+    BaseReferences references) {}

@@ -2,6 +2,7 @@ package io.epochstream.server.backup;
 
 import io.epochstream.replication.CommitHistory;
 import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.shard.store.SnapshotReferences;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +27,8 @@ final class BaseUploader {
   private final BaseId base;
   private final @Nullable BaseId previous;
   private final CommitHistory history;
+  private final List<String> previousUrls;
+  private final SnapshotReferences references = new SnapshotReferences();
   private final SnapshotReader snapshot;
   private final Runnable callback;
   private int objectCount;
@@ -39,12 +42,14 @@ final class BaseUploader {
       BaseId base,
       @Nullable BaseId previous,
       CommitHistory history,
+      List<String> previousUrls,
       SnapshotReader snapshot,
       Runnable callback) {
     this.context = context;
     this.base = base;
     this.previous = previous;
     this.history = history;
+    this.previousUrls = previousUrls;
     this.snapshot = snapshot;
     this.callback = callback;
   }
@@ -103,7 +108,10 @@ final class BaseUploader {
     }
     int objectIndex = objectCount++;
     writeWithRetries(
-        () -> context.store().writePages(base, objectIndex, pages),
+        () -> {
+          pages.forEach(references::addPage);
+          return context.store().writePages(base, objectIndex, pages);
+        },
         sizeBytes -> {
           storedBytes += sizeBytes;
           next.run();
@@ -111,7 +119,13 @@ final class BaseUploader {
   }
 
   private void writeManifest() {
-    BaseManifest manifest = new BaseManifest(objectCount, storedBytes, previous, history);
+    BaseManifest manifest =
+        new BaseManifest(
+            objectCount,
+            storedBytes,
+            previous,
+            history,
+            BaseReferences.of(references, previousUrls));
     writeWithRetries(
         () -> {
           context.store().writeManifest(base, manifest);

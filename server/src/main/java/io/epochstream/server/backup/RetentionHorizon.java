@@ -1,10 +1,12 @@
 package io.epochstream.server.backup;
 
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import com.google.common.collect.TreeRangeSet;
 import java.util.List;
+import java.util.Map;
 
 /** Decides which objects no restore to a time from the horizon on needs. */
 final class RetentionHorizon {
@@ -40,6 +42,27 @@ final class RetentionHorizon {
               }
             });
     return replaced.encloses(base.getHashRange());
+  }
+
+  /**
+   * Returns the bases from which the states of {@code hashes} start, or none if a hash has none.
+   */
+  List<BaseId> listStartingBases(Range<Long> hashes) {
+    Map<Range<Long>, BaseId> bases = startingBases.subRangeMap(hashes).asMapOfRanges();
+    return TreeRangeSet.create(bases.keySet()).encloses(hashes)
+        ? List.copyOf(bases.values())
+        : List.of();
+  }
+
+  /** Returns the bases with any of {@code hashes} that are not expired, oldest first. */
+  List<BaseId> listRetainedBases(Range<Long> hashes) {
+    return retainedBases.stream()
+        .filter(
+            base ->
+                base.startHash() < hashes.upperEndpoint()
+                    && hashes.lowerEndpoint() < base.endHash())
+        .sorted()
+        .toList();
   }
 
   /**

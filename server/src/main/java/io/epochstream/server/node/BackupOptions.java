@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
 
@@ -12,6 +13,8 @@ import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +37,29 @@ final class BackupOptions {
       description = "How far back the object store keeps earlier states restorable.")
   long retentionMs = BackupSettings.DEFAULTS.retention().toMillis();
 
+  @Option(
+      names = "--offload-after-ms",
+      description =
+          "Move committed records of this age from the local disks to the object store. Default: never.")
+  @Nullable Long offloadAfterMs;
+
+  @Option(
+      names = "--previous-object-store",
+      paramLabel = "URL",
+      description =
+          "An earlier --object-store that has offloaded records. They are read there until they are copied. Repeatable.")
+  List<String> previousUrls = new ArrayList<>();
+
   void checkValues() {
     if (url != null) {
       var unused = ObjectStoreUrl.parse(url);
+    }
+    for (String previousUrl : previousUrls) {
+      var unused = ObjectStoreUrl.parse(previousUrl);
+    }
+    if (offloadAfterMs != null) {
+      checkArgument(url != null, "--offload-after-ms needs --object-store");
+      checkBetween("--offload-after-ms", offloadAfterMs, 0, Duration.ofDays(36_500).toMillis());
     }
     checkBetween("--backup-retention-ms", retentionMs, 1000, Duration.ofDays(36_500).toMillis());
   }
@@ -56,7 +79,9 @@ final class BackupOptions {
             defaults.uploadInterval(),
             (int) objectBytes,
             defaults.minBaseLogBytes(),
-            Duration.ofMillis(retentionMs)));
+            Duration.ofMillis(retentionMs)),
+        offloadAfterMs == null ? null : Duration.ofMillis(offloadAfterMs),
+        List.copyOf(previousUrls));
   }
 
   /**

@@ -133,6 +133,7 @@ public final class Node {
             settings.replica());
     backup =
         new NodeBackup(salvage, backupEnvironment, restoreFiles, identity.clusterId(), replicas);
+    shardContext.setObjectTier(backup.tier);
     controlPlane =
         new ControlPlane(
             context,

@@ -5,6 +5,7 @@ import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.backup.BackupSearch;
 import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.backup.BackupUploader;
+import io.epochstream.server.backup.NodeTier;
 import io.epochstream.server.salvage.BackupRestorer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeBackup {
   final BackupRestorer restorer;
   final BackupSourceFinder sourceFinder;
+  final NodeTier tier;
   private final @Nullable BackupUploader uploader;
   private final @Nullable ObjectStore objects;
 
@@ -29,14 +31,15 @@ final class NodeBackup {
     restorer = new BackupRestorer(salvage, environment, restoreFiles);
     String url = environment.url();
     objects = url == null ? null : environment.storeOpener().apply(url);
-    if (objects == null) {
+    BackupStore store = objects == null ? null : new BackupStore(objects, clusterId);
+    tier = new NodeTier(salvage.context(), environment, store);
+    if (store == null) {
       sourceFinder = BackupSourceFinder.NONE;
       uploader = null;
       return;
     }
-    BackupStore store = new BackupStore(objects, clusterId);
     sourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
-    uploader = new BackupUploader(salvage.context(), environment, store, replicas::findShard);
+    uploader = new BackupUploader(salvage.context(), environment, store, tier, replicas::findShard);
   }
 
   /** Returns {@link BackupUploader#getLag}, or null without an object store. */
@@ -65,6 +68,7 @@ final class NodeBackup {
 
   /** May be called on any thread, after the loop has stopped. */
   void closeStore() {
+    tier.closeStores();
     if (objects != null) {
       objects.close();
     }

@@ -27,7 +27,11 @@ public record Garbage(StreamId stream, Type type, long from, long to) {
     /** After a split: the child has yet to write their replacements, from hash {@code from}. */
     MISSING_DEADLINES(6),
     /** A deleted incarnation whose idle producers stay. */
-    RECORDS(7);
+    RECORDS(7),
+    /** Like {@link #OFFSETS}, but the extents stay. */
+    OFFLOADED_OFFSETS(8),
+    /** All commit rows and chunks of an ended stream, whose extents stay. */
+    OFFLOADED_RECORDS(9);
 
     private final int id;
 

@@ -1,15 +1,22 @@
 package io.epochstream.shard.store;
 
 import com.google.common.primitives.Bytes;
+import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
+import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.StreamNames;
 import io.epochstream.storage.KeyValueReader;
+import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Table;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +38,10 @@ public final class ListingScan<T> {
   private static final long HASH_BUCKET_SIZE = 1 << 16;
 
   private static final int MAX_PAGE_ITEMS = 1024;
+
+  /** Each archived name takes one read of the object store. */
+  private static final int MAX_ARCHIVED_NAMES = 128;
+
   private static final HexFormat HEX = HexFormat.of();
   private static final Comparator<ScanCursor> ORDER =
       Comparator.comparingLong(ScanCursor::hash).thenComparing(ScanCursor::position);
@@ -55,6 +66,11 @@ public final class ListingScan<T> {
     void addStreamItems(long hash, StreamState stream, ListingScan<T> scan);
 
     void addRowItems(byte[] key, byte[] value, ListingScan<T> scan);
+
+    /** Returns whether the archived name {@code plainName} can have items. */
+    default boolean coversArchivedName(String plainName) {
+      return false;
+    }
 
     String getStreamName(T item);
 
@@ -115,18 +131,48 @@ public final class ListingScan<T> {
     source.addStreamItems(hash, stream, this);
   }
 
-  /** Adds the stored items. Blocks. */
-  public void readRows(KeyValueReader reader) {
-    range.scan(
-        reader,
-        (key, value) -> {
-          if (end != null && ORDER.compare(toCursor(key, ""), end) >= 0) {
-            return false;
-          }
-          countScannedRow(RowKind.getHash(key) / HASH_BUCKET_SIZE);
-          source.addRowItems(key, value, this);
-          return true;
-        });
+  /** Adds a stream of a name whose stub {@link #readRows} has returned. */
+  public void addArchivedStream(StreamState stream) {
+    source.addStreamItems(StreamHash.hashName(stream.getName()), stream, this);
+  }
+
+  /** Adds the stored items, and returns the stubs of the names that may have more. Blocks. */
+  public List<NameStub> readRows(KeyValueStore store) {
+    List<NameStub> stubs = new ArrayList<>();
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      addStartStub(snapshot, stubs);
+      range.scan(
+          snapshot,
+          (key, value) -> {
+            if (end != null && ORDER.compare(toCursor(key, ""), end) >= 0) {
+              return false;
+            }
+            countScannedRow(RowKind.getHash(key) / HASH_BUCKET_SIZE);
+            NameStub stub =
+                source.getRowKind() == RowKind.STREAM ? RowCodec.decodeStub(value) : null;
+            if (stub == null) {
+              source.addRowItems(key, value, this);
+            } else if (source.coversArchivedName(RowKind.getName(key, 0))) {
+              if (stubs.size() < Math.min(limit + 1, MAX_ARCHIVED_NAMES)) {
+                stubs.add(stub);
+              } else {
+                end = toCursor(key, "");
+              }
+            }
+            return true;
+          });
+    }
+    return stubs;
+  }
+
+  /** A page that starts among the generations of a name starts after that name's stub. */
+  private void addStartStub(KeyValueReader reader, List<NameStub> stubs) {
+    String name = source.getRowKind() == RowKind.STREAM ? RowKind.getName(range.fromKey(), 0) : "";
+    String plainName = StreamNames.getPlainName(name);
+    if (!plainName.equals(name) && source.coversArchivedName(plainName)) {
+      byte[] row = reader.get(Table.STATE, RowKind.STREAM.createNamedKey(plainName, start.hash()));
+      Optional.ofNullable(row).map(RowCodec::decodeStub).ifPresent(stubs::add);
+    }
   }
 
   /**

@@ -128,6 +128,14 @@ public final class Listings {
       addStreamItems(RowKind.getHash(key), RowCodec.decodeStream(name, value), scan);
     }
 
+    /** An archived name has only ended streams. */
+    @Override
+    public boolean coversArchivedName(String plainName) {
+      return query.includeClosed()
+          && (plainName.startsWith(query.prefix())
+              || query.prefix().startsWith(StreamNames.getConversation(plainName)));
+    }
+
     @Override
     public String getStreamName(StreamInfo item) {
       return item.name();

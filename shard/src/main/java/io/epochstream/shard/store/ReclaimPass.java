@@ -59,7 +59,12 @@ public final class ReclaimPass {
     StreamId stream = garbage.stream();
     switch (garbage.type()) {
       case ATTEMPT -> deleteRange(stream.getChunkRange(garbage.from(), 0));
-      case OFFSETS -> deleteOffsets(stream, garbage.from(), garbage.to());
+      case OFFSETS -> {
+        deleteRange(stream.getExtentRange(garbage.from(), garbage.to()));
+        deleteOffsets(garbage);
+      }
+      case OFFLOADED_OFFSETS -> deleteOffsets(garbage);
+      case OFFLOADED_RECORDS -> deleteLocalRecords(stream);
       case PRODUCERS -> deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
       case FOREIGN_DEADLINES -> startDeadlineStep().deleteForeignRows(garbage);
       case MISSING_DEADLINES -> {
@@ -75,6 +80,11 @@ public final class ReclaimPass {
   }
 
   private void deleteRecords(StreamId stream) {
+    deleteRange(RowKind.EXTENT.getStreamRange(stream));
+    deleteLocalRecords(stream);
+  }
+
+  private void deleteLocalRecords(StreamId stream) {
     deleteRange(RowKind.COMMIT.getStreamRange(stream));
     deleteRange(RowKind.CHUNK.getStreamRange(stream));
   }
@@ -89,8 +99,11 @@ public final class ReclaimPass {
     return new DeadlineIndexSplit(store, route, mutations);
   }
 
-  /** Keeps the commit row and the chunk that straddle {@code toOffset}. */
-  private void deleteOffsets(StreamId stream, long fromOffset, long toOffset) {
+  /** Keeps the commit row and the chunk that straddle the end of {@code garbage}. */
+  private void deleteOffsets(Garbage garbage) {
+    StreamId stream = garbage.stream();
+    long fromOffset = garbage.from();
+    long toOffset = garbage.to();
     List<KeyRange.Row> rows =
         stream.getCommitRange(fromOffset).readRows(store, COMMIT_ROWS_PER_STEP);
     scanCount += rows.size();
@@ -119,7 +132,7 @@ public final class ReclaimPass {
       }
     }
     if (offset < toOffset && !rows.isEmpty()) {
-      mutations.add(new Garbage(stream, Garbage.Type.OFFSETS, offset, toOffset).toMutation());
+      mutations.add(new Garbage(stream, garbage.type(), offset, toOffset).toMutation());
       endStepAfterTask();
     }
   }

@@ -242,7 +242,7 @@ public final class RecordReader {
       RecordRun part =
           requested.unpackedBytes() <= remainingBytes
               ? requested
-              : RecordRun.of(truncateToBudget(requested.toBatch()));
+              : RecordRun.of(truncateRecords(requested.toBatch(), remainingBytes));
       remainingBytes -= requested.unpackedBytes();
       attemptParts.add(part);
       nextSequence += part.recordCount();
@@ -250,7 +250,8 @@ public final class RecordReader {
     return nextSequence < endSequence && remainingBytes > 0;
   }
 
-  private RecordBatch truncateToBudget(RecordBatch records) {
+  /** Returns a prefix of {@code records} that has at most {@code remainingBytes}, or one record. */
+  public static RecordBatch truncateRecords(RecordBatch records, long remainingBytes) {
     RecordBatch prefix = records;
     while (prefix.getSizeBytes() > remainingBytes && prefix.getRecordCount() > 1) {
       long estimatedCount = prefix.getRecordCount() * remainingBytes / prefix.getSizeBytes();

@@ -28,6 +28,9 @@ enum RowKind {
   GENERATION('I', Table.STATE),
   /** The shard's start hash: its applied index and shard state. */
   SHARD('M', Table.STATE),
+  /** Stream hash, incarnation, end offset: an extent of offloaded records. */
+  EXTENT('O', Table.STATE),
+
   /** Stream hash, incarnation, producer name. An active row of the same producer overrides it. */
   IDLE_PRODUCER('P', Table.STATE),
   /** Stream hash, incarnation, attempt number, end sequence. */

@@ -36,4 +36,13 @@ public record StreamId(long hash, long incarnation) {
   KeyRange getCommitRange(long fromOffset) {
     return RowKind.COMMIT.getStreamRange(this).startAt(getCommitKey(fromOffset + 1));
   }
+
+  byte[] getExtentKey(long endOffset) {
+    return RowKind.EXTENT.createKey(hash, incarnation, endOffset);
+  }
+
+  /** Returns the extents whose last offset is in {@code [fromOffset, toOffset)}. */
+  KeyRange getExtentRange(long fromOffset, long toOffset) {
+    return new KeyRange(Table.STATE, getExtentKey(fromOffset + 1), getExtentKey(toOffset + 1));
+  }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
+import io.epochstream.core.tier.Extent;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.storage.KeyValueStore;
@@ -94,6 +95,14 @@ public final class WriteBatch {
       deferredEncodings.add(
           () -> RecordRows.addChunks(stream, attemptNumber, records, this::addMutation));
     }
+  }
+
+  public void putExtent(StreamId stream, Extent extent) {
+    setRow(stream.getExtentKey(extent.endOffset()), ExtentRows.encodeExtent(extent));
+  }
+
+  public void deleteExtent(StreamId stream, long endOffset) {
+    setRow(stream.getExtentKey(endOffset), null);
   }
 
   public void putGarbage(Garbage garbage) {

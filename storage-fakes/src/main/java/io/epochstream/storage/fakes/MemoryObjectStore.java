@@ -1,6 +1,7 @@
 package io.epochstream.storage.fakes;
 
 import io.epochstream.storage.object.ObjectStore;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -28,6 +29,17 @@ public final class MemoryObjectStore implements ObjectStore {
   public synchronized byte @Nullable [] getObject(String key) {
     byte[] contents = objects.get(key);
     return contents == null ? null : contents.clone();
+  }
+
+  @Override
+  public synchronized byte @Nullable [] getObjectRange(String key, int position, int length) {
+    byte[] contents = objects.get(key);
+    return contents == null
+        ? null
+        : Arrays.copyOfRange(
+            contents,
+            Math.min(position, contents.length),
+            Math.min(position + length, contents.length));
   }
 
   @Override

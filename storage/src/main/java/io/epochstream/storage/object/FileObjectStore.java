@@ -9,7 +9,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -140,10 +142,15 @@ public final class FileObjectStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] getObject(String key) {
+    return getObjectRange(key, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte @Nullable [] getObjectRange(String key, int position, int length) {
     try {
       checkRoot();
-      try (var input = Files.newInputStream(root.resolve(key))) {
-        return input.readAllBytes();
+      try (SeekableByteChannel file = Files.newByteChannel(root.resolve(key))) {
+        return Channels.newInputStream(file.position(position)).readNBytes(length);
       } catch (NoSuchFileException e) {
         checkRoot();
         return null;

@@ -23,6 +23,12 @@ public interface ObjectStore extends AutoCloseable {
   byte @Nullable [] getObject(String key);
 
   /**
+   * Returns {@code length} bytes from {@code position} on, or fewer if the object ends before.
+   * Returns null if {@code key} does not exist.
+   */
+  byte @Nullable [] getObjectRange(String key, int position, int length);
+
+  /**
    * Returns the next keys that start with {@code prefix}, which ends with "/", and are greater than
    * {@code startAfter}, in ascending order. The result is empty only if there are none.
    */

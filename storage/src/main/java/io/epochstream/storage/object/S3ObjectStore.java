@@ -35,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 final class S3ObjectStore implements ObjectStore {
   private static final int MAX_DELETED_KEYS = 1000;
   private static final int PRECONDITION_FAILED = 412;
+  private static final int RANGE_NOT_SATISFIABLE = 416;
 
   /** A shorter timeout would turn a slow store into one that accepts nothing. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
@@ -123,16 +124,31 @@ final class S3ObjectStore implements ObjectStore {
 
   @Override
   public byte @Nullable [] getObject(String key) {
+    return readObject(key, null);
+  }
+
+  @Override
+  public byte @Nullable [] getObjectRange(String key, int position, int length) {
+    return readObject(key, "bytes=%d-%d".formatted(position, position + length - 1));
+  }
+
+  private byte @Nullable [] readObject(String key, @Nullable String range) {
     return this.<byte @Nullable []>callStore(
         "read",
         key,
         client -> {
           try {
             return client
-                .getObjectAsBytes(request -> request.bucket(bucket).key(keyPrefix + key))
+                .getObjectAsBytes(
+                    request -> request.bucket(bucket).key(keyPrefix + key).range(range))
                 .asByteArrayUnsafe();
           } catch (NoSuchKeyException e) {
             return null;
+          } catch (S3Exception e) {
+            if (e.statusCode() != RANGE_NOT_SATISFIABLE) {
+              throw e;
+            }
+            return new byte[0];
           }
         });
   }

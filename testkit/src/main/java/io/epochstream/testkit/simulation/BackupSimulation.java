@@ -10,6 +10,7 @@ import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -59,6 +60,7 @@ final class BackupSimulation {
   private final SimulatedObjectStores stores;
   private final Scheduler scheduler;
   private final RandomGenerator random;
+  private final List<String> earlierUrls = new ArrayList<>();
   private BackupSettings settings;
   private String url;
 
@@ -68,13 +70,12 @@ final class BackupSimulation {
     stores = cluster.objectStores;
     scheduler = cluster.scheduler;
     random = scheduler.getRandom();
-    settings = drawSettings(scheduler);
+    settings = drawSettings();
     url = stores.enableBackup(settings);
   }
 
   /** The limits are small enough for a few seconds of load to cause many bases and deletions. */
-  private static BackupSettings drawSettings(Scheduler scheduler) {
-    RandomGenerator random = scheduler.getRandom();
+  private BackupSettings drawSettings() {
     return new BackupSettings(
         random.nextInt(4) == 0
             ? BackupSettings.DEFAULTS.uploadInterval()
@@ -83,7 +84,10 @@ final class BackupSimulation {
         scheduler.drawLogUniform(256 << 10, 16 << 20),
         random.nextBoolean()
             ? BackupSettings.DEFAULTS.retention()
-            : Duration.ofMillis(scheduler.drawLogUniform(500, 5000)));
+            : Duration.ofMillis(scheduler.drawLogUniform(500, 5000)),
+        stores.isTiering() && random.nextBoolean()
+            ? Duration.ofMillis(scheduler.drawLogUniform(1000, 10_000))
+            : BackupSettings.DEFAULTS.erasureDeadline());
   }
 
   void runScenario() {
@@ -184,21 +188,32 @@ final class BackupSimulation {
             plan.sources().stream()
                 .filter(source -> !source.location().basePath().startsWith(source.groupId() + "/"))
                 .count());
-    settings = drawSettings(scheduler);
+    earlierUrls.add(url);
+    settings = drawSettings();
     url = stores.enableBackup(settings);
     cluster.restoreOnNewNodes(
         cluster.settings.replicationFactor() + random.nextInt(3), plan.sources());
   }
 
-  private void scheduleVerification() {
+  void scheduleVerification() {
     scheduler.schedule(
         VERIFY_INTERVAL_NANOS,
         () -> {
+          // A restored cluster has yet to copy some record objects.
           List<String> problems =
-              listProblems().stream().filter(problem -> !problem.contains("has no base")).toList();
+              listProblems().stream()
+                  .filter(problem -> !problem.contains("has no base") && !isUncopiedObject(problem))
+                  .toList();
           checkState(problems.isEmpty(), "violation: in the backup, %s", problems);
           scheduleVerification();
         });
+  }
+
+  private boolean isUncopiedObject(String problem) {
+    String name = problem.replaceFirst(".*(/records/\\S+) is missing", "$1");
+    return earlierUrls.stream()
+        .flatMap(earlier -> stores.getStore(earlier).listAllKeys().stream())
+        .anyMatch(key -> key.endsWith(name));
   }
 
   private List<String> listProblems() {

@@ -21,13 +21,16 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.testkit.simulation.NameModel.Generation;
 import io.epochstream.testkit.simulation.NameModel.StoredRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,8 +55,11 @@ final class GenerationWorkload {
   private static final long MAX_GAP_NANOS = 20_000_000;
   private static final long ATTEMPT_TIMEOUT_MS = TimeUnit.DAYS.toMillis(1);
   private static final int MEAN_STEP_COUNT = 25;
+  private static final int STEPS_PER_IDLE_TIME = 3;
 
   private final Trace trace;
+  private final String prefix;
+  private final long maxIdleNanos;
   private final EventLoop loop;
   private final RandomGenerator random;
   private final ClusterChannel channel;
@@ -89,6 +95,21 @@ final class GenerationWorkload {
   }
 
   GenerationWorkload(SimulatedCluster cluster, SimulatedClient writer, SimulatedClient reader) {
+    this(cluster, writer, reader, "generations/", Duration.ZERO);
+  }
+
+  /**
+   * With a positive {@code maxIdleTime}, a name repeatedly closes its executions, stays idle for up
+   * to that time, and continues.
+   */
+  GenerationWorkload(
+      SimulatedCluster cluster,
+      SimulatedClient writer,
+      SimulatedClient reader,
+      String prefix,
+      Duration maxIdleTime) {
+    this.prefix = prefix;
+    maxIdleNanos = maxIdleTime.toNanos();
     trace = cluster.trace;
     loop = writer.loop;
     random = loop.getRandom();
@@ -113,7 +134,7 @@ final class GenerationWorkload {
   }
 
   private void startName() {
-    NameModel name = new NameModel("generations/" + nextNumber++);
+    NameModel name = new NameModel(prefix + nextNumber++);
     model = name;
     executions.clear();
     readerLoop.execute(() -> readers = new NameReaders(readerLoop, readerClient, name));
@@ -123,7 +144,11 @@ final class GenerationWorkload {
 
   private void runNextStep() {
     if (stopping || random.nextInt(MEAN_STEP_COUNT) == 0) {
-      closeExecutions(0);
+      closeExecutions(0, () -> runAfterIdleTime(this::finishName));
+      return;
+    }
+    if (maxIdleNanos > 0 && random.nextInt(STEPS_PER_IDLE_TIME) == 0) {
+      closeExecutions(0, () -> runAfterIdleTime(this::resumeName));
       return;
     }
     Execution latest = executions.get(executions.size() - 1);
@@ -412,15 +437,20 @@ final class GenerationWorkload {
    * Requires that the plain name means the latest execution, and that the conversation is complete.
    */
   private void verifyName() {
+    verifyAlias(
+        () ->
+            verifyConversation(
+                random.nextLong(model.getConversationSize()),
+                () -> scheduleStep(this::runNextStep)));
+  }
+
+  private void verifyAlias(Runnable next) {
     Generation alias = executions.get(executions.size() - 1).head;
     send(
         new Query.Read(model.name, 0, alias.firstOffset, 1 << 20),
         Response.Records.class,
         page -> {
-          List<String> texts =
-              page.ranges().stream()
-                  .flatMap(range -> NameModel.toTexts(range.records()).stream())
-                  .toList();
+          List<String> texts = listTexts(page);
           List<String> expected = alias.listTexts(alias.firstOffset);
           checkState(
               page.stream().name().equals(alias.stream)
@@ -434,11 +464,11 @@ final class GenerationWorkload {
               page.stream(),
               expected,
               alias.stream);
-          verifyConversation(random.nextLong(model.getConversationSize()));
+          next.run();
         });
   }
 
-  private void verifyConversation(long offset) {
+  private void verifyConversation(long offset, Runnable next) {
     send(
         new Query.Read(StreamNames.getConversation(model.name), 0, offset, 1 << random.nextInt(16)),
         Response.ConversationPage.class,
@@ -456,18 +486,118 @@ final class GenerationWorkload {
             model.checkEntry(entry, /* isCurrent= */ true);
             nextOffset = entry.getEndOffset();
           }
-          scheduleStep(this::runNextStep);
+          next.run();
         });
   }
 
-  private void closeExecutions(int index) {
+  private void runAfterIdleTime(Runnable step) {
+    if (maxIdleNanos == 0) {
+      step.run();
+    } else {
+      loop.schedule(random.nextLong(maxIdleNanos), step);
+    }
+  }
+
+  /** Each kind of request is sometimes the first one after an idle time. */
+  private void resumeName() {
+    Execution latest = executions.get(executions.size() - 1);
+    Runnable next =
+        () -> {
+          executions.clear();
+          startExecution(this::verifyName);
+        };
+    switch (random.nextInt(7)) {
+      case 0 -> writeMessage(next);
+      case 1 -> trimGeneration(latest.head, next);
+      case 2 -> verifyAlias(next);
+      case 3 -> verifyConversation(0, next);
+      case 4 ->
+          verifyListing(
+              new ScanCursor(StreamHash.hashName(model.name), ""), new ArrayList<>(), next);
+      case 5 ->
+          verifyGeneration(model.generations.get(random.nextInt(model.generations.size())), next);
+      default -> next.run();
+    }
+  }
+
+  private void verifyListing(@Nullable ScanCursor cursor, List<String> names, Runnable next) {
+    if (cursor != null) {
+      send(
+          new Query.ListStreams(
+              cursor, StreamNames.getConversation(model.name), true, 0, random.nextInt(1, 5)),
+          Response.StreamPage.class,
+          page -> {
+            page.streams().forEach(stream -> names.add(stream.name()));
+            verifyListing(page.next(), names, next);
+          });
+      return;
+    }
+    List<String> expected =
+        model.generations.stream()
+            .filter(generation -> !generation.isDeleted)
+            .map(generation -> generation.stream)
+            .sorted()
+            .toList();
+    checkState(names.equals(expected), "violation: a listing has %s, expected %s", names, expected);
+    next.run();
+  }
+
+  /** Selects {@code generation} by its incarnation, and reads it in small pages. */
+  private void verifyGeneration(Generation generation, Runnable next) {
+    if (generation.isDeleted) {
+      next.run();
+      return;
+    }
+    send(
+        new Query.Describe(generation.stream),
+        Response.Described.class,
+        described ->
+            runAfterIdleTime(
+                () ->
+                    verifyRecords(
+                        generation,
+                        described.stream().incarnation(),
+                        generation.firstOffset,
+                        next)));
+  }
+
+  private void verifyRecords(Generation generation, long incarnation, long offset, Runnable next) {
+    send(
+        new Query.Read(model.name, incarnation, offset, 1 << random.nextInt(10)),
+        Response.Records.class,
+        page -> {
+          List<String> texts = listTexts(page);
+          List<String> expected = generation.listTexts(offset);
+          checkState(
+              texts.isEmpty() == expected.isEmpty()
+                  && Collections.indexOfSubList(expected, texts) == 0,
+              "violation: %s has %s from offset %s, expected %s",
+              generation.stream,
+              texts,
+              offset,
+              expected);
+          if (texts.size() < expected.size()) {
+            verifyRecords(generation, incarnation, offset + texts.size(), next);
+          } else {
+            next.run();
+          }
+        });
+  }
+
+  private static List<String> listTexts(Response.Records page) {
+    return page.ranges().stream()
+        .flatMap(range -> NameModel.toTexts(range.records()).stream())
+        .toList();
+  }
+
+  private void closeExecutions(int index, Runnable next) {
     if (index == executions.size()) {
-      finishName();
+      next.run();
     } else {
       send(
           new Command.Close(executions.get(index).head.stream, 0, END_REASON),
           Response.Described.class,
-          closed -> closeExecutions(index + 1));
+          closed -> closeExecutions(index + 1, next));
     }
   }
 

@@ -46,6 +46,7 @@ final class OfflineReplica implements ReplicaGroup {
             executor,
             ReplicaSettings.DEFAULT,
             () -> Long.MAX_VALUE);
+    context.setObjectTier(cluster.objectStores.createReadOnlyTier(executor));
     replica = ShardReplica.open(context, route);
   }
 

@@ -2,11 +2,14 @@ package io.epochstream.testkit.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;
@@ -72,8 +75,9 @@ final class RestoreWorkload {
     }
     streams.forEach(this::checkStream);
     for (RestoreChecker.Position token : checker.listTokens()) {
-      Query read = new Query.Read(token.stream(), token.incarnation(), token.offset(), PAGE_BYTES);
-      boolean isGone = checker.checkResume(token, call(read));
+      Query.Read read =
+          new Query.Read(token.stream(), token.incarnation(), token.offset(), PAGE_BYTES);
+      boolean isGone = checker.checkResume(token, readToTail(read));
       cluster.trace.countEvent("restore: a token got " + (isGone ? "410" : "its records"), 1);
     }
   }
@@ -83,13 +87,32 @@ final class RestoreWorkload {
   }
 
   private void checkStream(String stream) {
-    Response response = call(new Query.Read(stream, 0, 0, PAGE_BYTES));
+    Response response = readToTail(new Query.Read(stream, 0, 0, PAGE_BYTES));
     // An absent plain name is an alias of its continuation.
     boolean lacksCommits =
         (response instanceof Response.Records page && page.stream().name().equals(stream))
             ? checker.checkStream(stream, page.stream(), checker.checkPage(page))
             : checker.checkStream(stream, null, List.of());
     cluster.trace.countEvent("restore: a stream lacks commits", lacksCommits ? 1 : 0);
+  }
+
+  /** Returns all pages as one, or the first refusal. A page ends with an offloaded block. */
+  private Response readToTail(Query.Read read) {
+    Response response = call(read);
+    if (!(response instanceof Response.Records page) || page.ranges().isEmpty()) {
+      return response;
+    }
+    CommittedRecords last = Iterables.getLast(page.ranges());
+    long offset = last.offset() + last.records().getRecordCount();
+    if (offset == page.stream().nextOffset()) {
+      return page;
+    }
+    Response rest =
+        readToTail(new Query.Read(read.stream(), page.stream().incarnation(), offset, PAGE_BYTES));
+    return rest instanceof Response.Records later
+        ? new Response.Records(
+            later.stream(), ImmutableList.copyOf(Iterables.concat(page.ranges(), later.ranges())))
+        : rest;
   }
 
   private List<AttemptInfo> listPreparedAttempts() {

@@ -28,6 +28,7 @@ import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.node.RestoreRequest;
 import io.epochstream.shard.RequestContext;
+import io.epochstream.shard.ShardCounters;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.ShardService;
 import io.epochstream.storage.CorruptStorageException;
@@ -131,6 +132,11 @@ final class SimulatedNode {
   /** Returns 0 if the node does not run or has no object store. */
   Duration getBackupLag() {
     return requireNonNullElse(node == null ? null : node.findBackupLag(), Duration.ZERO);
+  }
+
+  /** Returns the count since the node's start, or 0 if it does not run. */
+  long getCount(ShardCounters.Counter counter) {
+    return node == null ? 0 : node.getShardContext().getCounters().getCount(counter);
   }
 
   /** Returns whether the storage was replaced and some replica has not recovered since. */

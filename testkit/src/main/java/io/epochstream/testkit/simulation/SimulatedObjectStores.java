@@ -3,16 +3,22 @@ package io.epochstream.testkit.simulation;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.epochstream.core.tier.BlockLocation;
+import io.epochstream.core.tier.ObjectId;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.backup.BackupSettings;
+import io.epochstream.server.backup.RecordObjects;
+import io.epochstream.shard.tier.ObjectTier;
+import io.epochstream.shard.tier.TierSettings;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +43,8 @@ final class SimulatedObjectStores {
   private final Map<String, MemoryObjectStore> stores = new HashMap<>();
   private @Nullable String url;
   private BackupSettings settings = BackupSettings.DEFAULTS;
+  private @Nullable Duration offloadAfter;
+  private List<String> previousUrls = List.of();
   private double failureProbability;
   private long maxLatencyNanos = HEALTHY_LATENCY_NANOS;
   private int faultPhase;
@@ -54,6 +63,21 @@ final class SimulatedObjectStores {
     stores.put(url, new MemoryObjectStore());
     trace.printEvent(url + " with " + settings);
     return url;
+  }
+
+  /** Makes the nodes that start from now on offload the records of {@code age}. */
+  void enableTiering(Duration age) {
+    offloadAfter = age;
+    trace.printEvent("records are offloaded after " + age);
+  }
+
+  /** Makes the nodes that start from now on read the missing record objects from {@code urls}. */
+  void setPreviousUrls(List<String> urls) {
+    previousUrls = urls;
+  }
+
+  boolean isTiering() {
+    return offloadAfter != null;
   }
 
   boolean isEnabled() {
@@ -114,7 +138,53 @@ final class SimulatedObjectStores {
           }
         };
     return new BackupEnvironment(
-        url, storeUrl -> new FaultyStore(getStore(storeUrl)), executor, settings);
+        url,
+        storeUrl -> new FaultyStore(getStore(storeUrl)),
+        executor,
+        settings,
+        offloadAfter,
+        previousUrls);
+  }
+
+  /** Returns a tier that reads the record objects of all stores, without faults. */
+  ObjectTier createReadOnlyTier(BlockingExecutor executor) {
+    BackupEnvironment environment =
+        new BackupEnvironment(
+            null,
+            this::getStore,
+            executor,
+            settings,
+            null,
+            stores.keySet().stream().sorted().toList());
+    RecordObjects objects = new RecordObjects(null, environment);
+    return new ObjectTier() {
+      @Override
+      public @Nullable TierSettings findOffloadSettings() {
+        return null;
+      }
+
+      @Override
+      public long getOrigin() {
+        throw new IllegalStateException("a read-only tier has no origin");
+      }
+
+      @Override
+      public <T> void submit(
+          Supplier<T> operation, Consumer<T> callback, Consumer<String> failureHandler) {
+        environment.submit(
+            operation, callback, failure -> failureHandler.accept(failure.toString()));
+      }
+
+      @Override
+      public byte[] readBlock(BlockLocation location) {
+        return objects.readBlock(location);
+      }
+
+      @Override
+      public ObjectWriter createObject(ObjectId id) {
+        throw new IllegalStateException("a read-only tier creates no object");
+      }
+    };
   }
 
   private long drawLatency() {
@@ -146,6 +216,13 @@ final class SimulatedObjectStores {
     public byte @Nullable [] getObject(String key) {
       runRead();
       return store.getObject(key);
+    }
+
+    @Override
+    public byte @Nullable [] getObjectRange(String key, int position, int length) {
+      runRead();
+      trace.countEvent("tiering: a block was read", 1);
+      return store.getObjectRange(key, position, length);
     }
 
     @Override

@@ -35,6 +35,7 @@ public final class Simulation {
   private static final int SEEDS_PER_REBUILD = 4;
   private static final int SEEDS_PER_SAVEPOINT_RUN = 5;
   private static final int SEEDS_PER_BACKUP = 7;
+  private static final int SEEDS_PER_TIERING_RUN = 7;
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
@@ -45,7 +46,7 @@ public final class Simulation {
   private static final Duration WAIT_LIMIT = Duration.ofMillis(3500);
 
   /** The scenario waits three times, and reports a timeout in more detail than the cluster does. */
-  private static final Duration DRAIN_TIMEOUT = SimulatedCluster.PROGRESS_TIMEOUT.dividedBy(4);
+  static final Duration DRAIN_TIMEOUT = SimulatedCluster.PROGRESS_TIMEOUT.dividedBy(4);
 
   private Simulation() {}
 
@@ -65,6 +66,9 @@ public final class Simulation {
     }
     if (result.failure() == null && seed % SEEDS_PER_BACKUP == 0) {
       result = result.combineWith(runBackupSeed(seed, traceOutput));
+    }
+    if (result.failure() == null && seed % SEEDS_PER_TIERING_RUN == 3) {
+      result = result.combineWith(runTieringSeed(seed, traceOutput));
     }
     return result;
   }
@@ -104,6 +108,12 @@ public final class Simulation {
   /** Runs only the {@link BackupSimulation} of a seed, which has a cluster of its own. */
   static SimulationResult runBackupSeed(long seed, @Nullable Consumer<String> traceOutput) {
     return runCluster(seed, traceOutput, cluster -> new BackupSimulation(cluster).runScenario());
+  }
+
+  /** Runs only the {@link TieringSimulation} of a seed, which has a cluster of its own. */
+  static SimulationResult runTieringSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runCluster(
+        seed, traceOutput, cluster -> new TieringSimulation(cluster, seed).runScenario());
   }
 
   /** Runs only the {@link RebuildSimulation} of a seed, which has a cluster of its own. */

@@ -55,6 +55,9 @@ class SimulationTest {
             "backup: a write took effect after its timeout",
             "backup: an object expired",
             "rebuild: BACKUP",
+            "tiering: ARCHIVED_NAMES",
+            "tiering: RECALLED_NAMES",
+            "keeps its old records",
             "ZOMBIES_REFUSED",
             "OUTCOMES_LOST");
   }

@@ -1,0 +1,104 @@
+package io.epochstream.server.backup;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstream.core.tier.ObjectId;
+import io.epochstream.server.backup.BackupStore.Kind;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps exactly the needed record objects under a cluster's prefix. Passes may be interrupted,
+ * repeated or concurrent. Every method blocks.
+ */
+final class RecordCollector {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordCollector.class);
+
+  private final BackupStore store;
+
+  /** The hash range of each of the cluster's shards, by id. */
+  private final Map<Integer, Range<Long>> shardRanges;
+
+  RecordCollector(BackupStore store, Map<Integer, Range<Long>> shardRanges) {
+    this.store = store;
+    this.shardRanges = shardRanges;
+  }
+
+  /** Deletes the objects that no state from the stored horizon on can name. */
+  void deleteExpiredObjects() {
+    String prefix = store.getKey(Kind.RECORDS, "");
+    List<String> keys = store.objects.listNextKeys(prefix, "");
+    if (keys.isEmpty()) {
+      return;
+    }
+    long horizonMs = store.readHorizonMs();
+    List<BaseId> bases = store.listBases();
+    RangeSet<Long> unknownHashes = findHashesWithoutBase(bases);
+    RecordRetention retention = new RecordRetention(store, new RetentionHorizon(bases, horizonMs));
+    for (; !keys.isEmpty(); keys = store.objects.listNextKeys(prefix, Iterables.getLast(keys))) {
+      store.objects.deleteObjects(
+          keys.stream()
+              .filter(
+                  key -> {
+                    ObjectId object = RecordObjects.parseName(store.getPath(Kind.RECORDS, key));
+                    return object != null
+                        && !unknownHashes.intersects(RecordRetention.getHashRange(object))
+                        && retention.isExpired(object);
+                  })
+              .toList());
+    }
+  }
+
+  /** A rebuilt shard may have started from an older state than the bases of its range. */
+  private RangeSet<Long> findHashesWithoutBase(List<BaseId> bases) {
+    Map<Integer, Range<Long>> ranges = new HashMap<>(shardRanges);
+    bases.forEach(base -> ranges.remove(base.shardId()));
+    return TreeRangeSet.create(ranges.values());
+  }
+
+  /**
+   * Copies the objects that a base names and only an earlier prefix has. Returns false if a shard
+   * has no base yet.
+   */
+  boolean copyMissingObjects(RecordObjects objects) {
+    List<BaseId> bases = store.listBases();
+    for (BaseId base : bases) {
+      for (String name :
+          listMissingObjects(store.readManifest(base).references().recordObjects())) {
+        if (!objects.copyObject(name)) {
+          LOG.error(
+              "None of {} has an intact copy of the record object {}",
+              objects.getPreviousUrls(),
+              name);
+        }
+      }
+    }
+    return findHashesWithoutBase(bases).isEmpty();
+  }
+
+  private Set<String> listMissingObjects(List<String> sortedNames) {
+    Set<String> missing = new LinkedHashSet<>(sortedNames);
+    if (sortedNames.isEmpty()) {
+      return missing;
+    }
+    String prefix = store.getKey(Kind.RECORDS, "");
+    String firstName = sortedNames.get(0);
+    String startAfter = prefix + firstName.substring(0, firstName.length() - 1);
+    while (startAfter.compareTo(prefix + Iterables.getLast(sortedNames)) < 0) {
+      List<String> keys = store.objects.listNextKeys(prefix, startAfter);
+      if (keys.isEmpty()) {
+        break;
+      }
+      keys.forEach(key -> missing.remove(store.getPath(Kind.RECORDS, key)));
+      startAfter = Iterables.getLast(keys);
+    }
+    return missing;
+  }
+}
