@@ -10,7 +10,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -18,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Opens TCP connections that belong to one {@link NettyEventLoop}. */
 public final class NettyNetwork implements Network {
@@ -31,24 +32,31 @@ public final class NettyNetwork implements Network {
 
   private final TransportSecurity security;
   private final int preambleFlags;
+  private final Consumer<Channel> socketInitializer;
 
   public NettyNetwork(NettyEventLoop loop) {
     this(loop, TransportSecurity.NONE);
   }
 
   public NettyNetwork(NettyEventLoop loop, TransportSecurity security) {
-    this(loop, security, /* preambleFlags= */ 0);
+    this(loop, security, /* preambleFlags= */ 0, socket -> {});
   }
 
-  private NettyNetwork(NettyEventLoop loop, TransportSecurity security, int preambleFlags) {
+  private NettyNetwork(NettyEventLoop loop, TransportSecurity security, int preambleFlags, Consumer<Channel> socketInitializer) {
     this.security = security;
     this.loop = loop;
     this.preambleFlags = preambleFlags;
+    this.socketInitializer = socketInitializer;
   }
 
   /** Returns a network whose connections are exempt from other nodes' {@link ConnectionBudget}. */
   public static NettyNetwork createForGateway(NettyEventLoop loop, TransportSecurity security) {
-    return new NettyNetwork(loop, security, Preamble.GATEWAY_FLAG);
+    return new NettyNetwork(loop, security, Preamble.GATEWAY_FLAG, socket -> {});
+  }
+
+  /** Returns a network that passes each socket to {@code initializer} before it connects. */
+  public NettyNetwork withSocketInitializer(Consumer<Channel> initializer) {
+    return new NettyNetwork(loop, security, preambleFlags, initializer);
   }
 
   @Override
@@ -100,7 +108,13 @@ public final class NettyNetwork implements Network {
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(new ChannelInboundHandlerAdapter())
+            .handler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    socketInitializer.accept(channel);
+                  }
+                })
             .connect(resolved);
     connecting.addListener(
         future -> {

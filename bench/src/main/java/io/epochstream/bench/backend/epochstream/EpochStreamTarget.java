@@ -69,7 +69,8 @@ public final class EpochStreamTarget implements Target {
         urls.stream().map(url -> HostAndPort.fromString(url.getAuthority())).toList();
     return new RoutingChannel(
         workerLoops.computeIfAbsent(loop, CoarseTimerLoop::new),
-        new NettyNetwork(loop, getSecurity(urls.get(0))),
+        new NettyNetwork(loop, getSecurity(urls.get(0)))
+            .withSocketInitializer(EphemeralPorts::useWholeRange),
         seeds,
         ChannelOptions.DEFAULT.withToken(credentials.token()));
   }

@@ -52,6 +52,7 @@ final class SseTransport implements ReaderTransport {
                 .group(loop.getDelegate())
                 .channel(NettyTransport.getSocketChannelClass()),
             new CoarseTimers(loop, SseConnection.TIMER_SLOT_NANOS),
+            new InputBarrier(loop),
             new byte[BUFFER_BYTES],
             new EventCache());
   }
@@ -64,7 +65,7 @@ final class SseTransport implements ReaderTransport {
     return hedgeServer == null
         ? first
         : new HedgedConnection(
-            shared.timers(),
+            shared,
             ReaderTimeouts.HEDGE_DELAYS_MS.get(subscription.retryLevel()),
             first,
             () -> openConnection(hedgeServer, subscription, listener),
