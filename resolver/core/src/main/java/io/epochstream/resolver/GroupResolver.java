@@ -30,6 +30,13 @@ import org.slf4j.LoggerFactory;
 final class GroupResolver {
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final int LEASE_COUNT = 4;
+
+  /**
+   * A standby connects to every replica of its leases. Workers that start together would all do so
+   * at once, and delay the commits of the others. See journal/connection-bursts.md.
+   */
+  private static final long MAX_START_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long ENGINE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -56,6 +63,10 @@ final class GroupResolver {
   }
 
   void start() {
+    loop.schedule(loop.getRandom().nextLong(MAX_START_DELAY_NANOS), this::connectToCluster);
+  }
+
+  private void connectToCluster() {
     if (!isStopped()) {
       checkPermission();
       joinGroup();
