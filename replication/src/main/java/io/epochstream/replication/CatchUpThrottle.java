@@ -4,11 +4,16 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 
 /** Limits the rate at which a node reads snapshots and old log entries for its peers. */
 final class CatchUpThrottle {
+  /** Leaves enough of the default rate to overtake the writes of a saturated leader. */
+  private static final double MAX_SLOWDOWN_FACTOR = 3;
+
   private final EventLoop loop;
   private final double nanosPerByte;
+  private DoubleSupplier deferralShare = () -> 0;
   private long nextReadNanos;
   private long totalBytes;
 
@@ -16,6 +21,10 @@ final class CatchUpThrottle {
     this.loop = loop;
     nanosPerByte = 1e9 / (double) bytesPerSecond;
     nextReadNanos = loop.nanoTime();
+  }
+
+  void setDeferralShareSource(DoubleSupplier source) {
+    deferralShare = source;
   }
 
   long getTotalBytes() {
@@ -27,7 +36,8 @@ final class CatchUpThrottle {
     totalBytes += byteCount;
     long now = loop.nanoTime();
     long delayNanos = Math.max(0, nextReadNanos - now);
-    nextReadNanos = now + delayNanos + (long) ((double) byteCount * nanosPerByte);
+    double slowdownFactor = 1 + (MAX_SLOWDOWN_FACTOR - 1) * deferralShare.getAsDouble();
+    nextReadNanos = now + delayNanos + (long) ((double) byteCount * nanosPerByte * slowdownFactor);
     loop.schedule(delayNanos, task);
   }
 

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -174,6 +175,11 @@ public final class ReplicationService {
   /** Sets the source of the number of applied operations. The node is idle while it is constant. */
   public void setOperationCountSource(LongSupplier source) {
     operationCountSource = source;
+  }
+
+  /** Sets the source of the share, from 0 to 1, by which sending backlogs yields to commits. */
+  public void setDeferralShareSource(DoubleSupplier source) {
+    node.throttle().setDeferralShareSource(source);
   }
 
   /** Sets the source of the pressure that this node reports to its leaders. */

@@ -12,7 +12,13 @@ public enum DeferrableWork {
   APPENDS(4, CpuPressure.MAX_LEVEL),
 
   /** Connecting readers and their catch-up wait, down to a guaranteed rate. */
-  NEW_READERS(5, CpuPressure.MAX_LEVEL);
+  NEW_READERS(5, CpuPressure.MAX_LEVEL),
+
+  /**
+   * Reads of history and the catch-up of other replicas slow to a guaranteed minimum. Their
+   * threads have a low priority, but several of them together would outweigh a loop.
+   */
+  BULK_READS(2, 8);
 
   final int startLevel;
   final int fullLevel;

@@ -42,9 +42,12 @@ public final class DelayBudget {
   /** The linger of a fully saturated loop. */
   public static final int SATURATED_LINGER_MS = MERGE_WINDOW_MS * 3 / 4;
 
-  /** The event hold of a fully saturated loop. */
+  /**
+   * The event hold of a fully saturated loop. It takes half of what the merge window leaves,
+   * because a record on such a node also waits in queues.
+   */
   public static final long SATURATED_EVENT_HOLD_NANOS =
-      (DEGRADED_LIMIT_MS - MERGE_WINDOW_MS) * NANOS_PER_MS;
+      (DEGRADED_LIMIT_MS - MERGE_WINDOW_MS) * NANOS_PER_MS / 2;
 
   /** A commit passes through an I/O loop five times, which may add an eighth of its limit. */
   private static final long POLL_INTERVAL_NANOS = COMMIT_LIMIT_MS * NANOS_PER_MS / 8 / 5;

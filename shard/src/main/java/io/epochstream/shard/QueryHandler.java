@@ -17,6 +17,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.ListingScan;
 import io.epochstream.shard.store.Listings;
@@ -56,13 +57,13 @@ final class QueryHandler {
   private final SlicedIteration slices;
   private final TailedStreamIndex tailedStreams;
   private final OffloadedReads offloadedReads;
-  private final ReadScheduler historyReads = new ReadScheduler(MAX_RUNNING_READS);
+  private final ReadScheduler historyReads = new ReadScheduler(MAX_RUNNING_READS, this::getDeferralShare);
 
   /** Separate, because the commits of caught-up readers must not wait for other readers. */
-  private final ReadScheduler liveReads = new ReadScheduler(MAX_RUNNING_READS);
+  private final ReadScheduler liveReads = new ReadScheduler(MAX_RUNNING_READS, () -> 0);
 
   /** Separate, because a scan lasts for many loop tasks and readers must not wait behind it. */
-  private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS);
+  private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS, () -> 0);
 
   QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
     this.state = state;
@@ -158,6 +159,11 @@ final class QueryHandler {
                         BufferedRecords.NONE),
                     attempt.getRollbackCount()))
         .filter(page -> page.records().getRecordCount() > 0);
+  }
+
+  private double getDeferralShare() {
+    return state.context.cpuPressure.getDeferralShare(
+        DeferrableWork.BULK_READS, state.context.loop.nanoTime());
   }
 
   private ReadScheduler selectScheduler(Query.Read query) {

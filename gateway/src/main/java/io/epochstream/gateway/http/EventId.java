@@ -33,6 +33,7 @@ final class EventId {
   private static final int RADIX = 36;
   private static final Pattern ENTRY =
       Pattern.compile("([0-9a-z]{1,12})\\.([0-9a-z]{1,12})([!_]?)");
+  private static final Pattern FIRST_VERSION = Pattern.compile("^1");
   private static final Pattern ABSENT_ENTRY = Pattern.compile("-([0-9a-z]{1,12})");
 
   /** The header, and then the text of each stream's entry. */
@@ -51,7 +52,7 @@ final class EventId {
   List<Entry> parseEntries(String id) {
     List<String> idParts = Splitter.on('~').splitToList(id);
     if (idParts.size() != parts.length
-        || !idParts.get(0).replaceFirst("^1", "2").equals(parts[0])) {
+        || !FIRST_VERSION.matcher(idParts.get(0)).replaceFirst("2").equals(parts[0])) {
       throw RefusalException.invalidRequest(
           "Last-Event-ID \"%s\" is not an event id of these %d stream(s)", id, parts.length - 1);
     }

@@ -9,6 +9,7 @@ import io.epochstream.gateway.http.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
@@ -96,6 +97,11 @@ public final class Node {
 
     new PeerClockFile(environment, machineClock, replication).start();
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
+    replication.setDeferralShareSource(
+        () ->
+            shardContext
+                .getCpuPressure()
+                .getDeferralShare(DeferrableWork.BULK_READS, environment.loop().nanoTime()));
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
