@@ -12,8 +12,11 @@ final class TimerQueue {
   /** The shortest interval between wake-ups, which cost more than the actions that they run. */
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
-  /** Lets the loop serve its sockets while it works off a backlog. */
-  private static final int MAX_ACTIONS_PER_TASK = 4096;
+  /**
+   * These actions cause less input than the next poll reads. A backlog thus forms here, where it is
+   * measured and a commit passes it once, and not in the sockets.
+   */
+  private static final int MAX_ACTIONS_PER_TASK = 48;
 
   private final EventLoop loop;
   private final EngineListener listener;
@@ -67,6 +70,7 @@ final class TimerQueue {
       nextNanos = wheel.advanceTo(startNanos);
     }
     runningActionNanos = AttemptSchedule.NEVER;
-    setTimer(Math.max(nextNanos, startNanos + MIN_INTERVAL_NANOS));
+    setTimer(
+        nextNanos <= startNanos ? nextNanos : Math.max(nextNanos, startNanos + MIN_INTERVAL_NANOS));
   }
 }
