@@ -135,6 +135,7 @@ that a later one has replaced in whole or in part.
 | --- | --- |
 | [overload-control](overload-control.md) | Limit the rate of new attempts when loops run late. **Partly replaced** by [full-disk](full-disk.md), which keeps writing beside one full disk |
 | [full-disk](full-disk.md) | Let a full follower skip appends, and move its replicas away one at a time |
+| [connection-bursts](connection-bursts.md) | Most slow commits of a burst waited in the generator's sockets; start resolvers after a random delay |
 | [order-of-priority](order-of-priority.md) | Defer work by one pressure level, and refuse opens only after all other work has yielded |
 | [saturation](saturation.md) | Delay acknowledgements and provisional records on a saturated node, to keep commits fast |
 | [receive-budget](receive-budget.md) | Reserve memory for a whole request before reading it |

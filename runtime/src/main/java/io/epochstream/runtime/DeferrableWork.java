@@ -15,8 +15,8 @@ public enum DeferrableWork {
   NEW_READERS(5, CpuPressure.MAX_LEVEL),
 
   /**
-   * Reads of history and the catch-up of other replicas slow to a guaranteed minimum. Their
-   * threads have a low priority, but several of them together would outweigh a loop.
+   * Reads of history and the catch-up of other replicas slow to a guaranteed minimum. Their threads
+   * have a low priority, but several of them together would outweigh a loop.
    */
   BULK_READS(2, 8);
 

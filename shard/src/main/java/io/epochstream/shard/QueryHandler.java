@@ -58,6 +58,8 @@ final class QueryHandler {
   private final TailedStreamIndex tailedStreams;
   private final OffloadedReads offloadedReads;
   private final ReadScheduler historyReads = new ReadScheduler(MAX_RUNNING_READS, this::getDeferralShare);
+  private final ReadScheduler historyReads =
+      new ReadScheduler(MAX_RUNNING_READS, this::getDeferralShare);
 
   /** Separate, because the commits of caught-up readers must not wait for other readers. */
   private final ReadScheduler liveReads = new ReadScheduler(MAX_RUNNING_READS, () -> 0);

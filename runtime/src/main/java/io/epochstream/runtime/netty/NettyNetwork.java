@@ -42,7 +42,11 @@ public final class NettyNetwork implements Network {
     this(loop, security, /* preambleFlags= */ 0, socket -> {});
   }
 
-  private NettyNetwork(NettyEventLoop loop, TransportSecurity security, int preambleFlags, Consumer<Channel> socketInitializer) {
+  private NettyNetwork(
+      NettyEventLoop loop,
+      TransportSecurity security,
+      int preambleFlags,
+      Consumer<Channel> socketInitializer) {
     this.security = security;
     this.loop = loop;
     this.preambleFlags = preambleFlags;

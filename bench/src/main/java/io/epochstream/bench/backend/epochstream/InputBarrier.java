@@ -64,7 +64,8 @@ final class InputBarrier extends SimpleChannelInboundHandler<DatagramPacket> imp
       currentTasks = nextTasks;
       nextTasks = new ArrayList<>();
       channel.writeAndFlush(
-          new DatagramPacket(Unpooled.copyBoolean(true), (InetSocketAddress) channel.localAddress()));
+          new DatagramPacket(
+              Unpooled.copyBoolean(true), (InetSocketAddress) channel.localAddress()));
     }
   }
 
