@@ -57,15 +57,14 @@ final class QueryHandler {
   private final SlicedIteration slices;
   private final TailedStreamIndex tailedStreams;
   private final OffloadedReads offloadedReads;
-  private final ReadScheduler historyReads = new ReadScheduler(MAX_RUNNING_READS, this::getDeferralShare);
   private final ReadScheduler historyReads =
       new ReadScheduler(MAX_RUNNING_READS, this::getDeferralShare);
 
   /** Separate, because the commits of caught-up readers must not wait for other readers. */
-  private final ReadScheduler liveReads = new ReadScheduler(MAX_RUNNING_READS, () -> 0);
+  private final ReadScheduler liveReads = new ReadScheduler(MAX_RUNNING_READS);
 
   /** Separate, because a scan lasts for many loop tasks and readers must not wait behind it. */
-  private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS, () -> 0);
+  private final ReadScheduler scans = new ReadScheduler(MAX_RUNNING_SCANS);
 
   QueryHandler(AppliedState state, BlockingExecutor readExecutor) {
     this.state = state;
