@@ -630,9 +630,17 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     }
   }
 
+  /** Returns whether a follower knows that its new leader would still refuse a client's request. */
+  private boolean isAwaitingFirstCommit() {
+    long term = log.getCurrentTerm();
+    return publishedLeader.term() != term
+        && log.getLastPosition().term() == term
+        && log.getTerm(log.getCommitIndex()) != term;
+  }
+
   private void publishLeader() {
     int leaderId = consensus == null ? 0 : consensus.getLeaderId();
-    if (leaderId == node.nodeId() && leadingTerm == 0) {
+    if (leaderId == node.nodeId() ? leadingTerm == 0 : isAwaitingFirstCommit()) {
       leaderId = 0;
     }
     if (leaderId != publishedLeader.nodeId()

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.ShardLeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
@@ -52,6 +53,20 @@ class RaftRuleTest {
     assertThat(second.getReceived(VoteReply.class))
         .containsExactly(new VoteReply(1, false, true, 0));
     assertThat(third.getReceived(VoteReply.class)).isEmpty();
+  }
+
+  @Test
+  void followerAnnouncesANewLeaderOnlyAfterItsFirstCommit() {
+    startNode();
+    List<LogEntry> entries = List.of(new LogEntry(1, 1, ReplicaLog.DATA_ENTRY, new byte[0]));
+    third.send(new Append(1, 1, LogPosition.ORIGIN, 0, entries, false, 0, 0, false));
+    cluster.runMillis(20);
+    assertThat(node.getStatus(0).lastIndex()).isEqualTo(1);
+    assertThat(node.leaders).isEmpty();
+
+    third.send(new PeerMessage.CommitNotice(1, new LogPosition(1, 1)));
+    cluster.runMillis(20);
+    assertThat(node.leaders.values()).containsExactly(new ShardLeader(0, 1, 3));
   }
 
   @Test
