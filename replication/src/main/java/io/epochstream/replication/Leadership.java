@@ -66,6 +66,7 @@ final class Leadership {
   private long durableIndex;
   private long awaitedDurableIndex;
   private long noQuorumNanos;
+  private int designatedSuccessorId;
   private int transferTargetId;
   private long transferDeadlineNanos;
   private boolean flushScheduled;
@@ -176,6 +177,7 @@ final class Leadership {
   }
 
   void setSuccessor(int successorId) {
+ designatedSuccessorId = successorId;
     followers.forEach((peerId, follower) -> follower.setSuccessor(peerId == successorId));
   }
 
@@ -440,7 +442,11 @@ final class Leadership {
     }
   }
 
+  /** Prefers the designated successor, because the first voter may be busy or newly started. */
   private boolean transferToAny(Membership membership) {
+    if (membership.voters().contains(designatedSuccessorId) && transferTo(designatedSuccessorId) == ChangeResult.ACCEPTED) {
+      return true;
+    }
     for (int voterId : membership.voters()) {
       if (transferTo(voterId) == ChangeResult.ACCEPTED) {
         return true;
