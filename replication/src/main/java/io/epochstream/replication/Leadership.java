@@ -177,7 +177,7 @@ final class Leadership {
   }
 
   void setSuccessor(int successorId) {
- designatedSuccessorId = successorId;
+    designatedSuccessorId = successorId;
     followers.forEach((peerId, follower) -> follower.setSuccessor(peerId == successorId));
   }
 
@@ -444,7 +444,8 @@ final class Leadership {
 
   /** Prefers the designated successor, because the first voter may be busy or newly started. */
   private boolean transferToAny(Membership membership) {
-    if (membership.voters().contains(designatedSuccessorId) && transferTo(designatedSuccessorId) == ChangeResult.ACCEPTED) {
+    if (membership.voters().contains(designatedSuccessorId)
+        && transferTo(designatedSuccessorId) == ChangeResult.ACCEPTED) {
       return true;
     }
     for (int voterId : membership.voters()) {

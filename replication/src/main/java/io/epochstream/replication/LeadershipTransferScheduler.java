@@ -55,6 +55,9 @@ final class LeadershipTransferScheduler {
   /** Short, because a first saturation is often only the compilation of code for a new load. */
   private static final int MIN_BACKOFF_WINDOWS = 4;
 
+  /** Bounds the wait of a restarted node that lacks the CPU to lead its groups again. */
+  private static final int MAX_REGAIN_WINDOWS = 20;
+
   private static final int BACKOFF_FACTOR = 4;
   private static final int MAX_BACKOFF_WINDOWS = 256;
 
@@ -80,6 +83,10 @@ final class LeadershipTransferScheduler {
   private long lastShedNanos;
   private long backoffNanos;
   private boolean requestedSinceShed = true;
+  private boolean hasRequested;
+
+  /** The time that remains until {@link #isRegainingLeadership} ends regardless, or 0. */
+  private long remainingRegainNanos;
 
   LeadershipTransferScheduler(
       NodeContext node,
@@ -92,6 +99,7 @@ final class LeadershipTransferScheduler {
     this.utilization = utilization;
     windowNanos = node.settings().balanceWindow().toNanos();
     warmUp = new WarmUpMeter(windowNanos, Math.max(CAUGHT_UP_NANOS, WARM_UP_WINDOWS * windowNanos));
+    remainingRegainNanos = MAX_REGAIN_WINDOWS * windowNanos;
     long startNanos = node.loop().nanoTime();
     lastSampleNanos = startNanos;
     lastMoveNanos = startNanos;
@@ -129,6 +137,32 @@ final class LeadershipTransferScheduler {
                         && group.leaderId() != node.nodeId());
   }
 
+  /**
+   * Returns whether this node has started beside running leaders, and has not yet led all groups
+   * that prefer it for a window. Until then it could not take over the load of another node.
+   */
+  boolean isRegainingLeadership() {
+    return remainingRegainNanos > 0;
+  }
+
+  private void updateRegainTime(long elapsedNanos) {
+    if (replicas.values().stream().anyMatch(Replica::isCatchingUp)) {
+      return;
+    }
+    boolean leadsAny =
+        replicas.values().stream().anyMatch(replica -> replica.getLeadership() != null);
+    boolean leadsPreferred =
+        replicas.values().stream()
+            .allMatch(
+                replica ->
+                    replica.getLeadership() != null
+                        || !prefersThisNode(replica.getLog().getMembership()));
+    // A group that it has won without a request had no leader, so no peer is warmer than this node.
+    boolean isDone =
+        hasRequested ? leadsPreferred && isWindowComplete() : leadsPreferred || leadsAny;
+    remainingRegainNanos = isDone ? 0 : Math.max(0, remainingRegainNanos - elapsedNanos);
+  }
+
   void runTick() {
     long nowNanos = node.loop().nanoTime();
     if (starvation.trySample(nowNanos) && starvation.isStarved()) {
@@ -141,7 +175,8 @@ final class LeadershipTransferScheduler {
     }
     utilization.sampleLoops(nowNanos);
     processUtilization.sampleLoops(nowNanos);
-    warmUp.recordSample(nowNanos - lastSampleNanos, isWarm());
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    warmUp.recordSample(elapsedNanos, isWarm());
     lastSampleNanos = nowNanos;
     // A node that has just returned has a low load, but is the last choice for a successor.
     boolean isCold = warmUp.getWarmNanos() < windowNanos;
@@ -162,6 +197,9 @@ final class LeadershipTransferScheduler {
         requestable.add(replica.getStatus());
       }
     }
+    if (isRegainingLeadership()) {
+      updateRegainTime(elapsedNanos);
+    }
     // Snapshot pages would delay a leader's commits, and its work would prolong the rebuild.
     if (!requestable.isEmpty()
         && node.transport().getAddressVerifier().isVerified()
@@ -173,6 +211,7 @@ final class LeadershipTransferScheduler {
   }
 
   private void requestGroup(GroupStatus group) {
+    hasRequested = true;
     requestedSinceShed = true;
     node.transport()
         .send(group.leaderId(), group.shardId(), new LeadershipRequest(getLoadPercent()));

@@ -539,6 +539,11 @@ public final class ReplicationService {
     starvation.setSource(source);
   }
 
+  /** Returns whether this node has restarted, and does not yet lead its share of the groups. */
+  public boolean isRegainingLeadership() {
+    return leadershipTransfers.isRegainingLeadership();
+  }
+
   /** Returns whether this node gets too little CPU time, unlike its peers. Thread-safe. */
   public boolean isStarvedUnlikePeers() {
     return starvedUnlikePeers;

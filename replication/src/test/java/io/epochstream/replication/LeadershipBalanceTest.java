@@ -137,6 +137,16 @@ class LeadershipBalanceTest {
   }
 
   @Test
+  void stoppingNodeHandsNoGroupToAMuchBusierVoter() {
+    utilization = nodeId -> nodeId == 2 ? 80 : 30;
+    countElections(5);
+    cluster.getNode(1).service.shutdown(() -> {});
+
+    assertThat(countElections(1)).isEqualTo(2);
+    assertThat(listLedGroupCounts()).containsExactly(0, 2, 4);
+  }
+
+  @Test
   void burstMovesNothing() {
     slowDownFirstNode(4);
     int burstElectionCount = countElections(2);
@@ -173,6 +183,42 @@ class LeadershipBalanceTest {
     assertThat(countElections(3)).isEqualTo(1);
     assertThat(countElections(3)).isEqualTo(1);
     assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void restartedNodeIsRegainingLeadershipUntilItHasLedItsGroupsForAWindow() {
+    assertThat(cluster.nodes).noneMatch(node -> node.service.isRegainingLeadership());
+    restartFirstNode();
+    countElections(14);
+    assertThat(countLedGroups(1)).isEqualTo(2);
+    assertThat(cluster.getNode(1).service.isRegainingLeadership()).isTrue();
+
+    countElections(3);
+    assertThat(cluster.getNode(1).service.isRegainingLeadership()).isFalse();
+  }
+
+  @Test
+  void saturatedNodeStopsRegainingLeadershipAfterAMinute() {
+    utilization = nodeId -> nodeId == 1 ? 95 : 50;
+    restartFirstNode();
+    countElections(58);
+    assertThat(cluster.getNode(1).service.isRegainingLeadership()).isTrue();
+
+    countElections(4);
+    assertThat(cluster.getNode(1).service.isRegainingLeadership()).isFalse();
+    assertThat(countLedGroups(1)).isZero();
+  }
+
+  @Test
+  void winnerOfAnElectionAfterAColdStartIsNotRegainingLeadership() {
+    cluster.nodes.forEach(TestNode::crash);
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+    countElections(3);
+
+    assertThat(cluster.nodes)
+        .filteredOn(node -> countLedGroups(node.id) > 0)
+        .isNotEmpty()
+        .noneMatch(node -> node.service.isRegainingLeadership());
   }
 
   @Test

@@ -1,9 +1,9 @@
 package io.epochstream.replication;
 
-import io.epochstream.protocol.ShardLeader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.PeerMessage.Append;
 import io.epochstream.replication.PeerMessage.AppendReply;
 import io.epochstream.replication.PeerMessage.CommitNotice;

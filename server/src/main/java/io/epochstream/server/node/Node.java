@@ -254,7 +254,8 @@ public final class Node {
 
   /**
    * Returns whether the node is a member, its disk responds, each of its voting replicas has
-   * recovered and counts in its leader's quorums, and its wall clock agrees with its peers'.
+   * recovered and counts in its leader's quorums, and its wall clock agrees with its peers'. After
+   * a start under load, it must also have warmed up.
    */
   public boolean isReady() {
     return findReadinessProblem() == null;
@@ -265,9 +266,16 @@ public final class Node {
       return "an fsync of the log has stalled";
     }
     String clockProblem = clockMonitor.findProblem();
-    return clockProblem != null || controlPlane.isReady()
-        ? clockProblem
-        : "the node is not a member, or a replica is recovering, suspended, catching up or without a leader; see 'epochstream cluster status'";
+    if (clockProblem != null) {
+      return clockProblem;
+    }
+    if (!controlPlane.isReady()) {
+      return "the node is not a member, or a replica is recovering, suspended, catching up or without a leader; see 'epochstream cluster status'";
+    }
+    // The next step of a rolling restart would hand its load to code that is not compiled yet.
+    return replication.isRegainingLeadership() && shardContext.getDelayShare() > 0
+        ? "the node is warming up under load, and has not yet taken back its leaderships"
+        : null;
   }
 
   /**
