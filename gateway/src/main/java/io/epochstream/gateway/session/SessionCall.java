@@ -43,6 +43,7 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
 
   final int costBytes;
   final int payloadBytes;
+  final boolean isCommand;
   final boolean isOutcome;
   final long endSequence;
   boolean usesRenewalReserve;
@@ -72,6 +73,7 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
     this.issuedNanos = issuedNanos;
     costBytes = WireProtocol.getCostBytes(request) + RequestBudget.REQUEST_OVERHEAD_BYTES;
     payloadBytes = estimatePayloadBytes(request, minPayloadBytes);
+    isCommand = request instanceof Command;
     isOutcome = request instanceof Command.Commit || request instanceof Command.Abort;
     endSequence =
         request instanceof Command.Append append

@@ -6,6 +6,7 @@ import io.epochstream.client.AsyncClient;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -43,6 +44,15 @@ class ChannelBatchingTest extends ChannelFixture {
   @Test
   void flushAndPrepareEndTheLinger() {
     openAttemptUnderLoad();
+    assertFlushAndPrepareAnsweredWithin(2);
+  }
+
+  @Test
+  void acknowledgementDoesNotWaitForAnUnansweredQuery() {
+    openAttemptUnderLoad();
+    cluster.script = request -> request instanceof Query ? ScriptedCluster.NO_RESPONSE : null;
+    sendRequests(new Query.Describe("other"));
+
     assertFlushAndPrepareAnsweredWithin(2);
   }
 
