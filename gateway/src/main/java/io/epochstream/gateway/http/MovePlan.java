@@ -13,6 +13,9 @@ public interface MovePlan {
    */
   @Nullable String claimTarget(long streamHash);
 
+  /** Returns false if {@link #claimTarget} can only return null. */
+  boolean hasTargets();
+
   /** Returns whether old connections must reconnect, which frees the sockets of half-open ones. */
   boolean renewsOldConnections();
 }

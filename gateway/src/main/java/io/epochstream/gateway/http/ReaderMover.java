@@ -2,8 +2,8 @@ package io.epochstream.gateway.http;
 
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +14,7 @@ final class ReaderMover {
 
   static final int MAX_MOVES_PER_TICK = 10;
   private static final int MAX_EXAMINED_PER_TICK = 200;
+  private static final int REMOVED = -1;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** An event stream whose client follows the {@code move} event. */
@@ -28,6 +29,7 @@ final class ReaderMover {
     final MovableReader reader;
     final long streamHash;
     final long startNanos;
+    int index;
 
     Entry(MovableReader reader, long streamHash, long startNanos) {
       this.reader = reader;
@@ -38,9 +40,8 @@ final class ReaderMover {
 
   private final EventLoop loop;
 
-  /** In the order in which they are examined next. */
-  private final Set<Entry> entries = new LinkedHashSet<>();
-
+  private final List<Entry> entries = new ArrayList<>();
+  private int nextExaminedIndex;
   private Cancellable timer = () -> {};
 
   ReaderMover(EventLoop loop) {
@@ -49,8 +50,20 @@ final class ReaderMover {
 
   Cancellable addReader(MovableReader reader, long streamHash) {
     Entry entry = new Entry(reader, streamHash, loop.nanoTime());
+    entry.index = entries.size();
     entries.add(entry);
-    return () -> entries.remove(entry);
+    return () -> removeEntry(entry);
+  }
+
+  private void removeEntry(Entry entry) {
+    if (entry.index != REMOVED) {
+      Entry last = entries.remove(entries.size() - 1);
+      if (entry.index < entries.size()) {
+        entries.set(entry.index, last);
+        last.index = entry.index;
+      }
+      entry.index = REMOVED;
+    }
   }
 
   /** Replaces the previous plan. */
@@ -61,7 +74,9 @@ final class ReaderMover {
 
   private void runTick(MovePlan plan, long endNanos) {
     long nowNanos = loop.nanoTime();
-    if (nowNanos - endNanos >= 0 || entries.isEmpty()) {
+    if (nowNanos - endNanos >= 0
+        || entries.isEmpty()
+        || !(plan.hasTargets() || plan.renewsOldConnections())) {
       return;
     }
     timer = loop.schedule(TICK_NANOS, () -> runTick(plan, endNanos));
@@ -69,12 +84,16 @@ final class ReaderMover {
     for (int remaining = Math.min(MAX_EXAMINED_PER_TICK, entries.size());
         remaining > 0 && moveCount < MAX_MOVES_PER_TICK && !entries.isEmpty();
         remaining--) {
-      Entry entry = entries.iterator().next();
-      entries.remove(entry);
-      entries.add(entry);
+      // Descending, so that a removal moves only an entry that was already examined.
+      nextExaminedIndex =
+          (nextExaminedIndex == 0 ? entries.size() : Math.min(nextExaminedIndex, entries.size()))
+              - 1;
+      Entry entry = entries.get(nextExaminedIndex);
       boolean isRenewed =
           plan.renewsOldConnections() && nowNanos - entry.startNanos >= RENEWAL_AGE_NANOS;
-      String url = entry.reader.isAtTail() ? plan.claimTarget(entry.streamHash) : null;
+      // The reader's state is rarely in the CPU cache, so it is read only after a claim.
+      String target = plan.claimTarget(entry.streamHash);
+      String url = target != null && entry.reader.isAtTail() ? target : null;
       if (url != null || isRenewed) {
         moveCount++;
         entry.reader.moveTo(url);

@@ -9,6 +9,11 @@ import org.junit.jupiter.api.Test;
 class ReaderMoveTest extends HttpConnectionFixture {
   private record FixedPlan(@Nullable String url, boolean renewsOldConnections) implements MovePlan {
     @Override
+    public boolean hasTargets() {
+      return url != null;
+    }
+
+    @Override
     public @Nullable String claimTarget(long streamHash) {
       return url;
     }

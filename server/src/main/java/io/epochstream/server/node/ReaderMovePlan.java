@@ -65,6 +65,9 @@ final class ReaderMovePlan implements MovePlan {
         double gap = localLoad.readerCount() - reason.minLoadRatio * scaledCount;
         moves.add(reason, Ints.constrainToRange((int) (gap / GAP_DIVISOR), 0, reason.maxMoveCount));
       }
+      if (localHashes.enclosesAll(target.storedHashes())) {
+        moves.setCount(Reason.TO_REPLICA, 0);
+      }
       remainingMovesByTarget.add(moves);
     }
   }
@@ -83,6 +86,11 @@ final class ReaderMovePlan implements MovePlan {
       }
     }
     return null;
+  }
+
+  @Override
+  public synchronized boolean hasTargets() {
+    return remainingMovesByTarget.stream().anyMatch(moves -> !moves.isEmpty());
   }
 
   @Override

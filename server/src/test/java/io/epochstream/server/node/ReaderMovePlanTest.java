@@ -37,6 +37,7 @@ class ReaderMovePlanTest {
         new ReaderMovePlan(
             new ReaderLoad(12_000, 1), createHashes(isLocal), List.of(target), false);
 
+    assertThat(plan.hasTargets()).isEqualTo(expectedCount > 0);
     assertThat(
             Stream.generate(() -> plan.claimTarget(5)).limit(1000).filter(Objects::nonNull).count())
         .isEqualTo(expectedCount);
