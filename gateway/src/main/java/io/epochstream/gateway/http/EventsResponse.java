@@ -152,7 +152,7 @@ final class EventsResponse implements ReaderMover.MovableReader {
         admission.queueStart(() -> exchange.runHandler(() -> openCursors(tails))));
     if (acceptsEarlyHeaders) {
       exchange.cancelOnFinish(
-          shared.keepAliveTimers.scheduleAt(
+          shared.timers.scheduleAt(
               exchange.getLoop().nanoTime() + QUEUE_NOTICE_NANOS,
               () -> exchange.runHandler(this::sendEarlyHeaders)));
     }

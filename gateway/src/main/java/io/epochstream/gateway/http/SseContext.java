@@ -16,13 +16,14 @@ final class SseContext {
   /** The most content bytes of one socket write. */
   static final int MAX_WRITE_BYTES = 64 << 10;
 
-  static final long KEEP_ALIVE_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
+  private static final long TIMER_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
 
   private static final int CHUNK_FRAMING_BYTES = 16;
 
   final FlushScheduler flushScheduler;
   final ProvisionalDelay provisionalDelay;
-  final CoarseTimers keepAliveTimers;
+  final KeepAliveTable keepAlives;
+  final CoarseTimers timers;
   final OutputBudget outputBudget;
   final StreamDataEncoder dataEncoder;
   final ReaderAdmission resumes;
@@ -49,7 +50,8 @@ final class SseContext {
         new ReaderAdmission(loop, deferralShare, ReaderAdmission.MIN_NEW_READERS_PER_SECOND);
     this.mover = new ReaderMover(loop);
     this.provisionalDelay = new ProvisionalDelay(pressure, loop.nanoTime());
-    this.keepAliveTimers = new CoarseTimers(loop, KEEP_ALIVE_SLOT_NANOS);
+    this.keepAlives = new KeepAliveTable(loop);
+    this.timers = new CoarseTimers(loop, TIMER_SLOT_NANOS);
   }
 
   /** Returns the loop's empty buffer for the encoding of one part of a {@link GzipBody}. */

@@ -6,13 +6,11 @@ import io.epochstream.client.tail.TailCursor;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.flush.FlushTarget;
-import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.DirectSocket;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>At most one write is in progress in the channel, and the cursors pause meanwhile. Otherwise
  * the channel holds no output, so a chunk can use {@link DirectSocket}.
  */
-final class SseWriter extends FlushTarget implements OutputBudget.Holder {
+final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAliveTable.Entry {
   /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
@@ -49,7 +47,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   private final ChannelHandlerContext context;
 
   /** Null with TLS, or without epoll. */
-  private final @Nullable Socket socket;
+  private final @Nullable DirectSocket socket;
 
   private final long keepAliveNanos;
 
@@ -61,12 +59,11 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
   /** Null unless the client accepts gzip, and the response starts with stored records. */
   private @Nullable GzipBody gzipBody;
 
-  private Cancellable keepAliveTimer = () -> {};
+  private int keepAliveIndex = KeepAliveTable.NO_INDEX;
   private State state = State.OPEN;
 
-  private long lastFlushNanos;
   private long lastProvisionalNanos;
-  private long keepAliveCheckNanos;
+  private long keepAliveDeadlineNanos;
   private boolean endsWithProvisional;
   private boolean chunked;
   private boolean hasBacklog = true;
@@ -87,7 +84,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     this.shared = shared;
     this.output = new ByteQueue(shared.outputBudget, shared.outputBuffers);
     this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
-    this.socket = DirectSocket.findSocket(context.channel());
+    this.socket = DirectSocket.create(context.channel(), this::writeBatchRemainder);
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
     IncomingRequest request = exchange.getRequest();
     long intervalMs = request.getIntegerParameter("keepAliveMs", defaultIntervalMs, 100, 300_000);
@@ -110,9 +107,9 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     }
     chunked = exchange.beginStreamingResponse();
     cursors = pausedCursors;
-    lastFlushNanos = loop.nanoTime();
-    checkKeepAlive();
-    exchange.cancelOnFinish(() -> keepAliveTimer.cancel());
+    keepAliveDeadlineNanos = loop.nanoTime() + keepAliveNanos;
+    shared.keepAlives.addEntry(this, keepAliveDeadlineNanos);
+    exchange.cancelOnFinish(() -> shared.keepAlives.removeEntry(keepAliveIndex));
     requestFlush(FlushPriority.URGENT);
   }
 
@@ -171,9 +168,8 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
         shared.provisionalDelay.computeDelayNanos(nowNanos, nowNanos - lastProvisionalNanos, held);
     lastProvisionalNanos = nowNanos;
     endsWithProvisional = true;
-    if (keepAliveCheckNanos - nowNanos > activeKeepAliveNanos) {
-      keepAliveTimer.cancel();
-      scheduleKeepAliveCheck(nowNanos + activeKeepAliveNanos);
+    if (keepAliveDeadlineNanos - nowNanos > activeKeepAliveNanos) {
+      setKeepAliveDeadline(nowNanos + activeKeepAliveNanos);
     }
     // A held event has used most of its latency limit, so it must not also wait behind a backlog.
     FlushPriority heldPriority =
@@ -196,8 +192,12 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
 
   @Override
   protected void flushOutput(long nowNanos) {
+    if (socket != null) {
+      socket.finishBatchedSend();
+    }
     if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
-      lastFlushNanos = nowNanos;
+      setKeepAliveDeadline(
+          nowNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos));
       sendChunk(removeChunk());
     }
     updateBackpressure();
@@ -257,11 +257,24 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
 
   private void sendChunk(ByteBuffer chunk) {
     if (socket != null && headersFlushed) {
-      chunk.position(DirectSocket.trySend(socket, chunk));
+      // The end of the response passes through the channel, and would overtake a batch.
+      if (state == State.OPEN && socket.tryAddToBatch(chunk)) {
+        return;
+      }
+      chunk.position(socket.trySend(chunk));
       if (!chunk.hasRemaining()) {
         return;
       }
     }
+    writeToChannel(chunk);
+  }
+
+  private void writeBatchRemainder(ByteBuffer remainder) {
+    writeToChannel(remainder);
+    updateBackpressure();
+  }
+
+  private void writeToChannel(ByteBuffer chunk) {
     headersFlushed = true;
     int writeBytes = chunk.remaining();
     ChannelFuture write =
@@ -334,28 +347,30 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder {
     return writeInProgress ? nowNanos - blockedSinceNanos : 0;
   }
 
+  @Override
+  public void setKeepAliveIndex(int index) {
+    keepAliveIndex = index;
+  }
+
   /** A reader takes silence for a failure, so an overdue write passes all but urgent ones. */
-  private void checkKeepAlive() {
-    long nowNanos = loop.nanoTime();
-    long dueNanos = lastFlushNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos);
-    if (dueNanos - nowNanos > SseContext.KEEP_ALIVE_SLOT_NANOS) {
-      scheduleKeepAliveCheck(dueNanos);
-      return;
-    }
+  @Override
+  public void onKeepAliveDue(long nowNanos) {
     if (writeInProgress) {
-      scheduleKeepAliveCheck(nowNanos + activeKeepAliveNanos);
+      setKeepAliveDeadline(nowNanos + activeKeepAliveNanos);
       return;
     }
     boolean hasOutput = output.getSizeBytes() > 0;
     if (!hasOutput) {
-      writeBytes(KEEP_ALIVE);
+      output.addBytes(KEEP_ALIVE);
+      endsWithProvisional = false;
     }
-    scheduleKeepAliveCheck(nowNanos + MAX_KEEP_ALIVE_DELAY_NANOS);
-    requestFlush(hasOutput ? FlushPriority.OVERDUE : FlushPriority.PROVISIONAL);
+    setKeepAliveDeadline(nowNanos + MAX_KEEP_ALIVE_DELAY_NANOS);
+    shared.flushScheduler.scheduleFlush(
+        this, hasOutput ? FlushPriority.OVERDUE : FlushPriority.PROVISIONAL);
   }
 
-  private void scheduleKeepAliveCheck(long deadlineNanos) {
-    keepAliveCheckNanos = deadlineNanos;
-    keepAliveTimer = shared.keepAliveTimers.scheduleAt(deadlineNanos, this::checkKeepAlive);
+  private void setKeepAliveDeadline(long deadlineNanos) {
+    keepAliveDeadlineNanos = deadlineNanos;
+    shared.keepAlives.setDeadline(keepAliveIndex, deadlineNanos);
   }
 }

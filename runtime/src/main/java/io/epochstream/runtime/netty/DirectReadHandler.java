@@ -3,16 +3,18 @@ package io.epochstream.runtime.netty;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +31,12 @@ import org.jspecify.annotations.Nullable;
  * channel still handles every other event, including the end of the input and errors.
  */
 final class DirectReadHandler implements IoHandler {
-  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
+
+  /** The input of several sockets, which precedes the next read in the buffer. */
+  private static final int MAX_BATCHED_BYTES = 32 << 10;
+
+  private static final int BUFFER_BYTES = MAX_BATCHED_BYTES + MAX_READ_BYTES;
   private static final int MAX_READS_PER_POLL = 16;
 
   private final IoHandler delegate;
@@ -37,14 +45,12 @@ final class DirectReadHandler implements IoHandler {
   /** Collected before any is read, so that the cache misses for their objects overlap. */
   private final List<Handle> readableHandles = new ArrayList<>();
 
-  private final ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(BUFFER_BYTES, BUFFER_BYTES);
-  private final ByteBuffer nioBuffer = buffer.nioBuffer(0, BUFFER_BYTES);
+  private final ByteBuffer socketBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+  private final long socketBufferAddress =
+      Epoll.isAvailable() ? Buffer.memoryAddress(socketBuffer) : 0;
 
-  /** Receives a channel's input. */
-  interface Reader {
-    /** Consumes {@code input}, which is valid only during the call. Must not throw. */
-    void readInput(ByteBuf input);
-  }
+  /** A copy of {@link #socketBuffer}, because decoding from an array is faster. */
+  private final ByteBuf input = Unpooled.wrappedBuffer(new byte[BUFFER_BYTES]);
 
   DirectReadHandler(IoHandler delegate) {
     this.delegate = delegate;
@@ -52,9 +58,10 @@ final class DirectReadHandler implements IoHandler {
 
   /**
    * Passes the input of later polls to {@code reader}, which must also accept input from the
-   * pipeline. No handler before it may transform or retain input.
+   * pipeline. It must consume the buffer during the call, and must not throw. No handler before it
+   * may transform or retain input.
    */
-  void setReader(Channel channel, Socket socket, Reader reader) {
+  void setReader(Channel channel, Socket socket, Consumer<ByteBuf> reader) {
     Handle handle = handlesByChannelHandle.get(channel.unsafe());
     if (handle != null) {
       handle.channel = channel;
@@ -79,13 +86,37 @@ final class DirectReadHandler implements IoHandler {
     int eventCount = delegate.run(context);
     if (!readableHandles.isEmpty()) {
       long startNanos = System.nanoTime();
-      for (int i = 0; i < readableHandles.size(); i++) {
-        readableHandles.get(i).readInput();
+      for (int index = 0; index < readableHandles.size(); ) {
+        index = readBatch(index);
       }
       readableHandles.clear();
       context.reportActiveIoTime(System.nanoTime() - startNanos);
     }
     return eventCount;
+  }
+
+  /**
+   * Receives from several sockets before it decodes, for the reason in {@link SendBatch}. Returns
+   * the index of the first unread handle.
+   */
+  private int readBatch(int startIndex) {
+    int endIndex = startIndex;
+    int byteCount = 0;
+    while (endIndex < readableHandles.size() && byteCount <= MAX_BATCHED_BYTES) {
+      byteCount += readableHandles.get(endIndex++).receiveBytes(byteCount);
+    }
+    socketBuffer.get(0, input.array(), 0, byteCount);
+    int offset = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      offset += readableHandles.get(index).deliverBytes(offset);
+    }
+    // A full read ends the batch. The poll is level-triggered, so it reports any remaining input.
+    Handle last = readableHandles.get(endIndex - 1);
+    for (int readCount = 1; readCount < MAX_READS_PER_POLL && last.mayReadAgain(); readCount++) {
+      socketBuffer.get(0, input.array(), 0, last.receiveBytes(0));
+      last.deliverBytes(0);
+    }
+    return endIndex;
   }
 
   @Override
@@ -106,14 +137,14 @@ final class DirectReadHandler implements IoHandler {
   @Override
   public void destroy() {
     delegate.destroy();
-    buffer.release();
   }
 
   private final class Handle implements EpollIoHandle {
     private final EpollIoHandle channelHandle;
     private @Nullable Channel channel;
     private @Nullable Socket socket;
-    private @Nullable Reader reader;
+    private @Nullable Consumer<ByteBuf> reader;
+    private int receivedBytes;
 
     Handle(EpollIoHandle channelHandle) {
       this.channelHandle = channelHandle;
@@ -130,35 +161,36 @@ final class DirectReadHandler implements IoHandler {
       }
     }
 
-    private void readInput() {
-      if (reader != null && !tryRead(reader)) {
-        socket = null; // The channel gets the next event.
+    /** Reads into {@link #socketBuffer} at {@code offset}, and returns the number of bytes. */
+    private int receiveBytes(int offset) {
+      try {
+        // A closed descriptor's number may already name another connection.
+        receivedBytes =
+            reader != null && socket != null && socket.isOpen()
+                ? socket.recvAddress(socketBufferAddress, offset, offset + MAX_READ_BYTES)
+                : 0;
+      } catch (IOException e) {
+        receivedBytes = -1;
       }
+      if (receivedBytes < 0) {
+        // The channel gets the next event, and its own read finds the end of the input or the
+        // error.
+        socket = null;
+        receivedBytes = 0;
+      }
+      return receivedBytes;
     }
 
-    /**
-     * Returns false at the end of the input or after an error, which the channel's own read then
-     * finds.
-     */
-    private boolean tryRead(Reader target) {
-      int readCount = 0;
-      int byteCount;
-      do {
-        try {
-          // A closed descriptor's number may already name another connection.
-          byteCount = requireNonNull(socket).isOpen() ? socket.recv(nioBuffer, 0, BUFFER_BYTES) : 0;
-        } catch (IOException e) {
-          return false;
-        }
-        if (byteCount > 0) {
-          target.readInput(buffer.setIndex(0, byteCount));
-        }
-        // The poll is level-triggered, so it reports any remaining input again.
-      } while (byteCount == BUFFER_BYTES
-          && ++readCount < MAX_READS_PER_POLL
-          && requireNonNull(channel).isOpen()
-          && channel.config().isAutoRead());
-      return byteCount >= 0;
+    /** Passes the latest read, which is at {@code offset}, to the reader, and returns its size. */
+    private int deliverBytes(int offset) {
+      if (receivedBytes > 0 && reader != null && requireNonNull(socket).isOpen()) {
+        reader.accept(input.setIndex(offset, offset + receivedBytes));
+      }
+      return receivedBytes;
+    }
+
+    private boolean mayReadAgain() {
+      return receivedBytes == MAX_READ_BYTES && requireNonNull(channel).config().isAutoRead();
     }
 
     @Override
