@@ -40,11 +40,6 @@ public interface EventLoop extends Executor {
     schedule(0, task);
   }
 
-  /** Runs {@code task} now, and may delay its socket writes until its end, which is cheaper. */
-  default void batchSends(Runnable task) {
-    task.run();
-  }
-
   /** Runs {@code task} once, no earlier than {@code delayNanos} from now. */
   Cancellable schedule(long delayNanos, Runnable task);
 

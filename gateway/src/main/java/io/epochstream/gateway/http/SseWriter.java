@@ -11,6 +11,7 @@ import io.epochstream.runtime.netty.DirectSocket;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,7 +48,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
   private final ChannelHandlerContext context;
 
   /** Null with TLS, or without epoll. */
-  private final @Nullable DirectSocket socket;
+  private final @Nullable Socket socket;
 
   private final long keepAliveNanos;
 
@@ -84,7 +85,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
     this.shared = shared;
     this.output = new ByteQueue(shared.outputBudget, shared.outputBuffers);
     this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
-    this.socket = DirectSocket.create(context.channel(), this::writeBatchRemainder);
+    this.socket = DirectSocket.findSocket(context.channel());
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
     IncomingRequest request = exchange.getRequest();
     long intervalMs = request.getIntegerParameter("keepAliveMs", defaultIntervalMs, 100, 300_000);
@@ -192,9 +193,6 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
 
   @Override
   protected void flushOutput(long nowNanos) {
-    if (socket != null) {
-      socket.finishBatchedSend();
-    }
     if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
       setKeepAliveDeadline(
           nowNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos));
@@ -257,24 +255,11 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
 
   private void sendChunk(ByteBuffer chunk) {
     if (socket != null && headersFlushed) {
-      // The end of the response passes through the channel, and would overtake a batch.
-      if (state == State.OPEN && socket.tryAddToBatch(chunk)) {
-        return;
-      }
-      chunk.position(socket.trySend(chunk));
+      chunk.position(DirectSocket.trySend(socket, chunk));
       if (!chunk.hasRemaining()) {
         return;
       }
     }
-    writeToChannel(chunk);
-  }
-
-  private void writeBatchRemainder(ByteBuffer remainder) {
-    writeToChannel(remainder);
-    updateBackpressure();
-  }
-
-  private void writeToChannel(ByteBuffer chunk) {
     headersFlushed = true;
     int writeBytes = chunk.remaining();
     ChannelFuture write =

@@ -22,7 +22,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,16 +51,21 @@ final class DirectReadHandler implements IoHandler {
   /** A copy of {@link #socketBuffer}, because decoding from an array is faster. */
   private final ByteBuf input = Unpooled.wrappedBuffer(new byte[BUFFER_BYTES]);
 
+  /** Receives a channel's input. */
+  interface Reader {
+    /** Consumes {@code input}, which is valid only during the call. Must not throw. */
+    void readInput(ByteBuf input);
+  }
+
   DirectReadHandler(IoHandler delegate) {
     this.delegate = delegate;
   }
 
   /**
    * Passes the input of later polls to {@code reader}, which must also accept input from the
-   * pipeline. It must consume the buffer during the call, and must not throw. No handler before it
-   * may transform or retain input.
+   * pipeline. No handler before it may transform or retain input.
    */
-  void setReader(Channel channel, Socket socket, Consumer<ByteBuf> reader) {
+  void setReader(Channel channel, Socket socket, Reader reader) {
     Handle handle = handlesByChannelHandle.get(channel.unsafe());
     if (handle != null) {
       handle.channel = channel;
@@ -96,8 +100,8 @@ final class DirectReadHandler implements IoHandler {
   }
 
   /**
-   * Receives from several sockets before it decodes, for the reason in {@link SendBatch}. Returns
-   * the index of the first unread handle.
+   * Receives from several sockets before it decodes, because each system call evicts the decoder
+   * from the CPU's caches. Returns the index of the first unread handle.
    */
   private int readBatch(int startIndex) {
     int endIndex = startIndex;
@@ -143,7 +147,7 @@ final class DirectReadHandler implements IoHandler {
     private final EpollIoHandle channelHandle;
     private @Nullable Channel channel;
     private @Nullable Socket socket;
-    private @Nullable Consumer<ByteBuf> reader;
+    private @Nullable Reader reader;
     private int receivedBytes;
 
     Handle(EpollIoHandle channelHandle) {
@@ -184,7 +188,7 @@ final class DirectReadHandler implements IoHandler {
     /** Passes the latest read, which is at {@code offset}, to the reader, and returns its size. */
     private int deliverBytes(int offset) {
       if (receivedBytes > 0 && reader != null && requireNonNull(socket).isOpen()) {
-        reader.accept(input.setIndex(offset, offset + receivedBytes));
+        reader.readInput(input.setIndex(offset, offset + receivedBytes));
       }
       return receivedBytes;
     }

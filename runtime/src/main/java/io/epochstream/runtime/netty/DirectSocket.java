@@ -15,37 +15,10 @@ import org.jspecify.annotations.Nullable;
  * which are rarely in the CPU cache on a loop with thousands of connections.
  */
 public final class DirectSocket {
-  private final Socket socket;
-  private final @Nullable SendBatch batch;
-  private final Consumer<ByteBuffer> remainderWriter;
-  private long batchedSendNumber;
+  private DirectSocket() {}
 
-  private DirectSocket(
-      Socket socket, @Nullable SendBatch batch, Consumer<ByteBuffer> remainderWriter) {
-    this.socket = socket;
-    this.batch = batch;
-    this.remainderWriter = remainderWriter;
-  }
-
-  /**
-   * Returns null with TLS or without epoll. {@code channel} must be on its final loop, which makes
-   * all later calls.
-   *
-   * @param remainderWriter writes a copy of what the socket has not accepted of a batched send to
-   *     the channel
-   */
-  public static @Nullable DirectSocket create(
-      Channel channel, Consumer<ByteBuffer> remainderWriter) {
-    Socket socket = findSocket(channel);
-    return socket == null
-        ? null
-        : new DirectSocket(
-            socket,
-            channel.eventLoop() instanceof SendBatch.Owner loop ? loop.getSendBatch() : null,
-            remainderWriter);
-  }
-
-  private static @Nullable Socket findSocket(Channel channel) {
+  /** Returns the socket of {@code channel}, or null with TLS or without epoll. */
+  public static @Nullable Socket findSocket(Channel channel) {
     return channel instanceof UnixChannel unixChannel
             && channel.pipeline().get(SslHandler.class) == null
         ? (Socket) unixChannel.fd()
@@ -60,32 +33,8 @@ public final class DirectSocket {
   public static void setReader(NettyEventLoop loop, Channel channel, Consumer<ByteBuf> reader) {
     Socket socket = findSocket(channel);
     if (socket != null) {
-      loop.setDirectReader(channel, socket, reader);
+      loop.setDirectReader(channel, socket, reader::accept);
     }
-  }
-
-  /**
-   * Takes a copy of {@code bytes} if they are few and the loop is in {@link
-   * NettyEventLoop#batchSends}. The channel must hold no output, and the caller must call {@link
-   * #finishBatchedSend} before any other write or a close.
-   */
-  public boolean tryAddToBatch(ByteBuffer bytes) {
-    if (batch == null || !batch.acceptsSend(bytes.remaining())) {
-      return false;
-    }
-    batchedSendNumber = batch.addSend(this, socket, bytes);
-    return true;
-  }
-
-  /** Makes this socket's batched send, if it is still waiting. That may write a remainder. */
-  public void finishBatchedSend() {
-    if (batch != null) {
-      batch.finishSend(batchedSendNumber);
-    }
-  }
-
-  void writeRemainder(ByteBuffer remainder) {
-    remainderWriter.accept(remainder);
   }
 
   /**
@@ -93,7 +42,7 @@ public final class DirectSocket {
    * the remainder through the channel, which also handles any failure. Must be called on the
    * channel's loop, while the channel holds no output.
    */
-  public int trySend(ByteBuffer bytes) {
+  public static int trySend(Socket socket, ByteBuffer bytes) {
     try {
       // Only this loop closes the descriptor, after which its number may name another connection.
       return socket.isOpen() ? socket.send(bytes, bytes.position(), bytes.limit()) : 0;

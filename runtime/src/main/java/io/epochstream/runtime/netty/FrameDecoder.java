@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Netty's {@code LengthFieldBasedFrameDecoder} cannot keep a budget: it requests reads while a
  * frame is incomplete, and keeps a large frame's buffer for the start of the next one.
  */
-final class FrameDecoder extends ChannelInboundHandlerAdapter implements Consumer<ByteBuf> {
+final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectReadHandler.Reader {
   /** In place of a length, announces a proof for the {@link SecretMonitor}. */
   static final int PROOF_MARKER = -1;
 
@@ -67,13 +67,12 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements Consume
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf input = (ByteBuf) message;
-    accept(input);
+    readInput(input);
     input.release();
   }
 
-  /** Consumes the next {@code input} of the channel. */
   @Override
-  public void accept(ByteBuf input) {
+  public void readInput(ByteBuf input) {
     try {
       if (partialFrame != null && input.readableBytes() < partialFrame.maxWritableBytes()) {
         progressListener.run();

@@ -11,9 +11,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -34,7 +34,7 @@ public final class FramedConnection implements Connection {
   private final ArrayDeque<ByteBuf> framesBeforeConnect = new ArrayDeque<>(1);
   private @Nullable ConnectionHandler handler;
   private @Nullable Channel channel;
-  private @Nullable DirectSocket socket;
+  private @Nullable Socket socket;
 
   /** Whether the channel is known to hold no output, not even a preamble. */
   private boolean drained;
@@ -80,9 +80,11 @@ public final class FramedConnection implements Connection {
       return;
     }
     channel = connectedChannel;
-    socket = DirectSocket.create(connectedChannel, this::writeRemainder);
+    socket = DirectSocket.findSocket(connectedChannel);
     connectedChannel.pipeline().addLast(decoder, new FailureHandler());
-    DirectSocket.setReader(loop, connectedChannel, decoder);
+    if (socket != null) {
+      loop.setDirectReader(connectedChannel, socket, decoder);
+    }
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {
       writeFrame(framesBeforeConnect.remove());
@@ -126,25 +128,15 @@ public final class FramedConnection implements Connection {
 
   /** Consumes what the socket accepts of {@code frame}, and returns whether that is all of it. */
   private boolean trySendDirectly(ByteBuf frame) {
-    if (socket == null) {
+    if (socket == null || !drained || !frame.isDirect()) {
       return false;
     }
-    socket.finishBatchedSend();
-    if (!drained || !frame.isDirect()) {
-      return false;
-    }
-    ByteBuffer bytes = frame.internalNioBuffer(0, frame.writerIndex());
-    if (!socket.tryAddToBatch(bytes) && frame.skipBytes(socket.trySend(bytes)).isReadable()) {
+    frame.skipBytes(DirectSocket.trySend(socket, frame.internalNioBuffer(0, frame.writerIndex())));
+    if (frame.isReadable()) {
       return false;
     }
     loop.recycleBuffer(frame);
     return true;
-  }
-
-  private void writeRemainder(ByteBuffer remainder) {
-    pendingBytes.addAndGet(remainder.remaining());
-    // Like a frame whose length prefix was already sent.
-    writeFrame(allocateFrame().writeBytes(remainder));
   }
 
   private void writeFrame(ByteBuf frame) {
@@ -187,9 +179,6 @@ public final class FramedConnection implements Connection {
     if (!loop.isCurrentThread()) {
       loop.execute(this::close);
       return;
-    }
-    if (socket != null) {
-      socket.finishBatchedSend();
     }
     if (closed) {
       return;

@@ -62,7 +62,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** See {@link DirectReadHandler#setReader}. Otherwise the input passes through the pipeline. */
-  void setDirectReader(Channel channel, Socket socket, Consumer<ByteBuf> reader) {
+  void setDirectReader(Channel channel, Socket socket, DirectReadHandler.Reader reader) {
     if (pacedLoop != null) {
       pacedLoop.getDirectReadHandler().setReader(channel, socket, reader);
     }
@@ -121,15 +121,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       pacedLoop.addUrgentTask(() -> runGuarded(task));
     } else {
       execute(task);
-    }
-  }
-
-  @Override
-  public void batchSends(Runnable task) {
-    if (pacedLoop != null) {
-      pacedLoop.getSendBatch().collectSends(task);
-    } else {
-      task.run();
     }
   }
 

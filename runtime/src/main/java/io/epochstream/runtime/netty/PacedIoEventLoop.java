@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * a network card. It waits outside the poll, so neither a packet nor another thread pays to wake
  * it.
  */
-final class PacedIoEventLoop extends SingleThreadIoEventLoop implements SendBatch.Owner {
+final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   /** How long tasks may run before sockets and timers are polled. Netty's default is one second. */
   private static final long TASK_QUANTUM_MS = 2;
 
@@ -30,7 +30,6 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop implements SendBatc
   private static final long NO_DEADLINE = -1;
 
   private final PollContext pollContext = new PollContext();
-  private final SendBatch sendBatch = new SendBatch();
   private final AtomicLong busyNanos = new AtomicLong();
 
   /** The deadline of the first timer before the latest poll, on Netty's clock. */
@@ -56,11 +55,6 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop implements SendBatc
 
   DirectReadHandler getDirectReadHandler() {
     return (DirectReadHandler) ioHandler();
-  }
-
-  @Override
-  public SendBatch getSendBatch() {
-    return sendBatch;
   }
 
   void executeWithin(long maxDelayNanos, Runnable task) {

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -119,103 +117,33 @@ class FramedConnectionTest {
   }
 
   @Test
-  void batchedSendsKeepTheirOrderWhileTheSocketsFill() throws InterruptedException {
-    List<RecordingHandler> handlers = Stream.generate(RecordingHandler::new).limit(3).toList();
+  void onePollDeliversEachConnectionsOwnInput() throws InterruptedException {
+    List<RecordingHandler> handlers = Stream.generate(RecordingHandler::new).limit(40).toList();
     List<Connection> connections = new ArrayList<>();
     for (RecordingHandler handler : handlers) {
-      connections.add(openVerifiedConnection(handler));
+      Connection connection = new NettyNetwork(clientLoop).connect(address, Service.PEER, handler);
+      connection.send(connection.allocateFrame());
+      assertThat(handler.frames.take()).isEmpty();
+      connections.add(connection);
     }
     Random random = new Random(1);
-    List<byte[]> sent = new ArrayList<>();
-    for (int i = 0; i < 6000; i++) {
-      sent.add(new byte[i % 100 == 0 ? 2 * SendBatch.MAX_SEND_BYTES : random.nextInt(4000)]);
-      random.nextBytes(sent.get(i));
-    }
-    Semaphore sendsFinished = new Semaphore(0);
-    // The server reads nothing meanwhile, so each socket accepts only a part of the 12 MB.
-    serverLoop.execute(sendsFinished::acquireUninterruptibly);
-    List<Long> pendingByteCounts =
-        CompletableFuture.supplyAsync(
-                () -> {
-                  clientLoop.batchSends(
-                      () ->
-                          sent.forEach(
-                              frame ->
-                                  connections.forEach(connection -> sendFrame(connection, frame))));
-                  return connections.stream().map(Connection::getPendingBytes).toList();
-                },
-                clientLoop)
-            .whenComplete((counts, failure) -> sendsFinished.release())
-            .join();
-
-    assertThat(pendingByteCounts).allMatch(byteCount -> byteCount > 0);
-    for (RecordingHandler handler : handlers) {
-      for (byte[] expected : sent) {
-        assertThat(handler.frames.take()).isEqualTo(expected);
-      }
-    }
-    assertThat(connections).allMatch(connection -> connection.getPendingBytes() == 0);
-  }
-
-  @Test
-  void batchLargerThanItsCapacityReachesEveryConnection() throws InterruptedException {
-    List<RecordingHandler> handlers =
-        Stream.generate(RecordingHandler::new).limit(SendBatch.MAX_SEND_COUNT + 20L).toList();
-    List<Connection> connections = new ArrayList<>();
-    for (RecordingHandler handler : handlers) {
-      connections.add(openVerifiedConnection(handler));
-    }
-    // Small frames reach the limit on the count, and large ones that on the bytes.
-    for (int frameBytes : new int[] {1, 3000}) {
+    for (int round = 0; round < 10; round++) {
       List<byte[]> sent =
-          Stream.generate(() -> new byte[frameBytes]).limit(handlers.size()).toList();
-      sent.forEach(new Random(1)::nextBytes);
-      clientLoop.execute(
-          () ->
-              clientLoop.batchSends(
-                  () ->
-                      Streams.forEachPair(
-                          connections.stream(), sent.stream(), FramedConnectionTest::sendFrame)));
+          Stream.generate(() -> new byte[random.nextInt(1 << random.nextInt(8, 19))])
+              .limit(handlers.size())
+              .toList();
+      sent.forEach(random::nextBytes);
+      // The server polls only after all frames were sent.
+      Semaphore sendsFinished = new Semaphore(0);
+      serverLoop.execute(sendsFinished::acquireUninterruptibly);
+      for (int i = 0; i < connections.size(); i++) {
+        connections.get(i).send(connections.get(i).allocateFrame().writeBytes(sent.get(i)));
+      }
+      clientLoop.execute(sendsFinished::release);
       for (int i = 0; i < handlers.size(); i++) {
         assertThat(handlers.get(i).frames.take()).isEqualTo(sent.get(i));
       }
     }
-  }
-
-  @Test
-  void batchedFramePrecedesTheClose() throws IOException, InterruptedException {
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      RecordingHandler handler = new RecordingHandler();
-      Connection connection =
-          new NettyNetwork(clientLoop)
-              .connect(
-                  HostAndPort.fromParts("127.0.0.1", server.getLocalPort()), Service.PEER, handler);
-      sendFrame(connection, new byte[0]);
-      try (Socket socket = server.accept()) {
-        socket.getInputStream().skipNBytes((long) Preamble.SIZE_BYTES + Integer.BYTES);
-        clientLoop.execute(
-            () ->
-                clientLoop.batchSends(
-                    () -> {
-                      sendFrame(connection, new byte[] {7});
-                      connection.close();
-                    }));
-        assertThat(socket.getInputStream().readAllBytes()).containsExactly(0, 0, 0, 1, 7);
-      }
-      handler.closed.await();
-    }
-  }
-
-  /** Returns a connection whose channel has sent all its output, so that it sends directly. */
-  private Connection openVerifiedConnection(RecordingHandler handler) throws InterruptedException {
-    Connection connection = new NettyNetwork(clientLoop).connect(address, Service.PEER, handler);
-    sendFrame(connection, new byte[0]);
-    assertThat(handler.frames.take()).isEmpty();
-    return connection;
-  }
-
-  private static void sendFrame(Connection connection, byte[] frame) {
-    connection.send(connection.allocateFrame().writeBytes(frame));
   }
 
   @Test
