@@ -179,7 +179,7 @@ final class QueryHandler {
   /** {@code stream} must stay pinned until {@code callback} has run. */
   void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {
-      Response response = read.live() ? readCommittedInline(read, stream) : null;
+      Response response = readCommittedInline(read, stream);
       if (response != null) {
         callback.accept(response);
       } else {
