@@ -61,6 +61,8 @@ the fences of a tombstone and the discarded offsets, each failed the first seed.
 
 - A seed copies no fences, so a surviving child's zombie could stage records in the fork. Now a superseded generation keeps its fences, and the leader checks each along the chain.
 - A seed took its content type from a placeholder without records. A fork's notice could name offsets of a conversation that had been deleted since. `RandomizedGenerationTest` found both, in 4 of 1,500 seeds.
+- A read of a generation between two pages of its seed reported a prefix as the whole stream. `ForkTest` failed so in 1 of 300 runs, because a lookup returns a name once it exists.
+  Queries now finish the seed first. Refusing them instead would have made each client wake a resolver.
 - All generations of a name share a hash, so they shared a bucket of the stream cache and a slot of the row cache, and the search for a cold attempt loaded all of them. The caches now
   have their own key, and the search reads only the names with an undecided attempt.
 

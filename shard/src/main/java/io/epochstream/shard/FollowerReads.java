@@ -202,8 +202,9 @@ final class FollowerReads {
         new CachedRead(query.stream()) {
           @Override
           void run() {
-            if (queryHandler.requiresTtlRenewal(query, stream.getState())) {
-              // Only the leader can log the renewal.
+            if (queryHandler.requiresTtlRenewal(query, stream.getState())
+                || stream.getState().getSeedPlan() != null) {
+              // Only the leader can log the renewal, or the rest of the seed.
               refuse();
               return;
             }

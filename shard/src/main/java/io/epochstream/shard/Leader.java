@@ -56,6 +56,7 @@ final class Leader {
   private final LeaderDelayMonitor delayMonitor;
   private final ResolverQueue resolverQueue;
   private final NameRecaller recaller;
+  private final SeedWaiters seedWaiters;
 
   /** A subset of the attempts that were prepared with {@code close} before a data loss. */
   private final Set<AttemptId> attemptsWithClosedContinuation = new HashSet<>();
@@ -95,6 +96,7 @@ final class Leader {
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
     queryHandler = new QueryHandler(state, bulkReadExecutor);
     resolverQueue = new ResolverQueue(context.loop, state.route.endHash());
+    seedWaiters = new SeedWaiters(state);
     expiryScheduler = new ExpiryScheduler(state, readExecutor, this::maintainStream);
     recaller = new NameRecaller(state, this);
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
@@ -377,8 +379,39 @@ final class Leader {
           stream,
           requestContext,
           reply,
-          () -> answerAfterRenewal(query, requestContext, stream, reply));
+          () -> answerAfterSeed(query, requestContext, stream, reply));
     }
+  }
+
+  private void answerAfterSeed(
+      Query.StreamQuery query, RequestContext requestContext, CachedStream stream, Reply reply) {
+    if (stream.getState().getSeedPlan() == null) {
+      answerAfterRenewal(query, requestContext, stream, reply);
+      return;
+    }
+    seedWaiters.awaitSeed(
+        stream.name,
+        createSender(requestContext),
+        response -> {
+          if (closed) {
+            // PendingRequests.close answers the query.
+            return;
+          }
+          if (response instanceof Response.Done) {
+            answerAfterRenewal(query, requestContext, stream, reply);
+          } else {
+            reply.send(response);
+          }
+        });
+  }
+
+  /** Once this leader is closed, the sender drops its requests. */
+  private RequestSender createSender(RequestContext requestContext) {
+    return (request, onResponse) -> {
+      if (!closed) {
+        submit(request, null, /* isValidatedJson= */ false, requestContext, onResponse);
+      }
+    };
   }
 
   /** Commits the TTL renewal that {@code query} needs first, so that no page waits in memory. */
@@ -665,12 +698,7 @@ final class Leader {
       RequestContext requestContext,
       Consumer<Response> callback) {
     Reply reply = pendingRequests.trackRequest(commit, stream, callback);
-    RequestSender sender =
-        (request, onResponse) -> {
-          if (!closed) {
-            submit(request, null, /* isValidatedJson= */ false, requestContext, onResponse);
-          }
-        };
+    RequestSender sender = createSender(requestContext);
     Consumer<Response> onClosed =
         response -> {
           if (closed) {

@@ -192,6 +192,28 @@ class GenerationTest {
 
   @Test
   void seedOfALargeStreamContinuesAfterAFailover() {
+    String[] records = interruptSeed();
+
+    shard.execute(new Command.Supersede(SECOND, THIRD));
+
+    assertThat(shard.readStream(NAME, 1 << 20)).containsExactly(records);
+  }
+
+  @Test
+  void queriesOfAPartlySeededGenerationWaitForAllItsRecords() {
+    String[] records = interruptSeed();
+
+    List<Response> descriptions = shard.submit(new Query.Describe(SECOND));
+    List<Response> pages = shard.submit(new Query.Read(SECOND, 0, 0, 1));
+    shard.runUntil(() -> !descriptions.isEmpty() && !pages.isEmpty());
+
+    assertThat(((Response.Described) descriptions.get(0)).stream().nextOffset()).isEqualTo(40);
+    assertThat(((Response.Records) pages.get(0)).stream().nextOffset()).isEqualTo(40);
+    assertThat(shard.readStream(NAME, 1 << 20)).containsExactly(records);
+  }
+
+  /** Leaves {@link #SECOND} with only some of the returned records, under a new leader. */
+  private String[] interruptSeed() {
     String[] records =
         IntStream.range(0, 40)
             .mapToObj(index -> index + "x".repeat(100_000))
@@ -205,12 +227,10 @@ class GenerationTest {
     shard.electLeader(1);
 
     assertThat(responses).singleElement().isInstanceOf(Response.NotLeader.class);
-    assertThat(shard.describeStream(SECOND).nextOffset()).isBetween(1L, 39L);
     assertThat(shard.describeStream(NAME).name()).isEqualTo(FIRST);
     assertThat(shard.getErrorCode(createOpen(SECOND, SeedPolicy.NONE)))
         .isEqualTo(ErrorCode.NOT_SEEDED);
-    shard.execute(new Command.Supersede(SECOND, THIRD));
-    assertThat(shard.readStream(NAME, 1 << 20)).containsExactly(records);
+    return records;
   }
 
   @Test
