@@ -8,14 +8,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
+@Timeout(value = 30, unit = TimeUnit.MINUTES)
 class SimulationTest {
   private static final int SEED_COUNT = 300;
-  private static final int THREAD_COUNT = Math.min(4, Runtime.getRuntime().availableProcessors());
+  private static final int THREAD_COUNT = Math.min(8, Runtime.getRuntime().availableProcessors());
 
   @Test
   void everySeedKeepsThePromisesAndTheSeedsReachEveryFault() {
