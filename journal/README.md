@@ -134,7 +134,9 @@ that a later one has replaced in whole or in part.
 | Entry | Decision |
 | --- | --- |
 | [overload-control](overload-control.md) | Limit the rate of new attempts when loops run late. **Partly replaced** by [full-disk](full-disk.md), which keeps writing beside one full disk |
-| [full-disk](full-disk.md) | Let a full follower skip appends, and move its replicas away one at a time |
+| [full-disk](full-disk.md) | Let a full follower skip appends, and move its replicas away one at a time. After a failed write, release a reserve and recover in the same process |
+| [replica-copy](replica-copy.md) | Copy records in file order, and resume from a position in the source's segments |
+| [scrubbing](scrubbing.md) | Rebuild a damaged row from a peer's records, and discard nothing |
 | [connection-bursts](connection-bursts.md) | Most slow commits of a burst waited in the generator's sockets; start resolvers after a random delay |
 | [order-of-priority](order-of-priority.md) | Defer work by one pressure level, and refuse opens only after all other work has yielded |
 | [saturation](saturation.md) | Delay acknowledgements and provisional records on a saturated node, to keep commits fast |

@@ -36,6 +36,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is below its minimum of free disk space."
+      - alert: EpochstreamRecordsDamaged
+        expr: epochstream_damaged_rows > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged records that no other replica has repaired."
       - alert: EpochstreamDiskFilling
         expr: epochstream_disk_free_bytes / epochstream_disk_capacity_bytes < 0.15
         for: 5m

@@ -5,7 +5,7 @@ the rebuild presumably the second. Three shards then waited for an operator, alt
 
 **Cause.** A node quarantines its whole log and store for any damage, so both nodes count as damaged in every shard.
 
-**Open.** No fix was run, because reading the code gave no small and safe one.
+**Fix.** [Rows are repaired from peers](../scrubbing.md). These earlier options, for a node that has stopped, were rejected by reading the code.
 
 | Option | Obstacle |
 | --- | --- |
@@ -17,4 +17,4 @@ the rebuild presumably the second. Three shards then waited for an operator, alt
 
 No data is lost: `cluster salvage` on both nodes keeps their intact shards.
 
-**Test.** `DamagedDirectoryTest.damagedRecordsOfDifferentShardsOnTwoNodesStopNoShard`, which is expected to fail.
+**Test.** `DamagedDirectoryTest.damagedRecordsOfDifferentShardsOnTwoNodesStopNoShard`.

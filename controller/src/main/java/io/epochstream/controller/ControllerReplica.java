@@ -158,7 +158,7 @@ public final class ControllerReplica implements ReplicatedStateMachine {
   }
 
   @Override
-  public SnapshotInstaller installSnapshot() {
+  public SnapshotInstaller installSnapshot(int sourceId, boolean resumes) {
     ClusterMap installed = new ClusterMap();
     state = installed;
     appliedIndex = 0;

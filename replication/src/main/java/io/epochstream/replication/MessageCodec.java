@@ -163,6 +163,7 @@ final class MessageCodec {
       writeNumbers(output, UNAVAILABLE, unavailable.nonce());
     } else if (message instanceof OpenSnapshot open) {
       writeNumbers(output, OPEN_SNAPSHOT, open.nonce(), open.idleTimeoutNanos());
+      Fields.writeBytes(output, open.position());
     } else if (message instanceof SnapshotHeader header) {
       writeNumbers(
           output,
@@ -179,6 +180,7 @@ final class MessageCodec {
           header.marker().index());
       header.configuration().write(output);
       header.history().write(output);
+      output.writeBoolean(header.resumed());
     } else if (message instanceof FetchPage fetch) {
       writeNumbers(output, FETCH_PAGE, fetch.nonce(), fetch.pageIndex());
     } else if (message instanceof CloseSnapshot close) {
@@ -269,7 +271,8 @@ final class MessageCodec {
               readVarLong(input), readVarLong(input), readEntries(input), readVarLong(input));
       case LOG_MISMATCH -> new LogMismatch(readVarLong(input), readPosition(input));
       case UNAVAILABLE -> new Unavailable(readVarLong(input));
-      case OPEN_SNAPSHOT -> new OpenSnapshot(readVarLong(input), readVarLong(input));
+      case OPEN_SNAPSHOT ->
+          new OpenSnapshot(readVarLong(input), readVarLong(input), Fields.readBytes(input));
       case SNAPSHOT_HEADER ->
           new SnapshotHeader(
               readVarLong(input),
@@ -280,7 +283,8 @@ final class MessageCodec {
               readPosition(input),
               readPosition(input),
               Configuration.read(input),
-              CommitHistory.read(input));
+              CommitHistory.read(input),
+              readVarLong(input) != 0);
       case FETCH_PAGE -> new FetchPage(readVarLong(input), readVarLong(input));
       case CLOSE_SNAPSHOT -> new CloseSnapshot(readVarLong(input));
       case SNAPSHOT_PAGE ->

@@ -10,6 +10,7 @@ final class PageDownload {
   private final long stateIndex;
   private final LongConsumer pageRequester;
   private final Runnable callback;
+  private final Runnable failureHandler;
   private long nextPageIndex;
   private byte @Nullable [] unwrittenPage;
   private boolean writing;
@@ -17,7 +18,12 @@ final class PageDownload {
 
   /** {@code callback} runs once the state is durable at {@code stateIndex}. */
   PageDownload(
-      SnapshotInstaller installer, long stateIndex, LongConsumer pageRequester, Runnable callback) {
+      SnapshotInstaller installer,
+      long stateIndex,
+      LongConsumer pageRequester,
+      Runnable callback,
+      Runnable failureHandler) {
+    this.failureHandler = failureHandler;
     this.installer = installer;
     this.stateIndex = stateIndex;
     this.pageRequester = pageRequester;
@@ -54,7 +60,11 @@ final class PageDownload {
         page,
         () -> {
           writing = false;
-          writeNextPage();
+          if (installer.hasFailed()) {
+            failureHandler.run();
+          } else {
+            writeNextPage();
+          }
         });
   }
 }

@@ -180,8 +180,16 @@ sealed interface PeerMessage {
   /** The requested entries or snapshot cannot be served. */
   record Unavailable(long nonce) implements TransferReply {}
 
-  /** Pins a state until no page of it has been requested for {@code idleTimeoutNanos}. */
-  record OpenSnapshot(long nonce, long idleTimeoutNanos) implements TransferRequest {}
+  /**
+   * Pins a state until no page of it has been requested for {@code idleTimeoutNanos}. {@code
+   * position} is that of a partial copy from the receiver, or empty.
+   */
+  record OpenSnapshot(long nonce, long idleTimeoutNanos, byte[] position)
+      implements TransferRequest {
+    OpenSnapshot(long nonce, long idleTimeoutNanos) {
+      this(nonce, idleTimeoutNanos, new byte[0]);
+    }
+  }
 
   /** Describes a pinned state. {@code marker} is committed, and not above {@code stateIndex}. */
   record SnapshotHeader(
@@ -193,7 +201,8 @@ sealed interface PeerMessage {
       LogPosition split,
       LogPosition marker,
       Configuration configuration,
-      CommitHistory history)
+      CommitHistory history,
+      boolean resumed)
       implements TransferReply {}
 
   /** Asks for the next page of the snapshot that was opened with {@code nonce}. */

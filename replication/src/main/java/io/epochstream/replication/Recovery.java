@@ -1,10 +1,13 @@
 package io.epochstream.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Sets;
 import io.epochstream.replication.GroupMetadata.State;
 import io.epochstream.replication.PeerMessage.Probe;
 import io.epochstream.replication.PeerMessage.ProbeReply;
 import io.epochstream.replication.PeerMessage.TransferReply;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -35,15 +38,6 @@ final class Recovery {
   /** How long a replica waits for replies that it can do without. */
   private static final long OPTIONAL_REPLY_TIMEOUT_NANOS = 2_000_000_000L;
 
-  /**
-   * A leader has every entry of its term, even if it answered before a follower did. It retains the
-   * log in proportion to the pages that it sends.
-   */
-  private static final Comparator<ProbeReply> AS_SNAPSHOT_SOURCE =
-      Comparator.<ProbeReply>comparingLong(reply -> reply.last().term())
-          .thenComparing(ProbeReply::leading)
-          .thenComparing(ProbeReplies.BY_LOG);
-
   private final NodeContext node;
   private final ReplicaLog log;
   private final StateMachineDriver driver;
@@ -57,6 +51,14 @@ final class Recovery {
   private @Nullable StateTransfer transfer;
   private long transferTimeoutNanos = StateTransfer.INITIAL_TIMEOUT_NANOS;
   private boolean mayHaveLostState;
+
+  /** The source of the latest transfers, if they have failed without progress for a long time. */
+  private int failedSourceId;
+
+  /** The value of {@link #elapsedNanos} when the partial copy last advanced. */
+  private long progressNanos;
+
+  private byte[] copyPosition = {};
 
   private boolean cancelled;
   private boolean lossReported;
@@ -127,6 +129,7 @@ final class Recovery {
   void runTick() {
     elapsedNanos += FailureDetector.TICK_NANOS;
     if (transfer != null) {
+      recordProgress();
       transfer.runTick();
     } else if (elapsedNanos % PROBE_INTERVAL_NANOS == 0) {
       if (elapsedNanos == WARNING_DELAY_NANOS && getLostNodeIds().isEmpty()) {
@@ -136,6 +139,14 @@ final class Recovery {
             getAwaitedNodeIds());
       }
       sendProbes();
+    }
+  }
+
+  private void recordProgress() {
+    byte[] position = driver.getCopyPosition(requireNonNull(transfer).getSourceId());
+    if (!Arrays.equals(position, copyPosition)) {
+      copyPosition = position;
+      progressNanos = elapsedNanos;
     }
   }
 
@@ -416,15 +427,21 @@ final class Recovery {
     }
   }
 
+  /**
+   * Among the logs that end in the latest term, the source of a partial copy comes first. Next is a
+   * leader, which has every entry of its term, even if it answered before a follower did.
+   */
   private int findSnapshotSourceId() {
     ProbeReplies received = getReplies();
-    Comparator<ProbeReply> order =
-        Comparator.<ProbeReply, Boolean>comparing(reply -> !received.isSuperseded(reply))
-            .thenComparing(AS_SNAPSHOT_SOURCE);
-    return replies.entrySet().stream()
-        .filter(reply -> reply.getValue().hasState())
-        .max(Map.Entry.comparingByValue(order))
-        .map(Map.Entry::getKey)
+    Comparator<Integer> order =
+        Comparator.<Integer, Boolean>comparing(id -> !received.isSuperseded(received.getReply(id)))
+            .thenComparingLong(id -> received.getReply(id).last().term())
+            .thenComparing(id -> id != failedSourceId && driver.getCopyPosition(id).length > 0)
+            .thenComparing(id -> received.getReply(id).leading())
+            .thenComparing(received::getReply, ProbeReplies.BY_LOG);
+    return replies.keySet().stream()
+        .filter(id -> received.getReply(id).hasState())
+        .max(order)
         .orElse(0);
   }
 
@@ -459,6 +476,8 @@ final class Recovery {
       handleDivergence(sourceId);
     } else if (transfer != null) {
       transferTimeoutNanos = transfer.getRetryTimeoutNanos();
+      failedSourceId =
+          elapsedNanos - progressNanos > StateTransfer.INITIAL_TIMEOUT_NANOS ? sourceId : 0;
     }
     transfer = null;
     discardReplies();

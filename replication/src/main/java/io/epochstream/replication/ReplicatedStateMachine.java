@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import com.google.common.collect.Range;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that one Raft group replicates. All calls and callbacks are on the shard loop. An
@@ -77,20 +78,42 @@ public interface ReplicatedStateMachine {
     return 0;
   }
 
-  /**
-   * Pins the state, at the current applied index or a later one, for transfer to another replica.
-   */
+  /** Pins the state, at the current applied index or a later one, for a reader of all its pages. */
   void openSnapshot(Consumer<SnapshotReader> callback);
+
+  /**
+   * Like {@link #openSnapshot}, for {@link #installSnapshot} on another replica.
+   *
+   * @param position that of the receiver's {@link PartialCopy} from this replica, or empty
+   */
+  default void openCopy(byte[] position, Consumer<SnapshotReader> callback) {
+    openSnapshot(callback);
+  }
+
+  /** The stored part of a snapshot from the node {@code sourceId}. It survives restarts. */
+  record PartialCopy(int sourceId, byte[] position) {}
+
+  /** Returns the progress of an unfinished installation, if a later one can resume from it. */
+  default @Nullable PartialCopy getPartialCopy() {
+    return null;
+  }
 
   /**
    * Discards the state and starts to replace it. Until the installation finishes, the applied index
    * is 0, also after a crash. A second call abandons the first installation.
+   *
+   * @param resumes whether the pages continue the {@link PartialCopy}, which is then kept
    */
-  SnapshotInstaller installSnapshot();
+  SnapshotInstaller installSnapshot(int sourceId, boolean resumes);
 
   /** A pinned state, read as a sequence of opaque pages of about 1 MiB. */
   interface SnapshotReader {
     long getIndex();
+
+    /** Returns whether the pages continue from the position that {@link #openCopy} got. */
+    default boolean isResumed() {
+      return false;
+    }
 
     /** Returns the approximate disk space that the unread pages take, or 0 if it is negligible. */
     default long getEstimatedDiskBytes() {
@@ -109,6 +132,11 @@ public interface ReplicatedStateMachine {
   /** Receives the pages of a {@link SnapshotReader} in order, one at a time. */
   interface SnapshotInstaller {
     void writePage(byte[] page, Runnable callback);
+
+    /** Returns whether the latest page has ended the installation, so that another must follow. */
+    default boolean hasFailed() {
+      return false;
+    }
 
     /**
      * Sets the applied index to {@code index}, and runs {@code callback} once the state is durable.

@@ -183,15 +183,29 @@ final class StateMachineDriver {
 
   /** Pins the state. The callback is dropped if the state is discarded first. */
   void openSnapshot(Consumer<SnapshotReader> callback) {
+    stateMachine.openSnapshot(closeIfDiscarded(callback));
+  }
+
+  /** Like {@link #openSnapshot}, for {@link ReplicatedStateMachine#openCopy}. */
+  void openCopy(byte[] position, Consumer<SnapshotReader> callback) {
+    stateMachine.openCopy(position, closeIfDiscarded(callback));
+  }
+
+  private Consumer<SnapshotReader> closeIfDiscarded(Consumer<SnapshotReader> callback) {
     long startGeneration = generation;
-    stateMachine.openSnapshot(
-        reader -> {
-          if (generation == startGeneration) {
-            callback.accept(reader);
-          } else {
-            reader.close();
-          }
-        });
+    return reader -> {
+      if (generation == startGeneration) {
+        callback.accept(reader);
+      } else {
+        reader.close();
+      }
+    };
+  }
+
+  /** Returns the position from which a copy from {@code sourceId} resumes, or an empty array. */
+  byte[] getCopyPosition(int sourceId) {
+    ReplicatedStateMachine.PartialCopy copy = stateMachine.getPartialCopy();
+    return copy != null && copy.sourceId() == sourceId ? copy.position() : new byte[0];
   }
 
   /** Stops applying entries until the next {@link #start}. */
@@ -202,9 +216,9 @@ final class StateMachineDriver {
     appliedIndex = 0;
   }
 
-  SnapshotInstaller installSnapshot() {
+  SnapshotInstaller installSnapshot(int sourceId, boolean resumes) {
     historyWriter.accept(AppliedHistory.createMutation(log.getGroupId(), List.of()));
-    return stateMachine.installSnapshot();
+    return stateMachine.installSnapshot(sourceId, resumes);
   }
 
   private void writeHistory(long index) {

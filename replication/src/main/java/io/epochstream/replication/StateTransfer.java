@@ -119,8 +119,16 @@ final class StateTransfer {
     if (driver.hasState()) {
       fetchAfter(log.getLastPosition());
     } else {
-      sendRequest(new OpenSnapshot(nonce, replyTimeoutNanos));
+      requestSnapshot();
     }
+  }
+
+  int getSourceId() {
+    return sourceId;
+  }
+
+  private void requestSnapshot() {
+    sendRequest(new OpenSnapshot(nonce, replyTimeoutNanos, driver.getCopyPosition(sourceId)));
   }
 
   void cancel() {
@@ -257,7 +265,7 @@ final class StateTransfer {
         fetchAfter(candidate);
       }
     } else {
-      sendRequest(new OpenSnapshot(nonce, replyTimeoutNanos));
+      requestSnapshot();
     }
   }
 
@@ -300,7 +308,9 @@ final class StateTransfer {
       return;
     }
     LOG.info(
-        "Shard {} installs a snapshot at index {} from node {}",
+        received.resumed()
+            ? "Shard {} resumes its copy with a snapshot at index {} from node {}"
+            : "Shard {} installs a snapshot at index {} from node {}",
         log.getGroupId(),
         received.stateIndex(),
         sourceId);
@@ -318,10 +328,11 @@ final class StateTransfer {
               remainingSnapshotBytes = received.estimatedDiskBytes();
               download =
                   new PageDownload(
-                      driver.installSnapshot(),
+                      driver.installSnapshot(sourceId, received.resumed()),
                       received.stateIndex(),
                       pageIndex -> sendRequest(new FetchPage(nonce, pageIndex)),
-                      unlessFinished(() -> completeInstallation(received)));
+                      unlessFinished(() -> completeInstallation(received)),
+                      () -> finish(Result.FAILED));
               download.start();
             }));
   }

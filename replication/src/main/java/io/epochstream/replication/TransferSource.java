@@ -96,7 +96,7 @@ final class TransferSource {
     } else if (request instanceof FetchLog fetch) {
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {
-      openSnapshot(peerId, open.nonce(), open.idleTimeoutNanos());
+      openSnapshot(peerId, open);
     } else if (request instanceof CloseSnapshot) {
       if (snapshot != null && snapshot.nonce == request.nonce()) {
         closeSnapshot(peerId);
@@ -182,17 +182,19 @@ final class TransferSource {
     }
   }
 
-  private void openSnapshot(int peerId, long nonce, long idleTimeoutNanos) {
+  private void openSnapshot(int peerId, OpenSnapshot request) {
+    long nonce = request.nonce();
     closeSnapshot(peerId);
     if (!driver.hasState()) {
       send(peerId, new Unavailable(nonce));
       return;
     }
-    PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce, idleTimeoutNanos);
+    PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce, request.idleTimeoutNanos());
     snapshotsByPeer.put(peerId, snapshot);
     LogPosition marker = log.getPosition(snapshot.markerIndex);
     Configuration configuration = log.getConfigurationAt(snapshot.markerIndex);
-    driver.openSnapshot(
+    driver.openCopy(
+        request.position(),
         reader ->
             snapshot.sendReply(
                 reader,
@@ -205,7 +207,8 @@ final class TransferSource {
                     log.getSplitPosition(),
                     marker,
                     configuration,
-                    log.getCommitHistory())));
+                    log.getCommitHistory(),
+                    reader.isResumed())));
   }
 
   private void send(int peerId, PeerMessage message) {

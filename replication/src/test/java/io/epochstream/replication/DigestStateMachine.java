@@ -191,7 +191,7 @@ final class DigestStateMachine implements ReplicatedStateMachine {
   }
 
   @Override
-  public SnapshotInstaller installSnapshot() {
+  public SnapshotInstaller installSnapshot(int sourceId, boolean resumes) {
     checkState(!leading);
     state = State.EMPTY;
     return new SnapshotInstaller() {

@@ -69,7 +69,7 @@ class PeerInputTest {
           new LogBatch(-1, 299, ENTRIES, 70_000),
           new LogMismatch(-1, POSITION),
           new Unavailable(-1),
-          new OpenSnapshot(-1, StateTransfer.INITIAL_TIMEOUT_NANOS),
+          new OpenSnapshot(-1, StateTransfer.INITIAL_TIMEOUT_NANOS, new byte[] {1, 2}),
           new SnapshotHeader(
               -1,
               305,
@@ -79,7 +79,8 @@ class PeerInputTest {
               new LogPosition(2, 301),
               POSITION,
               CONFIGURATION,
-              new CommitHistory(List.of(new LogPosition(1, 7), POSITION))),
+              new CommitHistory(List.of(new LogPosition(1, 7), POSITION)),
+              true),
           new FetchPage(-1, 7),
           new PeerMessage.CloseSnapshot(-1),
           new SnapshotPage(-1, 7, 70_000, new byte[] {4, 5}));

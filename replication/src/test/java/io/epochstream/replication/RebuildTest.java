@@ -3,7 +3,6 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus.Role;
-import io.epochstream.testsupport.KnownIssues;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,27 +78,6 @@ class RebuildTest {
     assertThat(cluster.getNode(1).getStatus(1).role()).isEqualTo(Role.RECOVERING);
     assertThat(cluster.getNode(1).getStatus(0).role()).isEqualTo(Role.FOLLOWER);
     cluster.awaitPreferredLeaders();
-  }
-
-  @Test
-  void rebuildContinuesAfterARestartOfItsReceiver() throws Exception {
-    TestCluster uninterrupted = startRebuild(/* groupCount= */ 1, /* secondsPerPage= */ 2, 20_000);
-    uninterrupted.waitUntil("the rebuild", uninterrupted.getNode(1)::isRecovered);
-    int expectedPageCount = uninterrupted.getChecker(0).writtenPageCount;
-
-    TestCluster cluster = startRebuild(/* groupCount= */ 1, /* secondsPerPage= */ 2, 20_000);
-    cluster.waitUntil("four pages", () -> cluster.getChecker(0).writtenPageCount >= 4);
-    assertThat(cluster.getNode(1).isRecovered()).isFalse();
-    cluster.restartNode(1);
-    cluster.waitUntil("the rebuild", cluster.getNode(1)::isRecovered);
-
-    // One page may have been in flight.
-    KnownIssues.expectFailure(
-        "A restart makes a replica's copy start again",
-        "to be less than or equal to",
-        () ->
-            assertThat(cluster.getChecker(0).writtenPageCount)
-                .isLessThanOrEqualTo(expectedPageCount + 1));
   }
 
   private static TestCluster startRebuild(int groupCount, int secondsPerPage, int pageBytes) {

@@ -443,8 +443,9 @@ final class QueryHandler {
           }
           // Only a trim or a delete during the read can have removed the first record.
           Response cause = checkOffset(stream.getState(), info.incarnation(), query.offset());
-          if (cause == null && reader.hasReachedLostRow()) {
-            callback.accept(refuseLostRecord(stream.name, "offset " + query.offset()));
+          if (cause == null && reader.hasReachedUnreadableRow()) {
+            callback.accept(
+                refuseUnreadableRecord(reader, stream.name, "offset " + query.offset()));
             return;
           }
           checkState(
@@ -494,8 +495,8 @@ final class QueryHandler {
                         : commits.stream()
                             .map(commit -> commit.slice(info.firstOffset(), Long.MAX_VALUE))
                             .toList()));
-          } else if (reader.hasReachedLostRow()) {
-            callback.accept(refuseLostRecord(stream.name, "offset " + offset));
+          } else if (reader.hasReachedUnreadableRow()) {
+            callback.accept(refuseUnreadableRecord(reader, stream.name, "offset " + offset));
           } else {
             // Only a trim or a delete during the read can have removed the first commit.
             checkState(
@@ -572,8 +573,9 @@ final class QueryHandler {
         selectScheduler(query),
         () -> reader.readAttempt(attemptNumber, query.sequence(), recordCount, withdrawn, buffered),
         records -> {
-          if (records.getRecordCount() == 0 && reader.hasReachedLostRow()) {
-            callback.accept(refuseLostRecord(stream.name, "sequence " + query.sequence()));
+          if (records.getRecordCount() == 0 && reader.hasReachedUnreadableRow()) {
+            callback.accept(
+                refuseUnreadableRecord(reader, stream.name, "sequence " + query.sequence()));
             return;
           }
           boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
@@ -584,8 +586,18 @@ final class QueryHandler {
         });
   }
 
-  /** The code is final, because clients resend after a retryable one and hide its detail. */
-  private static Response refuseLostRecord(String stream, String position) {
+  /**
+   * The code for a lost record is final, because clients resend after a retryable one and hide its
+   * detail.
+   */
+  private static Response refuseUnreadableRecord(
+      RecordReader reader, String stream, String position) {
+    if (reader.hasReachedDamagedRow()) {
+      return new Response.Refused(
+          ErrorCode.OVERLOADED,
+          "this node's copy of stream \"%s\" is damaged at %s, and awaits its repair from another replica"
+              .formatted(stream, position));
+    }
     return new Response.Refused(
         ErrorCode.STREAM_CONFLICT,
         "stream \"%s\" has lost the record at %s to disk damage; an operator must trim or delete the stream"

@@ -93,6 +93,7 @@ public final class ShardContext {
   private final SpaceReclaimer spaceReclaimer;
   private final List<ShardReplica> replicas = new ArrayList<>();
   private @Nullable Cancellable timer;
+  private Runnable tickListener = () -> {};
   private int tickCount;
   private long tickTimeMs;
   private volatile double delayShare;
@@ -245,6 +246,11 @@ public final class ShardContext {
     }
   }
 
+  /** Runs {@code listener} at each tick of the timer, so that an idle node needs no other. */
+  public void setTickListener(Runnable listener) {
+    tickListener = listener;
+  }
+
   void addReplica(ShardReplica replica) {
     replicas.add(replica);
     startTimer();
@@ -373,6 +379,7 @@ public final class ShardContext {
           });
     }
     slabPool.runTick();
+    tickListener.run();
     List.copyOf(replicas).forEach(ShardReplica::runTick);
   }
 }

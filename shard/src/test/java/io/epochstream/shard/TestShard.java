@@ -240,8 +240,10 @@ final class TestShard {
 
   /** Copies up to {@code maxPages} of the leader's snapshot. Returns whether that was all of it. */
   boolean transferSnapshot(TestReplica target, int maxPages) {
-    ReplicatedStateMachine.SnapshotReader reader = awaitResult(getLeader().replica::openSnapshot);
-    ReplicatedStateMachine.SnapshotInstaller installer = target.replica.installSnapshot();
+    ReplicatedStateMachine.SnapshotReader reader =
+        awaitResult(callback -> getLeader().replica.openCopy(new byte[0], callback));
+    ReplicatedStateMachine.SnapshotInstaller installer =
+        target.replica.installSnapshot(1, /* resumes= */ false);
     target.receivesEntries = false;
     boolean complete = false;
     for (int i = 0; i < maxPages && !complete; i++) {

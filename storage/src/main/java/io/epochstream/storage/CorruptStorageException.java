@@ -1,7 +1,7 @@
 package io.epochstream.storage;
 
 /** Stored data failed validation. The node must not serve it, and must not delete it. */
-public final class CorruptStorageException extends RuntimeException {
+public class CorruptStorageException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   public CorruptStorageException(String message) {

@@ -1,5 +1,6 @@
 package io.epochstream.storage;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking reads from a {@link KeyValueStore} or one of its snapshots. */
@@ -8,6 +9,17 @@ public interface KeyValueReader {
 
   /** Visits the rows in {@code [fromKey, toKey)} in ascending key order. */
   void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor);
+
+  /**
+   * Visits the chunk rows within {@code bounds} in key order, while {@code visitor} returns true.
+   */
+  default void scanSizes(KeyBounds bounds, Predicate<BulkScan.RowSize> visitor) {
+    scan(
+        Table.CHUNKS,
+        bounds.fromKey(),
+        bounds.toKey(),
+        (key, value) -> visitor.test(new BulkScan.RowSize(key, value.length)));
+  }
 
   /** Receives the rows of a scan. */
   @FunctionalInterface

@@ -48,6 +48,14 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     return keys.size() > skippedCount ? keys.get(skippedCount) : null;
   }
 
+  /**
+   * Makes the damage of chunk rows a {@link DamagedBlockException} instead of the store's
+   * corruption. Returns null if the store cannot repair rows.
+   */
+  default @Nullable Scrubber enableRepair() {
+    return null;
+  }
+
   /** Returns the free space of the store's file system, or {@link Long#MAX_VALUE} if unknown. */
   default long getFreeBytes() {
     return Long.MAX_VALUE;
@@ -66,6 +74,14 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
 
   /** An immutable view of the store. */
   interface Snapshot extends KeyValueReader, AutoCloseable {
+    /**
+     * Starts a scan of {@code ranges}, which ascend. It resumes from {@code position} if that is a
+     * {@link BulkScan#getPosition} of this store, for the same ranges, and is still valid.
+     */
+    default BulkScan openBulkScan(List<KeyBounds> ranges, byte[] position) {
+      return new KeyOrderScan(this, ranges);
+    }
+
     @Override
     void close();
   }

@@ -63,6 +63,8 @@ import java.util.Map;
   @JsonSubTypes.Type(ControlMessage.LogList.class),
   @JsonSubTypes.Type(ControlMessage.ReadLogFile.class),
   @JsonSubTypes.Type(ControlMessage.LogFileChunk.class),
+  @JsonSubTypes.Type(ControlMessage.RepairRow.class),
+  @JsonSubTypes.Type(ControlMessage.RepairedRow.class),
   @JsonSubTypes.Type(ControlMessage.AddNode.class),
   @JsonSubTypes.Type(ControlMessage.CheckNode.class),
   @JsonSubTypes.Type(ControlMessage.SetNodeState.class),
@@ -226,6 +228,16 @@ public sealed interface ControlMessage {
 
   /** The answer to {@link ReadLogFile}, which is empty at the end of the file. */
   record LogFileChunk(byte[] bytes) implements ControlMessage {}
+
+  /**
+   * Asks the replica of {@code groupId} on {@code nodeId}, if it is in {@code term}, for the
+   * records of a damaged row. It answers {@link Refused} if it has no state.
+   */
+  record RepairRow(int nodeId, int groupId, long term, byte[] encodedRequest)
+      implements ControlMessage {}
+
+  /** The answer to {@link RepairRow}. */
+  record RepairedRow(byte[] encodedReply) implements ControlMessage {}
 
   /** A request that only the controller's leader serves. */
   sealed interface ControllerRequest extends ControlMessage {}

@@ -43,8 +43,10 @@ import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.storage.Scrubber;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -79,6 +81,8 @@ public final class ControlPlane {
   private final LoadMonitor loadMonitor;
   private final DiskSpaceMonitor diskMonitor;
   private final HealthProbe healthProbe;
+  private final @Nullable ScrubScheduler scrubScheduler;
+  private final @Nullable RowRepairer rowRepairer;
   private final RejoinRequester rejoinRequester;
   private final ZoneRequester zoneRequester;
   private @Nullable QuarantineMonitor quarantineMonitor;
@@ -149,6 +153,16 @@ public final class ControlPlane {
     loadMonitor = new LoadMonitor(context, replicas);
     diskMonitor = new DiskSpaceMonitor(context, replicas, shardContext);
     healthProbe = new HealthProbe(context);
+    Scrubber scrubber = environment.store().enableRepair();
+    scrubScheduler =
+        scrubber == null
+            ? null
+            : new ScrubScheduler(context.loop(), environment.bulkReadExecutor(), scrubber);
+    rowRepairer =
+        scrubber == null ? null : new RowRepairer(context, replicas, environment, scrubber);
+    if (rowRepairer != null) {
+      shardContext.setTickListener(rowRepairer::runTick);
+    }
     rejoinRequester = new RejoinRequester(context, identity.node(), identity.removalVersion());
     zoneRequester = new ZoneRequester(context, identity.node().zone());
     isHistoryStopped = StoppedHistoryFile.existsOn(environment.disk());
@@ -157,6 +171,18 @@ public final class ControlPlane {
       relay.close();
       context.replication().disconnectPeers();
     }
+  }
+
+  public int getDamagedRowCount() {
+    return rowRepairer == null ? 0 : rowRepairer.getDamagedRowCount();
+  }
+
+  public long getRepairedRowCount() {
+    return rowRepairer == null ? 0 : rowRepairer.getRepairedRowCount();
+  }
+
+  long getScrubbedBytes() {
+    return scrubScheduler == null ? 0 : scrubScheduler.getVerifiedBytes();
   }
 
   private void requestPass() {
@@ -322,6 +348,7 @@ public final class ControlPlane {
     failureReporter.close();
     loadMonitor.close();
     diskMonitor.close();
+    Optional.ofNullable(scrubScheduler).ifPresent(ScrubScheduler::close);
     rejoinRequester.close();
     zoneRequester.close();
     if (readerBalancer != null) {
@@ -415,6 +442,10 @@ public final class ControlPlane {
     } else if (request instanceof ControlMessage.StoreFeatureLevel store
         && store.nodeId() == context.nodeId()) {
       storeFeatureLevel(store.level(), callback);
+    } else if (request instanceof ControlMessage.RepairRow repair
+        && repair.nodeId() == context.nodeId()
+        && rowRepairer != null) {
+      rowRepairer.answerRequest(repair, callback);
     } else if (request instanceof ControlMessage.ListLogs) {
       logServer.listLogs(callback);
     } else if (request instanceof ControlMessage.ReadLogFile read) {

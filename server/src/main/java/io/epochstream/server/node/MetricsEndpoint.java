@@ -219,6 +219,21 @@ final class MetricsEndpoint {
     ControlPlane control = node.getControlPlane();
     appendGauge(
         text,
+        "damaged_rows",
+        "Rows of records that are damaged on this node's disk, and not repaired yet.",
+        control.getDamagedRowCount());
+    appendCounter(
+        text,
+        "repaired_rows",
+        "Damaged rows that this node has replaced with another replica's records.",
+        control.getRepairedRowCount());
+    appendCounter(
+        text,
+        "scrubbed_bytes",
+        "Bytes of record files whose checksums this node has verified in the background.",
+        control.getScrubbedBytes());
+    appendGauge(
+        text,
         "disk_full",
         "1 while the node's disk is full, otherwise 0.",
         control.getDiskState() == DiskState.FULL ? 1 : 0);

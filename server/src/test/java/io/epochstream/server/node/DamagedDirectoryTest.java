@@ -22,7 +22,6 @@ import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.FileDisk;
-import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -31,7 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,28 +162,53 @@ class DamagedDirectoryTest {
             .toList();
     List<Integer> damagedIndexes =
         List.of(streamIndexes.get(0), streamIndexes.get(streamIndexes.size() - 1));
-    try (EmbeddedCluster cluster = startNodes(nodes)) {
-      for (int i = 0; i < 2; i++) {
-        cluster.stopNode(i);
-        flipBit(nodes.get(i).resolve(RECORD_FILE), formatRecord("own", damagedIndexes.get(i)));
-        // The read that finds the damage leaves this marker.
-        Files.writeString(
-            nodes.get(i).resolve("store").resolve(CorruptionMarker.FILE_NAME), "checksum");
-      }
-      cluster.startNode(0);
-      cluster.startNode(1);
-      URI url = cluster.getUrls().get(0);
-      Callable<Boolean> isReady = () -> sendRequest(url, "GET", "/readyz", "").statusCode() == 200;
-      Callable<Boolean> needsOperator =
-          () ->
-              sendRequest(url, "GET", "/v1/node", "").body().matches(".*\"lostNodeIds\":\\[\\d.*");
-      await().atMost(Duration.ofMinutes(1)).until(() -> isReady.call() || needsOperator.call());
-
-      KnownIssues.expectFailure(
-          "One damaged record on each of two nodes stops shards that have two intact copies",
-          "Expecting value to be true",
-          () -> assertThat(isReady.call()).isTrue());
+    for (int i = 0; i < 2; i++) {
+      flipBit(nodes.get(i).resolve(RECORD_FILE), formatRecord("own", damagedIndexes.get(i)));
     }
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      for (URI url : cluster.getUrls().subList(0, 2)) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(
+                () -> {
+                  assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
+                  assertThat(sendRequest(url, "GET", "/metrics", "").body())
+                      .contains(
+                          "epochstream_repaired_rows_total 1\n", "epochstream_damaged_rows 0\n");
+                });
+      }
+      cluster.waitUntilReady();
+    }
+    assertThat(nodes).noneMatch(node -> Files.exists(node.resolve("quarantine")));
+  }
+
+  /** Each source has damage in every shard, in other streams than the other source. */
+  @Test
+  void emptyNodeCopiesFromTwoDamagedSources() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    for (int index = 0; index < DirectoryFixtures.STREAM_COUNT; index++) {
+      flipBit(nodes.get(index % 2).resolve(RECORD_FILE), formatRecord("own", index));
+    }
+    MoreFiles.deleteRecursively(nodes.get(2).resolve(DataDirectory.STORE_NAME));
+
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      assertThat(readStreams(cluster.getUrls().get(2))).isEqualTo(listExpectedRecords("own"));
+    }
+  }
+
+  @Test
+  void readOfARecordThatNoReplicaHasStopsTheNodeForARebuild() throws Exception {
+    Path node = DirectoryFixtures.writeCluster(directory.resolve("single"), 1, "own").get(0);
+    flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
+    EmbeddedCluster cluster = startNodes(List.of(node));
+    URI url = cluster.getUrls().get(0);
+    var unused = CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/s7", ""));
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> Files.exists(node.resolve("store").resolve(CorruptionMarker.FILE_NAME)));
+
+    assertThatThrownBy(cluster::close).hasStackTraceContaining("fails its checksum");
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.epochstream.shard.store;
 
+import io.epochstream.storage.KeyBounds;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** The keys in {@code [fromKey, toKey)} of one table. */
@@ -14,11 +14,11 @@ record KeyRange(Table table, byte[] fromKey, byte[] toKey) {
   }
 
   KeyRange startAfter(byte[] key) {
-    return startAt(Arrays.copyOf(key, key.length + 1));
+    return startAt(KeyBounds.getSuccessor(key));
   }
 
   boolean containsKey(byte[] key) {
-    return Arrays.compareUnsigned(fromKey, key) <= 0 && Arrays.compareUnsigned(key, toKey) < 0;
+    return toBounds().containsKey(key);
   }
 
   void scan(KeyValueReader reader, KeyValueReader.RowVisitor visitor) {
@@ -30,6 +30,10 @@ record KeyRange(Table table, byte[] fromKey, byte[] toKey) {
     List<Row> rows = new ArrayList<>();
     scan(reader, (key, value) -> rows.add(new Row(key, value)) && rows.size() < limit);
     return rows;
+  }
+
+  KeyBounds toBounds() {
+    return new KeyBounds(fromKey, toKey);
   }
 
   Mutation toDeletion() {

@@ -1,6 +1,7 @@
 package io.epochstream.shard.store;
 
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
@@ -104,8 +105,7 @@ public final class ReclaimPass {
     StreamId stream = garbage.stream();
     long fromOffset = garbage.from();
     long toOffset = garbage.to();
-    List<KeyRange.Row> rows =
-        stream.getCommitRange(fromOffset).readRows(store, COMMIT_ROWS_PER_STEP);
+    List<KeyRange.Row> rows = readCommitRows(stream.getCommitRange(fromOffset));
     scanCount += rows.size();
     long offset = fromOffset;
     for (int i = 0; i < rows.size() && offset < toOffset; i++) {
@@ -134,6 +134,21 @@ public final class ReclaimPass {
     if (offset < toOffset && !rows.isEmpty()) {
       mutations.add(new Garbage(stream, garbage.type(), offset, toOffset).toMutation());
       endStepAfterTask();
+    }
+  }
+
+  /** A damaged row counts as lost, because the other replicas may have deleted theirs. */
+  private List<KeyRange.Row> readCommitRows(KeyRange range) {
+    try {
+      return range.readRows(store, COMMIT_ROWS_PER_STEP);
+    } catch (DamagedBlockException e) {
+      List<KeyRange.Row> rows = new ArrayList<>();
+      store.scanSizes(
+          range.toBounds(),
+          row ->
+              rows.add(new KeyRange.Row(row.key(), RecordRows.readValueOrLostRow(store, row.key())))
+                  && rows.size() < COMMIT_ROWS_PER_STEP);
+      return rows;
     }
   }
 

@@ -4,6 +4,7 @@ import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.SequenceRanges;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One blocking read of about {@code maxBytes} of records, from the store and from copies of what
  * was unwritten when the read began. The result is always a gapless prefix of the requested range.
- * It is empty if the first record has been reclaimed in the meantime, or is lost.
+ * It is empty if the first record has been reclaimed in the meantime, or is lost or damaged.
  */
 public final class RecordReader {
   /** What a range costs besides its records, which bounds the scans of one read. */
@@ -40,6 +41,7 @@ public final class RecordReader {
   private long remainingBytes;
   private int rowCount;
   private boolean reachedLostRow;
+  private boolean reachedDamagedRow;
 
   private final List<CommittedRecords> ranges = new ArrayList<>();
   private long nextOffset;
@@ -83,11 +85,7 @@ public final class RecordReader {
       long offset, long storedEndOffset, List<BufferedRow> bufferedRows) {
     nextOffset = offset;
     if (offset < storedEndOffset) {
-      stream
-          .getCommitRange(offset)
-          .scan(
-              reader,
-              (key, value) -> checkIntact(value) && countRow(addStoredRow(value, storedEndOffset)));
+      scanRows(stream.getCommitRange(offset), (key, value) -> addStoredRow(value, storedEndOffset));
     }
     for (BufferedRow row : bufferedRows) {
       ByteBuf input = row.commits().writeTo(Unpooled.buffer(row.commits().getSizeBytes()));
@@ -108,9 +106,23 @@ public final class RecordReader {
     return commits;
   }
 
-  /** Returns whether the read ended at a row that {@link RecordRows#markLostRows} has written. */
-  public boolean hasReachedLostRow() {
-    return reachedLostRow;
+  /** Returns whether the read ended at a damaged row, or one of {@link RecordRows#markLostRows}. */
+  public boolean hasReachedUnreadableRow() {
+    return reachedLostRow || reachedDamagedRow;
+  }
+
+  /** Returns whether the read ended at a row that awaits its {@link RowRepair}. */
+  public boolean hasReachedDamagedRow() {
+    return reachedDamagedRow;
+  }
+
+  private void scanRows(KeyRange range, KeyValueReader.RowVisitor visitor) {
+    try {
+      range.scan(
+          reader, (key, value) -> checkIntact(value) && countRow(visitor.visitRow(key, value)));
+    } catch (DamagedBlockException e) {
+      reachedDamagedRow = true;
+    }
   }
 
   private boolean checkIntact(byte[] value) {
@@ -207,9 +219,7 @@ public final class RecordReader {
     nextSequence = fromSequence;
     endSequence = Math.min(toSequence, buffered.firstSequence());
     if (nextSequence < endSequence) {
-      stream
-          .getChunkRange(attemptNumber, fromSequence)
-          .scan(reader, (key, value) -> checkIntact(value) && countRow(addChunk(key, value)));
+      scanRows(stream.getChunkRange(attemptNumber, fromSequence), this::addChunk);
     }
     endSequence = toSequence;
     long sequence = buffered.firstSequence();

@@ -1,8 +1,11 @@
 package io.epochstream.shard.store;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -54,6 +57,15 @@ public final class RecordRows {
         RowKind.CHUNK.createKey(StreamHash.END),
         (key, value) -> !ValueFormat.isLostRow(value) || keys.add(key));
     return keys;
+  }
+
+  /** Returns the marker of a lost row for a damaged or deleted one. Blocks. */
+  static byte[] readValueOrLostRow(KeyValueReader reader, byte[] key) {
+    try {
+      return requireNonNullElseGet(reader.get(Table.CHUNKS, key), ValueFormat::encodeLostRow);
+    } catch (DamagedBlockException e) {
+      return ValueFormat.encodeLostRow();
+    }
   }
 
   /** The result is a view of the array that {@code input} wraps. */
@@ -113,7 +125,7 @@ public final class RecordRows {
     Fields.writeVarLong(output, sizeBytes);
   }
 
-  private static void writeRecords(List<RecordRun> runs, ByteBuf output) {
+  static void writeRecords(List<RecordRun> runs, ByteBuf output) {
     int recordCount = 0;
     int sizeBytes = 0;
     for (int i = 0; i < runs.size(); i++) {

@@ -10,6 +10,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The kinds of row in the store. Each key is the kind's byte, a big-endian 32-bit hash and a
@@ -96,6 +97,14 @@ enum RowKind {
     }
     System.arraycopy(suffix, 0, key, key.length - suffix.length, suffix.length);
     return key;
+  }
+
+  /** Returns the ranges of one shard in {@code table}, in key order. */
+  static List<KeyRange> listShardRanges(Table table, ShardRoute route) {
+    return Arrays.stream(values())
+        .filter(kind -> kind.table == table)
+        .map(kind -> kind.getShardRange(route))
+        .toList();
   }
 
   KeyRange getShardRange(ShardRoute route) {

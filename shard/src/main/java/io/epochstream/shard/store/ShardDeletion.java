@@ -5,7 +5,6 @@ import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -63,9 +62,6 @@ public final class ShardDeletion {
   }
 
   private List<KeyRange> listRanges(Table table) {
-    return Arrays.stream(RowKind.values())
-        .filter(kind -> kind.table == table)
-        .map(kind -> kind.getShardRange(emptyRow.route()))
-        .toList();
+    return RowKind.listShardRanges(table, emptyRow.route());
   }
 }

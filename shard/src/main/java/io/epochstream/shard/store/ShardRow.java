@@ -5,6 +5,7 @@ import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -52,7 +53,10 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
     return rows;
   }
 
-  /** Like {@link #readAll}, and deletes the other rows of each incomplete shard. Blocks. */
+  /**
+   * Like {@link #readAll}, and deletes the rows of each incomplete shard that no copy resumes from.
+   * Blocks.
+   */
   public static List<ShardRow> recoverAll(KeyValueStore store) {
     List<ShardRow> rows = readAll(store);
     rows.forEach(row -> row.discardIfIncomplete(store));
@@ -88,9 +92,36 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
   }
 
   private void discardIfIncomplete(KeyValueStore store) {
-    if (appliedIndex == 0) {
+    if (readPartialCopy(store) != null) {
+      deleteStateRows(store);
+    } else if (appliedIndex == 0) {
       new ShardDeletion(store, this, /* keepsRange= */ route.id() != NO_SHARD_ID).runToCompletion();
     }
+  }
+
+  /** Returns the progress that follows the stored row of an incomplete shard, if any. Blocks. */
+  public @Nullable PartialCopy readPartialCopy(KeyValueReader reader) {
+    byte[] value =
+        appliedIndex > 0
+            ? null
+            : reader.get(Table.STATE, RowKind.SHARD.createKey(route.startHash()));
+    if (value == null) {
+      return null;
+    }
+    ByteBuf input = ValueFormat.openValue(value);
+    var unused = readFrom(input);
+    return input.isReadable()
+        ? new PartialCopy(Fields.readVarInt(input), Fields.readBytes(input))
+        : null;
+  }
+
+  /** Leaves only this shard's row and its records, as a resumed copy needs. Blocks. */
+  public void deleteStateRows(KeyValueStore store) {
+    store.write(
+        RowKind.listShardRanges(Table.STATE, route).stream()
+            .filter(range -> RowKind.ofKey(range.fromKey()) != RowKind.SHARD)
+            .map(KeyRange::toDeletion)
+            .toList());
   }
 
   /** Returns the row at the start hash of {@code route}, if any. Blocks. */
@@ -100,7 +131,10 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
   }
 
   static ShardRow decode(byte[] value) {
-    ByteBuf input = ValueFormat.openValue(value);
+    return readFrom(ValueFormat.openValue(value));
+  }
+
+  private static ShardRow readFrom(ByteBuf input) {
     return new ShardRow(
         new ShardRoute(
             Fields.readVarInt(input),
@@ -113,6 +147,10 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
   }
 
   Mutation toMutation() {
+    return toMutation(null);
+  }
+
+  Mutation toMutation(@Nullable PartialCopy progress) {
     byte[] value =
         ValueFormat.encodeValue(
             128,
@@ -123,6 +161,10 @@ public record ShardRow(ShardRoute route, long rangeIndex, long appliedIndex, Sha
               Fields.writeVarLong(output, rangeIndex);
               Fields.writeVarLong(output, appliedIndex);
               Fields.writeBytes(output, RowCodec.encodeShard(state));
+              if (progress != null && progress.position().length > 0) {
+                Fields.writeVarLong(output, progress.sourceId());
+                Fields.writeBytes(output, progress.position());
+              }
             });
     return new Mutation.Put(Table.STATE, RowKind.SHARD.createKey(route.startHash()), value);
   }

@@ -3,11 +3,18 @@ package io.epochstream.shard.store;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
+import io.epochstream.storage.BulkScan;
+import io.epochstream.storage.KeyBounds;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the pages of a {@link SnapshotPageReader} in a discarded shard. The shard row is held back
@@ -16,18 +23,75 @@ import java.util.List;
 public final class SnapshotPageWriter {
   private final KeyValueStore store;
   private final ShardRoute route;
+  private final ShardRow emptyRow;
   private ShardRow shardRow;
 
   public SnapshotPageWriter(KeyValueStore store, ShardRow emptyRow) {
     this.store = store;
     route = emptyRow.route();
+    this.emptyRow = emptyRow;
     shardRow = emptyRow;
   }
 
-  /** Returns the number of rows written. */
+  /** Stores a plain page, and returns the number of its rows. */
   public int writePage(byte[] page) {
+    List<Mutation> mutations = decodeRows(ValueFormat.openValue(page));
+    store.write(mutations);
+    return mutations.size();
+  }
+
+  /**
+   * Stores a {@link CopyPage} from the node {@code sourceId}, together with its position.
+   *
+   * @return that progress, or null if the stored records are not those that the page continues. The
+   *     store then has no progress either
+   */
+  public @Nullable PartialCopy writeCopyPage(int sourceId, byte[] encoded) {
+    CopyPage page = CopyPage.decode(encoded);
+    if (!page.passedRows().stream().allMatch(this::retainRows)) {
+      emptyRow.writeTo(store);
+      return null;
+    }
+    PartialCopy progress = new PartialCopy(sourceId, page.position());
+    List<Mutation> mutations = decodeRows(ValueFormat.openValue(page.rows()));
+    mutations.add(emptyRow.toMutation(progress));
+    store.write(mutations);
+    return progress;
+  }
+
+  /**
+   * Deletes the other rows within the bounds of {@code passed}. Returns false if one is missing.
+   */
+  private boolean retainRows(BulkScan.PassedRows passed) {
+    KeyBounds bounds = passed.bounds();
+    if (RowKind.listShardRanges(Table.CHUNKS, route).stream()
+        .noneMatch(range -> range.toBounds().encloses(bounds))) {
+      throw new MalformedDataException("the passed rows of a snapshot are outside " + route);
+    }
+    ArrayDeque<BulkScan.RowSize> expectedRows = new ArrayDeque<>(passed.rows());
+    List<Mutation> deletions = new ArrayList<>();
+    store.scanSizes(
+        bounds,
+        stored -> {
+          BulkScan.RowSize expected = expectedRows.peek();
+          if (expected != null
+              && Arrays.equals(expected.key(), stored.key())
+              && expected.valueBytes() == stored.valueBytes()) {
+            expectedRows.remove();
+          } else {
+            deletions.add(new Mutation.Delete(Table.CHUNKS, stored.key()));
+          }
+          return expectedRows.isEmpty()
+              || Arrays.compareUnsigned(expectedRows.element().key(), stored.key()) > 0;
+        });
+    if (expectedRows.isEmpty()) {
+      store.write(deletions);
+    }
+    return expectedRows.isEmpty();
+  }
+
+  private List<Mutation> decodeRows(ByteBuf input) {
     List<Mutation> mutations = new ArrayList<>();
-    ByteBuf input = ValueFormat.openValue(page);
     while (input.isReadable()) {
       byte[] key = Fields.readBytes(input);
       byte[] value = Fields.readBytes(input);
@@ -45,8 +109,7 @@ public final class SnapshotPageWriter {
         mutations.add(new Mutation.Put(kind.table, key, value));
       }
     }
-    store.write(mutations);
-    return mutations.size();
+    return mutations;
   }
 
   /** Makes the installed state durable at {@code appliedIndex}, and returns its shard row. */

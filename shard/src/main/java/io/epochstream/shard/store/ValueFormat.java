@@ -44,7 +44,10 @@ final class ValueFormat {
 
   /** Checks the version of {@code value} and returns its content. */
   static ByteBuf openValue(byte[] value) {
-    ByteBuf input = Unpooled.wrappedBuffer(value);
+    return openValue(Unpooled.wrappedBuffer(value));
+  }
+
+  static ByteBuf openValue(ByteBuf input) {
     Fields.checkFormatVersion(input, "store", VERSION);
     return input;
   }

@@ -72,9 +72,12 @@ final class BlockCodec implements AutoCloseable {
     int offset = location.offset();
     return offset + location.sizeBytes() <= rows.limit()
         && rows.getInt(offset) == key.length
-        && rows.getInt(offset + Integer.BYTES)
-            == location.sizeBytes() - ROW_HEADER_BYTES - key.length
+        && rows.getInt(offset + Integer.BYTES) == getValueBytes(key, location)
         && rows.slice(offset + ROW_HEADER_BYTES, key.length).equals(ByteBuffer.wrap(key));
+  }
+
+  static int getValueBytes(byte[] key, RowLocation location) {
+    return location.sizeBytes() - ROW_HEADER_BYTES - key.length;
   }
 
   static byte[] readValue(ByteBuffer rows, RowLocation location) {
@@ -146,14 +149,19 @@ final class BlockCodec implements AutoCloseable {
     return HEADER_BYTES + blocks.getInt(index + Integer.BYTES);
   }
 
+  static boolean isIntact(ByteBuffer block) {
+    return block.getInt(0) == computeChecksum(block.array(), block.arrayOffset(), block.limit());
+  }
+
   /**
    * Returns the rows of {@code block}, as a view or in a {@link ReadBuffer}, or null if it is
    * damaged.
    */
   @Nullable ByteBuffer decodeBlock(ByteBuffer block) {
-    if (block.getInt() != computeChecksum(block.array(), block.arrayOffset(), block.limit())) {
+    if (!isIntact(block)) {
       return null;
     }
+    block.position(Integer.BYTES);
     int bodyBytes = block.getInt();
     int decodedBytes = block.getInt();
     if (bodyBytes >= decodedBytes) {

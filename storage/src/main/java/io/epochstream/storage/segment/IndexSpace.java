@@ -24,7 +24,9 @@ enum IndexSpace {
    * former owner is missing, which is unknown in a store of release 0.2.0 until its segments have
    * been scanned.
    */
-  FORMER_OWNERS('t');
+  FORMER_OWNERS('t'),
+  /** One row with an empty key: the id of the segment at which scrubbing continues. */
+  SCRUB_POSITION('v');
 
   private final byte id;
 

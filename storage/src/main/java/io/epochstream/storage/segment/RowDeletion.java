@@ -5,8 +5,10 @@ import io.epochstream.storage.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Turns deletions of key ranges into index changes and deleted bytes. It reads no segment. */
@@ -43,6 +45,18 @@ final class RowDeletion {
       }
     }
     return deletion.bytesBySegment;
+  }
+
+  /** Returns the deleted rows of the blocks that start in {@code [startOffset, endOffset)}. */
+  static Set<RowLocation> listDeletedRows(
+      KeyValueReader index, int segmentId, int startOffset, int endOffset) {
+    Set<RowLocation> locations = new HashSet<>();
+    IndexSpace.DELETIONS.scan(
+        index,
+        RowLocation.encodePrefix(segmentId, startOffset),
+        RowLocation.encodePrefix(segmentId, endOffset),
+        (key, value) -> locations.add(RowLocation.decode(key)));
+    return locations;
   }
 
   private void deleteRange(byte[] fromKey, byte[] toKey) {

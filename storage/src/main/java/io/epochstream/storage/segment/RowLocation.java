@@ -1,6 +1,8 @@
 package io.epochstream.storage.segment;
 
+import io.epochstream.storage.KeyValueReader;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Where a row is stored: {@code sizeBytes} at {@code offset} of a decoded block. */
 record RowLocation(BlockAddress block, int offset, int sizeBytes) {
@@ -12,6 +14,17 @@ record RowLocation(BlockAddress block, int offset, int sizeBytes) {
         .putInt(offset)
         .putInt(sizeBytes)
         .array();
+  }
+
+  /** Returns the prefix of the encoded locations in the block at {@code offset}. */
+  static byte[] encodePrefix(int segmentId, int offset) {
+    return ByteBuffer.allocate(2 * Integer.BYTES).putInt(segmentId).putInt(offset).array();
+  }
+
+  /** Returns where {@code index} locates the row {@code key}, if it has that row. */
+  static @Nullable RowLocation find(KeyValueReader index, byte[] key) {
+    byte[] value = IndexSpace.LOCATIONS.get(index, key);
+    return value == null ? null : decode(value);
   }
 
   static RowLocation decode(byte[] value) {

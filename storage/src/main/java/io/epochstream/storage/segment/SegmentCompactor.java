@@ -1,9 +1,9 @@
 package io.epochstream.storage.segment;
 
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -45,6 +45,7 @@ final class SegmentCompactor {
   private final KeyValueStore index;
   private final SegmentFiles files;
   private final SegmentWriter writer;
+  private final SegmentScrubber scrubber;
   private final int stepBytes;
   private final int minActiveBytes;
 
@@ -58,11 +59,13 @@ final class SegmentCompactor {
       KeyValueStore index,
       SegmentFiles files,
       SegmentWriter writer,
+      SegmentScrubber scrubber,
       SegmentSettings settings) {
     this.disk = disk;
     this.index = index;
     this.files = files;
     this.writer = writer;
+    this.scrubber = scrubber;
     stepBytes = BLOCKS_PER_STEP * settings.blockBytes();
     minActiveBytes = settings.segmentBytes() / 64;
     reservedBytes = settings.segmentBytes();
@@ -72,6 +75,11 @@ final class SegmentCompactor {
   boolean runStep() {
     long freeBytes = disk.getFreeBytes();
     boolean isSpaceLow = freeBytes < LOW_FREE_BYTES;
+    files.damage.pollEmptyIds().forEach(this::removeEvacuatedSegment);
+    if (freeBytes > 2L * reservedBytes && scrubber.runEvacuationStep()) {
+      source = null;
+      return true;
+    }
     if (isSpaceLow && files.hasRetiredSegments()) {
       // While a reader pins a retired segment, it also pins all later ones, so copying frees
       // nothing.
@@ -84,7 +92,12 @@ final class SegmentCompactor {
     }
     SegmentUsage segment = source;
     if (segment != null) {
-      moveRows(segment);
+      try {
+        moveRows(segment);
+      } catch (DamagedBlockException e) {
+        // The scrubber evacuates the segment.
+        source = null;
+      }
     }
     deleteRetiredSegments(segment == null ? 1 : SEGMENTS_PER_FLUSH);
     return segment != null;
@@ -106,6 +119,7 @@ final class SegmentCompactor {
       SegmentUsage segment =
           writer.getSegments().stream()
               .filter(usage -> usage.getDeletedShare() >= minShare || isMostlyPadding(usage))
+              .filter(usage -> !files.damage.hasSegment(usage.segmentId()))
               .filter(usage -> usage.estimateUnmovedBytes() <= maxCopiedBytes)
               .filter(
                   usage ->
@@ -129,6 +143,27 @@ final class SegmentCompactor {
         && segment.fileBytes() - stepBytes > 2 * (segment.rowBytes() - segment.deletedBytes());
   }
 
+  /** A reader with an old view can report a segment that is retired already. */
+  private void removeEvacuatedSegment(int segmentId) {
+    if (writer.getSegments().stream().anyMatch(segment -> segment.segmentId() == segmentId)) {
+      writer.runChange(
+          () -> {
+            List<Mutation> indexChanges = new ArrayList<>();
+            removeSegment(segmentId, indexChanges);
+            index.write(indexChanges);
+          });
+      files.retireSegment(segmentId);
+    }
+  }
+
+  private void removeSegment(int segmentId, List<Mutation> indexChanges) {
+    writer.removeSegment(segmentId, indexChanges);
+    indexChanges.add(
+        IndexSpace.DELETIONS.createDeleteRange(
+            RowLocation.encodePrefix(segmentId, 0),
+            RowLocation.encodePrefix(segmentId, Integer.MAX_VALUE)));
+  }
+
   private void moveRows(SegmentUsage segment) {
     int segmentId = segment.segmentId();
     int startOffset = segment.movedBytes();
@@ -142,22 +177,13 @@ final class SegmentCompactor {
     // The lock covers the scan, because moving a row that is deleted meanwhile would bring it back.
     writer.runChange(
         () -> {
-          IndexSpace.DELETIONS.scan(
-              index,
-              encodePosition(segmentId, startOffset),
-              encodePosition(segmentId, endOffset),
-              (key, value) -> {
-                rows.remove(RowLocation.decode(key));
-                return true;
-              });
+          RowDeletion.listDeletedRows(index, segmentId, startOffset, endOffset)
+              .forEach(rows::remove);
           List<Mutation> indexChanges = new ArrayList<>();
           writer.appendRows(
               rows.values().stream().map(Mutation.LazyPut::of).toList(), indexChanges);
           if (isFinished) {
-            writer.removeSegment(segmentId, indexChanges);
-            indexChanges.add(
-                IndexSpace.DELETIONS.createDeleteRange(
-                    encodePosition(segmentId, 0), encodePosition(segmentId, endOffset)));
+            removeSegment(segmentId, indexChanges);
           } else {
             writer.setMovedBytes(segmentId, endOffset, indexChanges);
           }
@@ -167,10 +193,5 @@ final class SegmentCompactor {
     if (isFinished) {
       files.retireSegment(segmentId);
     }
-  }
-
-  /** Returns the prefix of the encoded locations in the block at {@code offset}. */
-  private static byte[] encodePosition(int segmentId, int offset) {
-    return ByteBuffer.allocate(2 * Integer.BYTES).putInt(segmentId).putInt(offset).array();
   }
 }

@@ -2,13 +2,11 @@ package io.epochstream.storage.segment;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.TreeMultiset;
-import io.epochstream.storage.CorruptStorageException;
-import io.epochstream.storage.CorruptionMarker;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FifoByteCache;
 import io.epochstream.storage.Mutation;
-import io.epochstream.storage.ReadFailureMarker;
 import io.epochstream.storage.UnreadableFileException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
@@ -25,6 +23,7 @@ final class SegmentFiles implements AutoCloseable {
   private static final long CACHE_BYTES = 8 << 20;
   private static final int CACHE_SLAB_BYTES = 512 << 10;
 
+  final SegmentDamage damage;
   private final Disk disk;
   private final BlockCodec codec;
   private final FileHandlePool handles;
@@ -46,6 +45,7 @@ final class SegmentFiles implements AutoCloseable {
   SegmentFiles(Disk disk, BlockCodec codec) {
     this.codec = codec;
     this.disk = disk;
+    damage = new SegmentDamage(disk);
     handles = new FileHandlePool(disk);
   }
 
@@ -77,7 +77,7 @@ final class SegmentFiles implements AutoCloseable {
   /** The caller must hold a pin that it took before it read {@code location} from the index. */
   byte[] readValue(byte[] key, RowLocation location) {
     BlockAddress address = location.block();
-    long cacheKey = ((long) address.segmentId() << Integer.SIZE) | address.offset();
+    long cacheKey = address.getOrdinal();
     synchronized (decodedBlocks) {
       ByteBuffer cachedRows = decodedBlocks.findValue(cacheKey);
       if (cachedRows != null) {
@@ -90,7 +90,7 @@ final class SegmentFiles implements AutoCloseable {
     try {
       rows = decodeBlock(handles.readBlock(address, direct), address);
     } catch (UnreadableFileException e) {
-      throw ReadFailureMarker.recordFailure(disk, getFileName(address.segmentId()), e);
+      throw damage.reportUnreadableBlock(address.segmentId(), e);
     }
     byte[] value = readRow(rows, key, location);
     synchronized (decodedBlocks) {
@@ -102,7 +102,7 @@ final class SegmentFiles implements AutoCloseable {
   /** The row is absent after a misdirected write, or if a repair has made the block padding. */
   private byte[] readRow(ByteBuffer rows, byte[] key, RowLocation location) {
     if (!BlockCodec.hasRow(rows, location, key)) {
-      throw reportDamage(location.block().segmentId(), location.block().offset());
+      throw damage.reportCorruptBlock(location.block().segmentId(), location.block().offset());
     }
     return BlockCodec.readValue(rows, location);
   }
@@ -118,35 +118,123 @@ final class SegmentFiles implements AutoCloseable {
       int length,
       long maxDecodedBytes,
       BiConsumer<RowLocation, Mutation.Put> visitor) {
-    int endOffset = Math.min(startOffset + length, segment.fileBytes());
-    int offset = startOffset;
-    try (DiskFile file = disk.openDirectFile(getFileName(segment.segmentId()))) {
-      ByteBuffer span =
-          readBytes(
-              file,
-              startOffset,
-              Math.min(endOffset + BlockCodec.HEADER_BYTES, segment.fileBytes()) - startOffset);
-      long decodedBytes = 0;
-      while (offset < endOffset && decodedBytes < maxDecodedBytes) {
-        int spanIndex = offset - startOffset;
-        int blockBytes = BlockCodec.getBlockBytes(span, spanIndex);
-        if (blockBytes < BlockCodec.HEADER_BYTES || blockBytes > segment.fileBytes() - offset) {
-          throw reportDamage(segment.segmentId(), offset);
-        }
-        ByteBuffer block =
-            spanIndex + blockBytes <= span.limit()
-                ? span.slice(spanIndex, blockBytes)
-                : readBytes(file, offset, blockBytes);
-        BlockAddress address = new BlockAddress(segment.segmentId(), offset, blockBytes);
-        ByteBuffer rows = decodeBlock(block, address);
-        decodedBytes += rows.limit();
-        BlockCodec.forEachRow(rows, address, visitor);
-        offset += blockBytes;
-      }
-    } catch (UnreadableFileException e) {
-      throw ReadFailureMarker.recordFailure(disk, getFileName(segment.segmentId()), e);
+    Span span = openSpan(segment, startOffset, length);
+    long[] decodedBytes = {0};
+    while (span.hasNextBlock() && decodedBytes[0] < maxDecodedBytes) {
+      span.readBlock(
+          (location, row) -> {
+            decodedBytes[0] += location.sizeBytes();
+            visitor.accept(location, row);
+          });
     }
-    return offset;
+    return span.getOffset();
+  }
+
+  /** Reads the blocks that start within {@code length} bytes from {@code startOffset}. */
+  Span openSpan(SegmentUsage segment, int startOffset, int length) {
+    int endOffset = Math.min(startOffset + length, segment.fileBytes());
+    return new Span(segment.segmentId(), startOffset, endOffset, segment.fileBytes());
+  }
+
+  /** Reads the blocks that fill {@code [startOffset, endOffset)}. */
+  Span readSpan(int segmentId, int startOffset, int endOffset) {
+    return new Span(segmentId, startOffset, endOffset, endOffset);
+  }
+
+  /** Returns whether the block at {@code offset} is readable and states {@code checksum}. */
+  boolean hasChecksum(int segmentId, int offset, int checksum) {
+    try (DiskFile file = disk.openDirectFile(getFileName(segmentId))) {
+      return readBytes(file, offset, Integer.BYTES).getInt() == checksum;
+    } catch (UnreadableFileException e) {
+      return false;
+    }
+  }
+
+  private ByteBuffer readDirectly(int segmentId, int offset, int length) {
+    try (DiskFile file = disk.openDirectFile(getFileName(segmentId))) {
+      return readBytes(file, offset, length);
+    } catch (UnreadableFileException e) {
+      throw damage.reportUnreadableBlock(segmentId, e);
+    }
+  }
+
+  /** Consecutive blocks, from one read that bypasses the page cache. The caller holds a pin. */
+  final class Span {
+    private final int segmentId;
+    private final int startOffset;
+    private final int endOffset;
+    private final int limitOffset;
+    private final ByteBuffer bytes;
+    private int offset;
+
+    /** The last block starts before {@code endOffset}, and ends by {@code limitOffset}. */
+    private Span(int segmentId, int startOffset, int endOffset, int limitOffset) {
+      this.segmentId = segmentId;
+      this.startOffset = startOffset;
+      this.endOffset = endOffset;
+      this.limitOffset = limitOffset;
+      offset = startOffset;
+      bytes =
+          readDirectly(
+              segmentId,
+              startOffset,
+              Math.min(endOffset + BlockCodec.HEADER_BYTES, limitOffset) - startOffset);
+    }
+
+    boolean hasNextBlock() {
+      return offset < endOffset;
+    }
+
+    /** Returns the offset of the next block. */
+    int getOffset() {
+      return offset;
+    }
+
+    /** Returns the checksum that the next block states. */
+    int getNextChecksum() {
+      checkHeader();
+      return bytes.getInt(offset - startOffset);
+    }
+
+    /** Visits the rows of the next block, and returns its address. */
+    @CanIgnoreReturnValue
+    BlockAddress readBlock(BiConsumer<RowLocation, Mutation.Put> visitor) {
+      ByteBuffer block = sliceNextBlock();
+      BlockAddress address = new BlockAddress(segmentId, offset, block.limit());
+      BlockCodec.forEachRow(decodeBlock(block, address), address, visitor);
+      offset += address.sizeBytes();
+      return address;
+    }
+
+    /** Checks the remaining blocks without decoding them, and returns their end. */
+    int verifyBlocks() {
+      while (hasNextBlock()) {
+        ByteBuffer block = sliceNextBlock();
+        if (!BlockCodec.isIntact(block)) {
+          throw damage.reportCorruptBlock(segmentId, offset);
+        }
+        offset += block.limit();
+      }
+      return offset;
+    }
+
+    private ByteBuffer sliceNextBlock() {
+      checkHeader();
+      int index = offset - startOffset;
+      int blockBytes = BlockCodec.getBlockBytes(bytes, index);
+      if (blockBytes < BlockCodec.HEADER_BYTES || blockBytes > limitOffset - offset) {
+        throw damage.reportCorruptBlock(segmentId, offset);
+      }
+      return index + blockBytes <= bytes.limit()
+          ? bytes.slice(index, blockBytes)
+          : readDirectly(segmentId, offset, blockBytes);
+    }
+
+    private void checkHeader() {
+      if (limitOffset - offset < BlockCodec.HEADER_BYTES) {
+        throw damage.reportCorruptBlock(segmentId, offset);
+      }
+    }
   }
 
   static ByteBuffer readBytes(DiskFile file, int offset, int length) {
@@ -158,7 +246,7 @@ final class SegmentFiles implements AutoCloseable {
   private ByteBuffer decodeBlock(ByteBuffer block, BlockAddress address) {
     ByteBuffer rows = codec.decodeBlock(block);
     if (rows == null) {
-      throw reportDamage(address.segmentId(), address.offset());
+      throw damage.reportCorruptBlock(address.segmentId(), address.offset());
     }
     return rows;
   }
@@ -204,15 +292,5 @@ final class SegmentFiles implements AutoCloseable {
   @Override
   public void close() {
     handles.close();
-  }
-
-  private CorruptStorageException reportDamage(int segmentId, int offset) {
-    String message =
-        "segment "
-            + getFileName(segmentId)
-            + " is corrupt: the block at offset "
-            + offset
-            + " fails its checksum or lacks an indexed row";
-    return CorruptionMarker.recordCorruption(disk, new CorruptStorageException(message));
   }
 }

@@ -2,6 +2,7 @@ package io.epochstream.storage.segment;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.Mutation;
@@ -113,6 +114,11 @@ final class SegmentWriter implements AutoCloseable {
   /** Without the lock, the result is weakly consistent. */
   Collection<SegmentUsage> getSegments() {
     return segments.values();
+  }
+
+  /** Returns the segment with the lowest id from {@code segmentId} on. Needs no lock. */
+  @Nullable SegmentUsage findSegmentFrom(int segmentId) {
+    return Iterables.getFirst(segments.tailMap(segmentId).values(), null);
   }
 
   boolean isActive(int segmentId) {

@@ -2,18 +2,23 @@ package io.epochstream.storage.segment;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstream.storage.BulkScan;
 import io.epochstream.storage.CorruptionMarker;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.Disk;
+import io.epochstream.storage.KeyBounds;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.ReadFailureMarker;
+import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +43,7 @@ public final class SegmentedStore implements KeyValueStore {
   private final SegmentWriter writer;
 
   private final SegmentCompactor compactor;
+  private final SegmentScrubber scrubber;
 
   /** Guarded by {@link #writer}. */
   private boolean mayHaveUnindexedBytes = true;
@@ -53,7 +59,8 @@ public final class SegmentedStore implements KeyValueStore {
     codec = new BlockCodec(settings.compression());
     files = new SegmentFiles(disk, codec);
     writer = new SegmentWriter(disk, files, codec, settings, segments, owner.stamp());
-    compactor = new SegmentCompactor(disk, index, files, writer, settings);
+    scrubber = new SegmentScrubber(index, files, writer);
+    compactor = new SegmentCompactor(disk, index, files, writer, scrubber, settings);
   }
 
   /**
@@ -164,11 +171,49 @@ public final class SegmentedStore implements KeyValueStore {
   }
 
   @Override
+  public void scanSizes(KeyBounds bounds, Predicate<BulkScan.RowSize> visitor) {
+    scanSizes(index, bounds, visitor);
+  }
+
+  private static void scanSizes(
+      KeyValueReader indexView, KeyBounds bounds, Predicate<BulkScan.RowSize> visitor) {
+    IndexSpace.LOCATIONS.scan(
+        indexView,
+        bounds.fromKey(),
+        bounds.toKey(),
+        (key, location) ->
+            visitor.test(
+                new BulkScan.RowSize(
+                    key, BlockCodec.getValueBytes(key, RowLocation.decode(location)))));
+  }
+
+  @Override
   public boolean reclaimSpace() {
     removeUnindexedBytes();
     boolean indexHasWork = index.reclaimSpace();
     synchronized (compactor) {
       return compactor.runStep() || indexHasWork;
+    }
+  }
+
+  @Override
+  public Scrubber enableRepair() {
+    files.damage.enableRepair();
+    return scrubber;
+  }
+
+  /** A view may still locate a row in a damaged block after its repair. */
+  private byte[] readValue(byte[] key, RowLocation location) {
+    try {
+      return files.readValue(key, location);
+    } catch (DamagedBlockException e) {
+      RowLocation current = RowLocation.find(index, key);
+      if (location.equals(current)) {
+        files.damage.addRow(key, location, /* isRequested= */ true);
+      } else if (current != null) {
+        return readValue(key, current);
+      }
+      throw e;
     }
   }
 
@@ -215,8 +260,8 @@ public final class SegmentedStore implements KeyValueStore {
       if (table != Table.CHUNKS) {
         return indexView.get(table, key);
       }
-      byte[] location = IndexSpace.LOCATIONS.get(indexView, key);
-      return location == null ? null : files.readValue(key, RowLocation.decode(location));
+      RowLocation location = RowLocation.find(indexView, key);
+      return location == null ? null : readValue(key, location);
     }
 
     @Override
@@ -229,8 +274,18 @@ public final class SegmentedStore implements KeyValueStore {
           indexView,
           fromKey,
           toKey,
-          (key, location) ->
-              visitor.visitRow(key, files.readValue(key, RowLocation.decode(location))));
+          (key, location) -> visitor.visitRow(key, readValue(key, RowLocation.decode(location))));
+    }
+
+    @Override
+    public void scanSizes(KeyBounds bounds, Predicate<BulkScan.RowSize> visitor) {
+      SegmentedStore.scanSizes(indexView, bounds, visitor);
+    }
+
+    @Override
+    public BulkScan openBulkScan(List<KeyBounds> ranges, byte[] position) {
+      return new SegmentScan(
+          indexView, files, SegmentedStore.this::readValue, index::flush, ranges, position);
     }
 
     @Override

@@ -1,9 +1,13 @@
 package io.epochstream.testkit.fault;
 
+import io.epochstream.storage.BulkScan;
+import io.epochstream.storage.KeyBounds;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.Table;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards every call, so that a decorator overrides only what it changes. */
@@ -38,6 +42,16 @@ public interface ForwardingStore extends KeyValueStore {
   @Override
   default byte @Nullable [] findKey(Table table, byte[] fromKey, byte[] toKey, int skippedCount) {
     return delegate().findKey(table, fromKey, toKey, skippedCount);
+  }
+
+  @Override
+  default void scanSizes(KeyBounds bounds, Predicate<BulkScan.RowSize> visitor) {
+    delegate().scanSizes(bounds, visitor);
+  }
+
+  @Override
+  default @Nullable Scrubber enableRepair() {
+    return delegate().enableRepair();
   }
 
   @Override

@@ -78,6 +78,21 @@ public final class Simulation {
     return runCluster(seed, traceOutput, Simulation::runSavepoints);
   }
 
+  /** Runs the workloads of a seed, and then a {@link RecordDamage}. */
+  static SimulationResult runDamageSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    return runCluster(
+        seed,
+        traceOutput,
+        cluster -> {
+          if (seed % 2 == 0) {
+            runSavepoints(cluster);
+          } else {
+            runWorkloads(cluster, seed);
+          }
+          RecordDamage.damageAndAwaitRepair(cluster);
+        });
+  }
+
   private static void runSavepoints(SimulatedCluster cluster) {
     SimulatedClient machine = cluster.addClient("workers");
     List<SavepointWorkload> workloads =

@@ -1,0 +1,35 @@
+# A copy that reads in bulk and resumes
+
+## Problem
+
+A snapshot read its records in key order. A stream's rows are spread over all segments, so each was a synchronous disk request: 25 MB/s on a cloud volume. A restart of either node
+also began the copy again, so a large shard could stay under-replicated through a rolling restart.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Assessment |
+| --- | --- |
+| Sort a window of locations, and read them in parallel | A window is a small part of each write batch, so the requests stay small for a large shard |
+| Keep the pinned snapshot, and resume at a key | Survives no restart of the source, and pins its deleted rows meanwhile |
+| Compare each stream's state, and copy the streams that differ | Works with any source, but needs key order, since no stream is complete before the end otherwise |
+| Ship whole segment files | They mix the rows of all the node's shards |
+| Read in file order, and resume from a file position | Chosen |
+
+## Decision
+
+One pass over the index finds the ranges of up to 1 MiB that hold the shard's rows. The scan reads those with direct I/O, and skips deleted rows and other shards' keys. A sum of row hashes per range checks it against the index.
+
+A row only ever moves to the end of the last segment. So the live rows before a position can only become fewer, and a *new* snapshot can resume there. Its index pass sends the keys and sizes of those rows. The receiver deletes its
+others, and starts again if it lacks one. The state rows come last and are always sent in full, so the copy needs no log from before the restart.
+
+Three things keep a position from being applied to other contents. The source flushes its index before it reports one, so that no crash reuses the offsets. The position has the checksum of its block, which a replaced or old disk
+fails. And the keys and sizes must match.
+
+## Limits
+
+The copy starts again with another source, after a split, and if compaction has removed the position's segment. The receiver prefers the earlier source for as long as that made progress within 30 s. A copy no longer
+clusters a stream's rows. A source still sends at most 128 MiB/s of uncompressed pages.
+
+**Tests.** `ReplicaCopyTest` replaces an expected failure whose state machine had no records to keep.
