@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -25,6 +26,11 @@ def wait_until(condition: Callable[[], object], description: str, timeout_second
         time.sleep(0.05)
 
 
+def require_program(name: str) -> None:
+    if shutil.which(name) is None:
+        (pytest.fail if os.environ.get("CI") else pytest.skip)(f"the {name} command is missing")
+
+
 def find_free_ports(port_count: int) -> list[int]:
     with contextlib.ExitStack() as stack:
         sockets = [
@@ -38,9 +44,9 @@ def is_listening(port: int) -> bool:
         return probe.connect_ex(("127.0.0.1", port)) == 0
 
 
-def is_ready(url: str) -> bool:
+def is_ready(url: str, ssl_context: ssl.SSLContext | None = None) -> bool:
     try:
-        with urllib.request.urlopen(f"{url}/readyz", timeout=2):
+        with urllib.request.urlopen(f"{url}/readyz", timeout=2, context=ssl_context):
             return True
     except urllib.error.HTTPError as error:
         error.close()
@@ -107,8 +113,7 @@ def run_cluster(directory: Path, *options: str) -> Iterator[LocalCluster]:
 @contextlib.contextmanager
 def run_temporal(directory: Path) -> Iterator[str]:
     """Yields the address of a development server."""
-    if shutil.which("temporal") is None:
-        (pytest.fail if os.environ.get("CI") else pytest.skip)("the temporal command is missing")
+    require_program("temporal")
     port, metrics_port, http_port = find_free_ports(3)
     command = (
         f"temporal server start-dev --headless --ip 127.0.0.1 --port {port} "

@@ -1,8 +1,8 @@
-import { type AppendBatcher, MAX_BATCH_BYTES } from "./append-batcher.js";
 import { EpochStreamError, hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
 import { getUtf8Length, serializeRecord } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
+import type { OperationSender } from "./operation-sender.js";
 import { waitForResolver } from "./resolver-wait.js";
 import { Savepoint, type SequenceBounds } from "./savepoint.js";
 import {
@@ -15,6 +15,8 @@ import {
 } from "./stream-admin.js";
 import { awaitCallback } from "./timeout.js";
 
+/** A request stays below 1 MiB, which is the default limit of nginx, unless a single record exceeds that. */
+const MAX_BATCH_BYTES = 1 << 19;
 /** The server's limit on the prepared attempts in one reply. */
 const MAX_LISTED_ATTEMPTS = 1024;
 /** Covers the default limits of a stream, and ends the listing if attempts keep preparing. */
@@ -57,13 +59,17 @@ export class AttemptWriter<T = unknown> {
   /** Store `id.writer`, or all of `id`, atomically with the engine's completion. */
   readonly id: WriterId;
   readonly #pool: NodePool;
-  readonly #batcher: AppendBatcher;
+  readonly #sender: OperationSender;
   readonly #options: AttemptOptions;
+  /** The start of each append's JSON text. */
+  readonly #appendPrefix: string;
   /** The last batch, as long as it can take more records. */
   #openBatch: { records: string[]; sizeBytes: number } | undefined;
   /** Settles when all batches are acknowledged or one has failed. */
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedBytes = 0;
+  /** A caller of `flush` waits for the sequences below this one. */
+  #flushedSequence = 0;
   /** The next sequence. A rollback counts as a record. */
   #recordCount = 0;
   /** The time that the current `prepare` has waited for slow `getOutcome` calls that decided nothing. */
@@ -72,9 +78,9 @@ export class AttemptWriter<T = unknown> {
   #listedAttempts: PreparedAttempt[] = [];
   #state: "open" | "failed" | "sealed" = "open";
 
-  private constructor(pool: NodePool, batcher: AppendBatcher, options: AttemptOptions) {
+  private constructor(pool: NodePool, sender: OperationSender, options: AttemptOptions) {
     this.#pool = pool;
-    this.#batcher = batcher;
+    this.#sender = sender;
     // The caller may change `options` before `prepare` resends the `open`. A spread omits inherited properties.
     const { stream, producer = DEFAULT_PRODUCER, startedAtMs, timeoutMs, contentType, reference } = options;
     const { seed, chainStartedAtMs } = options;
@@ -89,14 +95,16 @@ export class AttemptWriter<T = unknown> {
     // Browsers have crypto.randomUUID only in secure contexts.
     const writer = crypto.getRandomValues(new Uint32Array(4)).join("-");
     this.id = { stream, producer, epoch: this.#options.epoch, writer };
+    const appendFields = { op: "append", ...this.id, contentType: contentType ?? "application/json" };
+    this.#appendPrefix = JSON.stringify(appendFields).slice(0, -1);
   }
 
   static async openAttempt<T>(
     pool: NodePool,
-    batcher: AppendBatcher,
+    sender: OperationSender,
     options: AttemptOptions,
   ): Promise<AttemptWriter<T>> {
-    let writer = new AttemptWriter<T>(pool, batcher, options);
+    let writer = new AttemptWriter<T>(pool, sender, options);
     for (let redirectCount = 0; ; redirectCount++) {
       try {
         writer.#listedAttempts = await waitForResolver("NOT_SEEDED", pool.writeTimeoutMs, () =>
@@ -110,7 +118,7 @@ export class AttemptWriter<T = unknown> {
         const [ownRun, task, attempt] = writer.id.epoch;
         const { next: stream, producer = writer.id.producer, run = ownRun } = error.problem;
         const successor = { stream, producer, epoch: [run, task, attempt] as const, seed: undefined };
-        writer = new AttemptWriter<T>(pool, batcher, { ...writer.#options, ...successor });
+        writer = new AttemptWriter<T>(pool, sender, { ...writer.#options, ...successor });
       }
     }
   }
@@ -166,6 +174,10 @@ export class AttemptWriter<T = unknown> {
 
   /** Resolves once the cluster has acknowledged all appended records. */
   flush(): Promise<void> {
+    if (this.#unacknowledgedBytes > 0) {
+      this.#flushedSequence = this.#recordCount;
+      this.#sender.endInterval();
+    }
     return this.#lastRequest;
   }
 
@@ -219,6 +231,9 @@ export class AttemptWriter<T = unknown> {
     const batch = { records: [] as string[], sizeBytes: 0 };
     const sequence = this.#recordCount;
     this.#queueRequest(async () => {
+      if (sequence >= this.#flushedSequence) {
+        await this.#sender.waitForInterval();
+      }
       if (this.#openBatch === batch) {
         this.#openBatch = undefined;
       }
@@ -235,9 +250,9 @@ export class AttemptWriter<T = unknown> {
 
   /** Splits a request that exceeds the limit of a node or a proxy. */
   async #sendRecords(sequence: number, records: string[]): Promise<void> {
-    const fields = JSON.stringify({ ...this.id, sequence }).slice(1, -1);
+    const json = `${this.#appendPrefix},"sequence":${sequence},"records":[${records.join(",")}]}`;
     try {
-      await this.#batcher.sendAppend(`${fields},"records":[${records.join(",")}]`);
+      await this.#sender.sendOperation("append", json);
     } catch (error) {
       if (!(error instanceof EpochStreamError && error.problem.status === 413) || records.length === 1) {
         throw error;
@@ -309,10 +324,7 @@ export class AttemptWriter<T = unknown> {
   #sendOperation<Reply>(operation: string, fields: object): Promise<Reply> {
     // A delete erases the evidence of an outcome that an unanswered copy delivered.
     const ambiguousCodes = ["commit", "abort"].includes(operation) ? ["STREAM_NOT_FOUND", "NOT_OPEN"] : [];
-    return this.#pool.postJson(
-      `/v1/attempts/${operation}`,
-      JSON.stringify({ ...this.id, ...fields }),
-      ambiguousCodes,
-    );
+    const json = JSON.stringify({ op: operation, ...this.id, ...fields });
+    return this.#sender.sendOperation(operation, json, ambiguousCodes);
   }
 }

@@ -1,27 +1,27 @@
-import { AppendBatcher } from "./append-batcher.js";
 import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
+import { OperationSender } from "./operation-sender.js";
 import { readEvents, type ReadOptions } from "./reader.js";
 import { type PageOptions, readRecords, type RecordPage } from "./record-page.js";
 import { type OutcomeSource, type ResolverOptions, runResolver } from "./resolver.js";
 import { StreamAdmin } from "./stream-admin.js";
 
-/** Writes and reads streams over HTTP. It holds no connection of its own, so it needs no closing. */
+/** Writes and reads streams over HTTP. Its idle connection closes by itself, and holds no process open. */
 export class EpochStreamClient {
   readonly admin: StreamAdmin;
   readonly #pool: NodePool;
-  readonly #batcher: AppendBatcher;
+  readonly #sender: OperationSender;
 
   constructor(options: ClientOptions) {
     this.#pool = new NodePool(options);
-    this.#batcher = new AppendBatcher(this.#pool);
+    this.#sender = new OperationSender(this.#pool);
     this.admin = new StreamAdmin(this.#pool);
   }
 
   /** Opens an attempt, which fences its predecessors. Rejects with `FENCED` if a newer one has opened. */
   openAttempt<T = unknown>(options: AttemptOptions): Promise<AttemptWriter<T>> {
-    return AttemptWriter.openAttempt(this.#pool, this.#batcher, options);
+    return AttemptWriter.openAttempt(this.#pool, this.#sender, options);
   }
 
   /** Delivers lost outcomes and closes the streams of ended workflows, until `options.signal` aborts. */

@@ -23,15 +23,16 @@ export interface Target {
   slowerUrl?: string;
 }
 
-/** Reads one copy's response. If a method throws, that response counts as a failure. */
-export interface ReplyHandler {
-  /** Gets each line of a response of `LINE_STREAM_TYPE` as it arrives. */
-  onLine: (line: string) => void;
-  /** Gets the text that `onLine` did not. */
-  onEnd: (text: string) => void;
+/** One transmission of a request. */
+export interface RequestCopy {
+  target: Target;
+  /** How long the node may be silent. */
+  timeoutMs: number;
+  /** When the resends end. */
+  deadlineMs: number;
+  /** Set by a copy that has failed before it was sent. */
+  hasNoEffect?: boolean;
 }
-
-export const LINE_STREAM_TYPE = "application/x-ndjson";
 
 /**
  * A request's timeout starts short and grows slowly, because a proxy may send several resends in a row
@@ -162,57 +163,72 @@ export class NodePool {
     return JSON.parse((await this.sendRequest("GET", path)).text) as Reply;
   }
 
-  /**
-   * Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response.
-   * A `body` that is a function is called for each copy.
-   */
-  async sendRequest(
+  /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
+  sendRequest(
     method: string,
     path: string,
-    body?: string | (() => string),
+    body?: string,
     extraHeaders: Record<string, string> = {},
     ambiguousCodes: string[] = [],
-    handler?: ReplyHandler,
   ): Promise<{ headers: Headers; text: string }> {
+    const sendCopy = (copy: RequestCopy) => this.fetchCopy(copy, method, path, body, extraHeaders);
+    return this.sendWithResends(sendCopy, method !== "GET", ambiguousCodes);
+  }
+
+  async fetchCopy(
+    { target, timeoutMs, deadlineMs }: RequestCopy,
+    method: string,
+    path: string,
+    body?: string,
+    extraHeaders: Record<string, string> = {},
+  ): Promise<{ headers: Headers; text: string }> {
+    const timer = new RequestTimer();
+    try {
+      const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
+      const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
+      const startMs = performance.now();
+      const restartTimer = () => timer.restart(Math.min(timeoutMs + uploadMs, MAX_REQUEST_TIMEOUT_MS));
+      restartTimer();
+      const probeDeadlineMs = Math.min(deadlineMs, startMs + uploadMs * MAX_UPLOAD_SLOWDOWN);
+      const stopProbes = startProbes(target.url, probeDeadlineMs, restartTimer);
+      const request = { method, headers, body, signal: timer.signal };
+      const response = await fetch(target.url + path, request).finally(stopProbes);
+      if (!response.ok || !isNodeResponse(response)) {
+        throw await readResponseError(response);
+      }
+      this.#lastLatencyMs = performance.now() - startMs;
+      const text = await readText(response, () => timer.restart(timeoutMs));
+      this.handleSuccess(target);
+      return { headers: response.headers, text };
+    } finally {
+      timer.stop();
+    }
+  }
+
+  /** Repeats `sendCopy` like `postJson`. A copy that uses another node or token changes its `target`. */
+  async sendWithResends<Reply>(
+    sendCopy: (copy: RequestCopy) => Promise<Reply>,
+    isWrite: boolean,
+    ambiguousCodes: string[],
+  ): Promise<Reply> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
     let error: EpochStreamError | undefined;
     let maybeApplied = false;
     for (let failureCount = 0; ; failureCount++) {
       const timeoutMs = Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS);
-      const timer = new RequestTimer();
-      let target: Target | undefined;
+      let copy: RequestCopy | undefined;
       try {
-        target = await this.getTarget();
-        const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
-        const bodyText = typeof body === "function" ? body() : body;
-        const uploadMs = getUtf8Length(bodyText ?? "") / MIN_UPLOAD_BYTES_PER_MS;
-        const startMs = performance.now();
-        const restartTimer = () => timer.restart(Math.min(timeoutMs + uploadMs, MAX_REQUEST_TIMEOUT_MS));
-        restartTimer();
-        const probeDeadlineMs = Math.min(deadlineMs, startMs + uploadMs * MAX_UPLOAD_SLOWDOWN);
-        const stopProbes = startProbes(target.url, probeDeadlineMs, restartTimer);
-        const request = { method, headers, body: bodyText, signal: timer.signal };
-        const response = await fetch(target.url + path, request).finally(stopProbes);
-        if (!response.ok || !isNodeResponse(response)) {
-          throw await readResponseError(response);
-        }
-        this.#lastLatencyMs = performance.now() - startMs;
-        const onLine = isLineStream(response) ? handler?.onLine : undefined;
-        const text = await readText(response, () => timer.restart(timeoutMs), onLine);
-        this.handleSuccess(target);
-        handler?.onEnd(text);
-        return { headers: response.headers, text };
+        copy = { target: await this.getTarget(), timeoutMs, deadlineMs };
+        return await sendCopy(copy);
       } catch (cause) {
         try {
-          error = this.handleFailure(target, cause, error);
+          error = this.handleFailure(copy?.target, cause, error);
         } catch (refusal) {
           const isAmbiguous = isAccessRefusal(refusal) || hasCode(refusal, ...ambiguousCodes);
           throw maybeApplied && isAmbiguous ? createUnknownResultError(refusal) : refusal;
         }
-        maybeApplied ||= method !== "GET" && target !== undefined && !isDefiniteRefusal(error);
-      } finally {
-        timer.stop();
+        maybeApplied ||= isWrite && copy !== undefined && !copy.hasNoEffect && !isDefiniteRefusal(error);
       }
       // A process that was frozen past the deadline, as serverless ones are, still gets one resend.
       if (failureCount > 0 && performance.now() >= deadlineMs) {
@@ -251,37 +267,21 @@ function startProbes(url: string, deadlineMs: number, onResponse: () => void): (
   return () => controller.abort();
 }
 
-/**
- * Like `response.text()`, but calls `onProgress` at the start and after each chunk. `onLine` gets each
- * complete line as it arrives, and the result then has only the text after the last one.
- */
-async function readText(
-  { body }: Response,
-  onProgress: () => void,
-  onLine?: (line: string) => void,
-): Promise<string> {
+/** Like `response.text()`, but calls `onProgress` at the start and after each chunk. */
+async function readText({ body }: Response, onProgress: () => void): Promise<string> {
   const reader = body?.getReader();
   const decoder = new TextDecoder();
   for (let text = ""; ;) {
     onProgress();
     const chunk = (await reader?.read())?.value;
     text += decoder.decode(chunk, { stream: chunk !== undefined });
-    if (onLine !== undefined) {
-      const lines = text.split("\n");
-      text = lines.pop()!;
-      lines.forEach((line) => onLine(line));
-    }
     if (chunk === undefined) {
       return text;
     }
   }
 }
 
-function isLineStream({ headers }: Response): boolean {
-  return headers.get("Content-Type")?.startsWith(LINE_STREAM_TYPE) ?? false;
-}
-
-export function isAccessRefusal(error: unknown): boolean {
+function isAccessRefusal(error: unknown): boolean {
   return error instanceof EpochStreamError && [401, 403].includes(error.problem.status);
 }
 
@@ -290,7 +290,7 @@ function isDefiniteRefusal(error: EpochStreamError): boolean {
   return isAccessRefusal(error) || hasCode(error, "OVERLOADED", "STORAGE_FULL");
 }
 
-export function createUnknownResultError(refusal: unknown): EpochStreamError {
+function createUnknownResultError(refusal: unknown): EpochStreamError {
   return createUnavailableError(`the result is unknown after ${String(refusal)}`, refusal);
 }
 
@@ -298,7 +298,6 @@ function isNodeResponse(response: Response): boolean {
   const { status, headers } = response;
   return (
     status === 204 ||
-    isLineStream(response) ||
     headers.has("Stream-Next-Offset") ||
     /^application\/json/.test(headers.get("Content-Type") ?? "")
   );

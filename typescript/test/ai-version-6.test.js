@@ -32,7 +32,7 @@ beforeAll(async () => {
   for (const name of ["dist", "package.json"]) {
     await cp(join(import.meta.dirname, "..", name), join(packageDirectory, name), { recursive: true });
   }
-  for (const name of ["@temporalio", "jose"]) {
+  for (const name of ["@temporalio", "jose", "ws"]) {
     await symlink(join(import.meta.dirname, "../node_modules", name), join(directory, "node_modules", name));
   }
   const moduleNames = {

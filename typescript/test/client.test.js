@@ -1,6 +1,9 @@
 import { setTimeout } from "node:timers/promises";
 import { describe, expect, inject, test, vi } from "vitest";
+import { WebSocket } from "ws";
 import { EpochStreamClient } from "../src/index.js";
+import { openPage } from "./support/browser.js";
+import { bundleScript } from "./support/bundle.js";
 import { splitBytes, startProxy } from "./support/proxy.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords, startReader } from "./support/streams.js";
 
@@ -27,23 +30,20 @@ describe("the writer", () => {
   test.each([
     ["is fenced", "FENCED", "late"],
     [
-      "makes the node refuse their request",
+      "has a record that the node cannot parse",
       "LIMIT_EXCEEDED",
       JSON.parse("[".repeat(1100) + "]".repeat(1100)),
     ],
-  ])("shares requests among attempts, also if one %s", async (_, code, record) => {
+  ])("shares a message among attempts, also if one %s", async (_, code, record) => {
     const streams = Array.from({ length: 20 }, (_, index) => `writer/shared/${code}/${index}`);
     const writers = await Promise.all(streams.map((stream) => stageRecords(client, stream, [0, 1, 1], [])));
     const [failing] = writers.splice(10, 1);
     await stageRecords(client, streams.splice(10, 1)[0], [0, 1, 2], []);
-    // With a stopped clock, all appends but the first wait for the batch timer.
-    const clock = vi.spyOn(performance, "now").mockReturnValue(performance.now());
-    const requests = vi.spyOn(globalThis, "fetch");
+    const messages = vi.spyOn(WebSocket.prototype, "send");
     await Promise.all([...writers.map((writer, index) => writer.append(index)), failing.append(record)]);
     await expect(failing.flush()).rejects.toMatchObject({ code });
-    clock.mockRestore();
-    expect(requests.mock.calls.filter(([url]) => url.endsWith("/batch"))).toHaveLength(1);
-    requests.mockRestore();
+    expect(messages.mock.calls[0][0].split("\n")).toHaveLength(20);
+    messages.mockRestore();
     for (const [index, writer] of writers.entries()) {
       await writer.prepare({ close: true });
       await writer.commit();
@@ -51,11 +51,35 @@ describe("the writer", () => {
     }
   });
 
+  test("uses the WebSocket of a browser", async (context) => {
+    const page = await openPage(context, urls[0]);
+    const content = await bundleScript('export * from "epochstream";', {
+      format: "iife",
+      globalName: "library",
+    });
+    await page.evaluate(`${content}; globalThis.library = library;`);
+    const requestUrls = [];
+    page.on("request", (request) => requestUrls.push(request.url()));
+    await page.evaluate(async () => {
+      const pageClient = new globalThis.library.EpochStreamClient({ urls: "/" });
+      const writer = await pageClient.openAttempt({
+        stream: "writer/page",
+        epoch: [0, 1, 1],
+        startedAtMs: Date.now(),
+      });
+      await writer.append("答");
+      await writer.prepare();
+      await writer.commit();
+    });
+    expect((await client.readRecords("writer/page")).records).toEqual(["答"]);
+    expect(requestUrls.filter((url) => url.includes("/v1/attempts/"))).toEqual([]);
+  });
+
   test("stores each record once when the first reply to every request is lost", async () => {
     let replyCount = 0;
     const proxy = await startProxy(urls[0], async function* (chunks) {
       for await (const chunk of chunks) {
-        if (chunk.includes("HTTP/1.1 ") && replyCount++ % 2 === 0) {
+        if (chunk.includes('"index":') && replyCount++ % 2 === 0) {
           return;
         }
         yield chunk;
@@ -297,6 +321,7 @@ test("a proxy's default page is an error at first, and transient once a node has
   failures.push(404);
   await expect(startReader(proxiedClient, "proxy/default").finished).rejects.toThrow("status 404");
   const writer = await stageRecords(proxiedClient, "proxy/default", [0, 1, 1], ["a"]);
+  proxy.closeConnections();
   failures.push(404, 200, 502);
   await commitAttempt(writer, { close: true });
   failures.push(404, 200, 502);

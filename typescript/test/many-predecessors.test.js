@@ -1,6 +1,8 @@
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 
+vi.mock("../src/web-socket.js", () => ({ SUPPORTS_SOCKETS: false }));
+
 const urls = "http://127.0.0.1:1";
 const ATTEMPT = { stream: "s", epoch: [0, 1, 1], startedAtMs: 1 };
 
@@ -115,5 +117,9 @@ test("every option can be inherited", async () => {
 
   const writer = await new EpochStreamClient({ urls }).openAttempt(Object.create(options));
 
-  expect(JSON.parse(fetch.mock.calls[0][1].body)).toEqual({ ...options, writer: writer.id.writer });
+  expect(JSON.parse(fetch.mock.calls[0][1].body)).toEqual({
+    op: "open",
+    ...options,
+    writer: writer.id.writer,
+  });
 });

@@ -2,7 +2,7 @@ import { execFile } from "node:child_process";
 import { join } from "node:path";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
-import { expect, inject, test } from "vitest";
+import { expect, inject, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 import { expectFailure } from "./support/known-issues.js";
 import { startNginx, startShippedNginx } from "./support/nginx.js";
@@ -81,6 +81,20 @@ test("batches of multi-byte text fit the default body limit, and the shipped lim
       close: true,
     });
     expect(await startReader(client, stream).finished).toEqual(records);
+  }
+});
+
+test("the shipped configuration passes the WebSocket, and a writer uses requests behind the default one", async (context) => {
+  const [shippedUrl, defaultUrl] = [
+    await startShippedNginx(context, inject("nodeUrls")),
+    await startDefaultNginx(context),
+  ];
+  const requests = vi.spyOn(globalThis, "fetch");
+  context.onTestFinished(() => requests.mockRestore());
+  for (const [index, urls] of [shippedUrl, defaultUrl].entries()) {
+    await commitRecords(new EpochStreamClient({ urls }), `nginx/socket/${index}`, [0, 1, 1], [1, 2]);
+    expect((await client.readRecords(`nginx/socket/${index}`)).records).toEqual([1, 2]);
+    expect(requests.mock.calls.some(([url]) => url.startsWith(`${urls}/`))).toBe(urls === defaultUrl);
   }
 });
 

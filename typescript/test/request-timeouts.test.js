@@ -3,6 +3,8 @@ import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 import { NodePool } from "../src/node-pool.js";
 
+vi.mock("../src/web-socket.js", () => ({ SUPPORTS_SOCKETS: false }));
+
 const urls = "http://127.0.0.1:1";
 
 beforeEach(() => vi.useFakeTimers());

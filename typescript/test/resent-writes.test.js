@@ -2,6 +2,8 @@
 import { afterEach, expect, test, vi } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 
+vi.mock("../src/web-socket.js", () => ({ SUPPORTS_SOCKETS: false }));
+
 afterEach(() => vi.restoreAllMocks());
 
 function createRefusal(status, code) {

@@ -5,7 +5,6 @@ from urllib.parse import unquote
 
 from typing_extensions import Self, Unpack
 
-from ._append_batcher import AppendBatcher
 from ._encoding import (
     JSON_CONTENT_TYPE,
     create_fields,
@@ -15,6 +14,7 @@ from ._encoding import (
 )
 from ._errors import EpochStreamError, ignore_deleted_stream
 from ._node_pool import ClientOptions, NodePool, add_query, create_stream_path
+from ._operation_sender import OperationSender
 from ._reader import Reader, ReadOptions
 from ._types import (
     DEFAULT_PRODUCER,
@@ -39,7 +39,7 @@ class Client:
 
     def __init__(self, urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> None:
         self._pool = NodePool(urls, options)
-        self._batcher = AppendBatcher(self._pool)
+        self._sender = OperationSender(self._pool)
 
     async def __aenter__(self) -> Self:
         return self
@@ -48,6 +48,7 @@ class Client:
         await self.close()
 
     async def close(self) -> None:
+        await self._sender.close()
         await self._pool.close()
 
     async def open_attempt(
@@ -78,7 +79,7 @@ class Client:
             seed=seed,
             chain_started_at_ms=chain_started_at_ms,
         )
-        return await open_attempt(self._pool, self._batcher, stream, producer, epoch, fields)
+        return await open_attempt(self._sender, stream, producer, epoch, fields)
 
     def read_events(
         self,
@@ -218,7 +219,10 @@ class Client:
     async def locate_stream(self, stream: str, *, seed: SeedPolicy, reference: str) -> str:
         """Returns the stream that an `open_attempt` with these values would write to."""
         fields = {"stream": stream, "seed": seed, "reference": reference}
-        return str((await self._pool.post_until_resolved("/v1/resolver/locate", fields))["stream"])
+        reply = await self._pool.repeat_until_resolved(
+            lambda: self._pool.post_json("/v1/resolver/locate", fields)
+        )
+        return str(reply["stream"])
 
     async def _change_stream(
         self, operation: str, description: StreamDescription, fields: dict[str, Any]

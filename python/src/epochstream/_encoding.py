@@ -10,7 +10,6 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 JSON_CONTENT_TYPE = "application/json"
-JSON_LINES_CONTENT_TYPE = "application/x-ndjson"
 
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 

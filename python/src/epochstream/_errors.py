@@ -23,6 +23,10 @@ class EpochStreamError(Exception):
         return self.status in (408, 429) or self.status >= 500
 
 
+class SilenceError(EpochStreamError):
+    """The `UNAVAILABLE` of a connection that has timed out."""
+
+
 def create_unavailable_error(detail: str) -> EpochStreamError:
     return EpochStreamError({"status": 503, "code": "UNAVAILABLE", "detail": detail})
 

@@ -10,14 +10,14 @@ import sys
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, TypedDict
+from typing import Any, TypedDict, TypeVar
 from urllib.parse import quote, urlencode
 
 import aiohttp
 from yarl import URL
 
-from ._encoding import JSON_CONTENT_TYPE, JSON_LINES_CONTENT_TYPE, encode_json
-from ._errors import EpochStreamError, create_unavailable_error, has_code
+from ._encoding import JSON_CONTENT_TYPE, encode_json
+from ._errors import EpochStreamError, SilenceError, create_unavailable_error, has_code
 
 if sys.version_info >= (3, 11):
     from asyncio import timeout as apply_timeout
@@ -36,6 +36,7 @@ _MAX_BACKOFF_SECONDS = 1.0
 _MIN_RESOLVER_DELAY_SECONDS = 0.01
 _MAX_RESOLVER_DELAY_SECONDS = 0.5
 
+T = TypeVar("T")
 TokenSource = str | Callable[[], str | Awaitable[str]]
 
 
@@ -54,6 +55,11 @@ class Target:
     token: str | None
     is_token_new: bool
     """A new token's refusal is final."""
+    is_unsent: bool = False
+    """Set by a copy that has failed before it was sent."""
+
+    def copy_from(self, other: "Target") -> None:
+        self.url, self.token, self.is_token_new = other.url, other.token, other.is_token_new
 
 
 @dataclass(frozen=True)
@@ -80,7 +86,7 @@ class NodePool:
         self._ssl_context = options.get("ssl_context")
         self._session: aiohttp.ClientSession | None = None
         self._is_closed = False
-        self._has_reached_node = False
+        self.has_reached_node = False
         # Whether the nodes may move readers among the URLs.
         self.accepts_moves = len(self._urls) > 1
 
@@ -126,7 +132,7 @@ class NodePool:
             allow_redirects=False,
         )
         if _is_successful_node_response(response):
-            self._has_reached_node = True
+            self.has_reached_node = True
             return response
         async with response:
             problem = {
@@ -137,6 +143,10 @@ class NodePool:
             if response.content_type == "application/problem+json":
                 problem |= json.loads(await response.read())
         raise EpochStreamError({**problem, "status": response.status})
+
+    async def connect_socket(self, target: Target, path: str) -> aiohttp.ClientWebSocketResponse:
+        url = URL(target.url + path, encoded=True)
+        return await self._get_session().ws_connect(url, max_msg_size=0)
 
     def handle_failure(self, target: Target, cause: Exception) -> EpochStreamError:
         """Changes the node or token. Returns the error if a resend may succeed, or raises it."""
@@ -153,7 +163,7 @@ class NodePool:
             return error
         # A proxy without a live upstream may serve its default page or 404.
         is_misrouted = (
-            self._has_reached_node
+            self.has_reached_node
             and error.code == "UNEXPECTED_RESPONSE"
             and (error.status < 400 or error.status == 404)
         )
@@ -170,29 +180,53 @@ class NodePool:
         path: str,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
-        ambiguous_codes: Collection[str] = (),
-        on_line: Callable[[bytes], None] | None = None,
     ) -> Reply:
-        """Sends an idempotent request, and resends it for `retry_timeout_seconds`.
+        """Sends an idempotent request, with resends."""
 
-        After an unanswered copy of a write, a refusal that says nothing about that copy becomes
-        `UNAVAILABLE`. `ambiguous_codes` names the request's own refusals of that kind.
-        `on_line` gets each line of a JSON Lines reply as it arrives, instead of the reply's body.
+        def send_copy(target: Target, timeout_seconds: float) -> Awaitable[Reply]:
+            return self.send_copy(target, timeout_seconds, method, path, body, headers)
+
+        return await self.send_with_resends(send_copy, method != "GET")
+
+    async def send_copy(
+        self,
+        target: Target,
+        timeout_seconds: float,
+        method: str,
+        path: str,
+        body: bytes | None,
+        headers: Mapping[str, str] | None = None,
+    ) -> Reply:
+        headers = {"Content-Type": JSON_CONTENT_TYPE, **(headers or {})}
+        upload_seconds = len(body or b"") / _MIN_UPLOAD_BYTES_PER_SECOND
+        async with apply_timeout(timeout_seconds + upload_seconds):
+            response = await self.start_request(target, method, path, headers, body)
+        async with response:
+            reply_body = bytearray()
+            while chunk := await read_chunk(response, timeout_seconds):
+                reply_body += chunk
+        return Reply(response.headers, bytes(reply_body))
+
+    async def send_with_resends(
+        self,
+        send_copy: Callable[[Target, float], Awaitable[T]],
+        is_write: bool,
+        ambiguous_codes: Collection[str] = (),
+    ) -> T:
+        """Repeats `send_copy` for `retry_timeout_seconds`, with a target and a timeout in seconds.
+
+        A copy that uses another node or token changes its target. After an unanswered copy of a
+        write, a refusal that says nothing about that copy becomes `UNAVAILABLE`. `ambiguous_codes`
+        names the request's own refusals of that kind.
         """
         deadline = time.monotonic() + self.retry_timeout_seconds
-        headers = {"Content-Type": JSON_CONTENT_TYPE, **(headers or {})}
         timeout_seconds = _FIRST_REQUEST_TIMEOUT_SECONDS
         may_be_applied = False
         failure_count = 0
         while True:
             target = await self.get_target()
             try:
-                upload_seconds = len(body or b"") / _MIN_UPLOAD_BYTES_PER_SECOND
-                async with apply_timeout(timeout_seconds + upload_seconds):
-                    response = await self.start_request(target, method, path, headers, body)
-                async with response:
-                    reply_body = await _read_body(response, timeout_seconds, on_line)
-                return Reply(response.headers, reply_body)
+                return await send_copy(target, timeout_seconds)
             except (EpochStreamError, *TRANSPORT_ERRORS) as cause:
                 try:
                     error = self.handle_failure(target, cause)
@@ -205,27 +239,26 @@ class NodePool:
                         detail = f"the result is unknown after {refusal}"
                         raise create_unavailable_error(detail) from refusal
                     raise
-                if isinstance(cause, asyncio.TimeoutError):
+                if isinstance(cause, asyncio.TimeoutError | SilenceError):
                     timeout_seconds = min(2 * timeout_seconds, _MAX_REQUEST_TIMEOUT_SECONDS)
-            may_be_applied |= method != "GET" and not _is_refused_before_execution(error)
+            may_be_applied |= is_write and not (
+                target.is_unsent or _is_refused_before_execution(error)
+            )
             await wait_for_backoff(failure_count)
             failure_count += 1
 
     async def get_json(self, path: str, query: Mapping[str, object]) -> Any:
         return json.loads((await self.send_request("GET", add_query(path, query))).body)
 
-    async def post_json(
-        self, path: str, fields: Mapping[str, object], ambiguous_codes: Collection[str] = ()
-    ) -> Any:
-        reply = await self.send_request("POST", path, encode_json(fields), None, ambiguous_codes)
-        return json.loads(reply.body)
+    async def post_json(self, path: str, fields: Mapping[str, object]) -> Any:
+        return json.loads((await self.send_request("POST", path, encode_json(fields))).body)
 
-    async def post_until_resolved(self, path: str, fields: Mapping[str, object]) -> Any:
+    async def repeat_until_resolved(self, send_request: Callable[[], Awaitable[T]]) -> T:
         """Resends while the request waits for a resolver, which each such refusal wakes."""
         start_time = time.monotonic()
         while True:
             try:
-                return await self.post_json(path, fields)
+                return await send_request()
             except EpochStreamError as error:
                 elapsed_seconds = time.monotonic() - start_time
                 is_waiting = has_code(error, "NOT_SEEDED", "IN_DOUBT")
@@ -234,9 +267,12 @@ class NodePool:
             delay_seconds = max(elapsed_seconds / 4, _MIN_RESOLVER_DELAY_SECONDS)
             await asyncio.sleep(min(delay_seconds, _MAX_RESOLVER_DELAY_SECONDS))
 
-    def _get_session(self) -> aiohttp.ClientSession:
+    def check_open(self) -> None:
         if self._is_closed:
             raise RuntimeError("the epochstream client is closed")
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        self.check_open()
         if self._session is None:
             # Each reader holds a connection, so a limit on connections would block the writers.
             self._session = aiohttp.ClientSession(
@@ -250,21 +286,6 @@ async def read_chunk(response: aiohttp.ClientResponse, timeout_seconds: float) -
     """Returns no bytes at the end of the body."""
     async with apply_timeout(timeout_seconds):
         return await response.content.readany()
-
-
-async def _read_body(
-    response: aiohttp.ClientResponse,
-    timeout_seconds: float,
-    on_line: Callable[[bytes], None] | None,
-) -> bytes:
-    body = bytearray()
-    while chunk := await read_chunk(response, timeout_seconds):
-        body += chunk
-        if on_line is not None and response.content_type == JSON_LINES_CONTENT_TYPE:
-            *lines, body = body.split(b"\n")
-            for line in lines:
-                on_line(bytes(line))
-    return bytes(body)
 
 
 async def wait_for_backoff(failure_count: int) -> None:
@@ -296,8 +317,7 @@ def _parse_base_url(text: str) -> str:
 def _is_successful_node_response(response: aiohttp.ClientResponse) -> bool:
     return 200 <= response.status < 300 and (
         response.status == 204
-        or response.content_type
-        in (JSON_CONTENT_TYPE, JSON_LINES_CONTENT_TYPE, "text/event-stream")
+        or response.content_type in (JSON_CONTENT_TYPE, "text/event-stream")
         or "Stream-Next-Offset" in response.headers
     )
 

@@ -6,7 +6,6 @@ from collections import deque
 from collections.abc import Iterable, Mapping
 from typing import Any
 
-from ._append_batcher import MAX_BATCH_BYTES, AppendBatcher
 from ._encoding import (
     create_fields,
     decode_dataclass,
@@ -15,10 +14,12 @@ from ._encoding import (
     get_record_type,
 )
 from ._errors import EpochStreamError
-from ._node_pool import NodePool
+from ._operation_sender import OperationSender
 from ._savepoint_tree import SavepointNode, encode_ranges
 from ._types import CommitResult, Epoch, WriterId
 
+# A request stays below nginx's default limit of 1 MiB, unless a single record exceeds that.
+_MAX_BATCH_BYTES = 1 << 19
 # Ends a cycle of streams that name each other as `next`.
 _MAX_REDIRECT_COUNT = 64
 # A delete erases the evidence of an outcome that an unanswered copy delivered.
@@ -35,6 +36,14 @@ def encode_writer_id(writer_id: WriterId) -> dict[str, Any]:
     return {field.name: getattr(writer_id, field.name) for field in dataclasses.fields(WriterId)}
 
 
+def _encode_operation(operation: str, writer_id: WriterId, fields: Mapping[str, Any]) -> bytes:
+    return encode_json({"op": operation, **encode_writer_id(writer_id), **fields})
+
+
+async def _send_until_resolved(sender: OperationSender, operation: str, body: bytes) -> None:
+    await sender.pool.repeat_until_resolved(lambda: sender.send_operation(operation, body))
+
+
 class AttemptWriter:
     """Writes one attempt. `Client.open_attempt` creates it.
 
@@ -44,15 +53,15 @@ class AttemptWriter:
 
     def __init__(
         self,
-        pool: NodePool,
-        batcher: AppendBatcher,
+        sender: OperationSender,
         writer_id: WriterId,
         open_fields: Mapping[str, Any],
     ) -> None:
         self.id = writer_id
         """Store `id.writer` atomically with the engine's completion."""
-        self._pool = pool
-        self._batcher = batcher
+        self._sender = sender
+        append_fields = {"contentType": open_fields["contentType"]}
+        self._append_prefix = _encode_operation("append", writer_id, append_fields)[:-1]
         self._open_fields = open_fields
         self._record_type = get_record_type(open_fields["contentType"])
         self._state = _State.OPEN
@@ -61,7 +70,9 @@ class AttemptWriter:
         self._next_sequence = 0
         self._unacknowledged_bytes = 0
         self._acknowledged_count = 0
-        self._sender: asyncio.Task[None] | None = None
+        # A caller of `flush` waits for the sequences below this one.
+        self._flushed_sequence = 0
+        self._send_task: asyncio.Task[None] | None = None
         self._error: Exception | None = None
 
     async def append(self, record: object) -> None:
@@ -72,7 +83,7 @@ class AttemptWriter:
         """Like `append`, for a record that is already JSON text in UTF-8."""
         self._queue_write("append to", encoded_record)
         self._unacknowledged_bytes += len(encoded_record)
-        if self._unacknowledged_bytes > 2 * MAX_BATCH_BYTES:
+        if self._unacknowledged_bytes > 2 * _MAX_BATCH_BYTES:
             await self.flush()
 
     def create_savepoint(self) -> "Savepoint":
@@ -93,13 +104,15 @@ class AttemptWriter:
         self._check_writable(operation)
         self._unsent_records.append(write)
         self._next_sequence += 1
-        if self._sender is None:
-            self._sender = asyncio.create_task(self._send_queue())
+        if self._send_task is None:
+            self._send_task = asyncio.create_task(self._send_queue())
 
     async def flush(self) -> None:
         """Waits until the cluster has acknowledged all appended records."""
-        if self._sender is not None:
-            await asyncio.shield(self._sender)
+        if self._send_task is not None:
+            self._flushed_sequence = self._next_sequence
+            self._sender.end_interval()
+            await asyncio.shield(self._send_task)
         if self._error is not None:
             raise self._error
 
@@ -114,9 +127,8 @@ class AttemptWriter:
         self._state = _State.SEALED
         await self.flush()
         fields = create_fields(record_count=self._acknowledged_count, close=close, ordered=True)
-        await self._pool.post_until_resolved(
-            "/v1/attempts/prepare", encode_writer_id(self.id) | fields
-        )
+        body = _encode_operation("prepare", self.id, fields)
+        await _send_until_resolved(self._sender, "prepare", body)
 
     async def commit(self) -> CommitResult:
         """Publishes the records. Call it only after the engine has accepted the completion."""
@@ -130,16 +142,15 @@ class AttemptWriter:
         await self._send_outcome("abort", fields)
 
     async def _send_outcome(self, operation: str, fields: dict[str, Any]) -> Any:
-        return await self._pool.post_json(
-            f"/v1/attempts/{operation}",
-            encode_writer_id(self.id) | fields,
-            _AMBIGUOUS_OUTCOME_CODES,
-        )
+        body = _encode_operation(operation, self.id, fields)
+        return await self._sender.send_operation(operation, body, _AMBIGUOUS_OUTCOME_CODES)
 
     async def _send_queue(self) -> None:
         try:
             while self._unsent_records:
                 write = self._unsent_records.popleft()
+                if self._acknowledged_count >= self._flushed_sequence:
+                    await self._sender.wait_for_interval()
                 if isinstance(write, bytes):
                     await self._send_records(self._take_records(write))
                 else:
@@ -148,14 +159,14 @@ class AttemptWriter:
             self._error = error
             self._unsent_records.clear()
         finally:
-            self._sender = None
+            self._send_task = None
 
     def _take_records(self, first_record: bytes) -> list[bytes]:
         records = [first_record]
         size_bytes = len(first_record)
         while self._unsent_records and isinstance(record := self._unsent_records[0], bytes):
             size_bytes += len(record) + len(b",")
-            if size_bytes > MAX_BATCH_BYTES:
+            if size_bytes > _MAX_BATCH_BYTES:
                 break
             records.append(record)
             self._unsent_records.popleft()
@@ -163,16 +174,16 @@ class AttemptWriter:
 
     async def _send_rollback(self, sequences: list[int]) -> None:
         fields = create_fields(sequence=self._acknowledged_count, sequences=sequences)
-        await self._pool.post_json("/v1/attempts/rollback", encode_writer_id(self.id) | fields)
+        await self._sender.send_operation(
+            "rollback", _encode_operation("rollback", self.id, fields)
+        )
         self._acknowledged_count += 1
 
     async def _send_records(self, records: list[bytes]) -> None:
         """Splits a request that exceeds the limit of a node or a proxy."""
-        fields = encode_json(encode_writer_id(self.id) | {"sequence": self._acknowledged_count})
+        parts = (self._append_prefix, self._acknowledged_count, b",".join(records))
         try:
-            await self._batcher.send_append(
-                b'%b,"records":[%b]' % (fields[1:-1], b",".join(records))
-            )
+            await self._sender.send_operation("append", b'%b,"sequence":%d,"records":[%b]}' % parts)
         except EpochStreamError as error:
             if error.status != 413 or len(records) == 1:
                 raise
@@ -214,8 +225,7 @@ class Savepoint:
 
 
 async def open_attempt(
-    pool: NodePool,
-    batcher: AppendBatcher,
+    sender: OperationSender,
     stream: str,
     producer: str,
     epoch: Epoch,
@@ -226,10 +236,8 @@ async def open_attempt(
     redirect_count = 0
     while True:
         try:
-            await pool.post_until_resolved(
-                "/v1/attempts/open", encode_writer_id(writer_id) | fields
-            )
-            return AttemptWriter(pool, batcher, writer_id, fields)
+            await _send_until_resolved(sender, "open", _encode_operation("open", writer_id, fields))
+            return AttemptWriter(sender, writer_id, fields)
         except EpochStreamError as error:
             is_redirect = error.code == "SUPERSEDED" and error.problem.get("next")
             if not is_redirect or redirect_count == _MAX_REDIRECT_COUNT:

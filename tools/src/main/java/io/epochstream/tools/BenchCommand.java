@@ -104,7 +104,7 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "NAMES",
       split = ",",
       description =
-          "The systems under test, in turn: epochstream, valkey, kafka, kafka-transactional.")
+          "The systems under test, in turn: epochstream, epochstream-websocket, valkey, kafka, kafka-transactional.")
   private List<String> targets = new ArrayList<>(List.of("epochstream"));
 
   @Option(names = "--report", paramLabel = "FILE", description = "Writes the report as JSON.")

@@ -135,7 +135,7 @@ final class BenchRunOptions {
         threadCount,
         partId,
         startEpochSeconds == null ? null : Instant.ofEpochSecond(startEpochSeconds),
-        steerReaders && target.equals("epochstream"));
+        steerReaders && target.startsWith("epochstream"));
   }
 
   static void checkWritable(String option, @Nullable Path file) throws IOException {

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs workloads against server and generator processes. */
 class WorkloadRunTest {
@@ -31,13 +33,14 @@ class WorkloadRunTest {
 
   @TempDir Path directory;
 
-  @Test
-  void everyEventRunsWithoutAViolation() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"epochstream", "epochstream-websocket"})
+  void everyEventRunsWithoutAViolation(String target) throws Exception {
     Workload workload = parseWorkload("small-events.toml");
     Path history = directory.resolve("history");
     RunOptions options =
         new RunOptions(
-            "epochstream",
+            target,
             List.of(),
             List.of(),
             Credentials.NONE,

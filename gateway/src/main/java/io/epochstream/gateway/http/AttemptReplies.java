@@ -39,7 +39,7 @@ final class AttemptReplies {
     return output.writeAscii(']').writeAscii('}').toByteArray();
   }
 
-  static void writeResultLine(JsonOutput output, int index, Response result) {
+  static void writeResultLine(JsonOutput output, long index, Response result) {
     writeResultFields(output.writeRaw(INDEX).writeNumber(index).writeAscii(','), result);
     output.writeAscii('\n');
   }

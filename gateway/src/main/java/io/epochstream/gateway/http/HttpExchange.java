@@ -141,6 +141,10 @@ public final class HttpExchange {
     sendRefusal(refusal.code().getHttpStatus(), refusal);
   }
 
+  RefusalCounts getRefusalCounts() {
+    return gateway.getRefusalCounts();
+  }
+
   /** Adds {@code response} to the node's metrics if it is a refusal. */
   void recordResponse(Response response) {
     gateway.getRefusalCounts().recordResponse(response);

@@ -8,6 +8,7 @@ import io.epochstream.gateway.http.HttpSettings;
 import io.epochstream.gateway.http.MovePlan;
 import io.epochstream.gateway.http.PauseDetector;
 import io.epochstream.gateway.http.RefusalCounts;
+import io.epochstream.gateway.http.SocketEndpoint;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;
@@ -95,6 +96,12 @@ final class IoWorker implements AutoCloseable {
         "/metrics",
         Access.Action.ADMIN,
         new MetricsEndpoint(node, shardLoop, options.dataDirectory, security)::sendMetrics);
+    SocketEndpoint sockets =
+        new SocketEndpoint(
+            (socket, connection) ->
+                sessions.acceptConnection(connection, security.getAuthenticator(socket)));
+    gateway.addRoute(
+        HttpMethod.GET, SocketEndpoint.PATH, Access.Action.NONE, sockets::upgradeConnection);
     new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);
   }
 

@@ -10,6 +10,7 @@ import io.epochstream.bench.workload.Workload;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
 import io.epochstream.runtime.netty.TransportSecurity;
@@ -23,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** Epochstream, with workers on the Java client's defaults and readers on server-sent events. */
-public final class EpochStreamTarget implements Target {
+public class EpochStreamTarget implements Target {
   private final Map<NettyEventLoop, CoarseTimerLoop> workerLoops = new ConcurrentHashMap<>();
   private final Credentials credentials;
   private final Supplier<TransportSecurity> tls;
@@ -32,7 +33,7 @@ public final class EpochStreamTarget implements Target {
     this(Credentials.NONE);
   }
 
-  private EpochStreamTarget(Credentials credentials) {
+  EpochStreamTarget(Credentials credentials) {
     this.credentials = credentials;
     tls = Suppliers.memoize(() -> TransportSecurity.createTlsClient(credentials.tlsCaFile()));
   }
@@ -42,8 +43,12 @@ public final class EpochStreamTarget implements Target {
     return new EpochStreamTarget(value);
   }
 
-  private TransportSecurity getSecurity(URI url) {
+  final TransportSecurity getSecurity(URI url) {
     return url.getScheme().equals("https") ? tls.get() : TransportSecurity.NONE;
+  }
+
+  final EventLoop getWorkerLoop(NettyEventLoop loop) {
+    return workerLoops.computeIfAbsent(loop, CoarseTimerLoop::new);
   }
 
   @Override
@@ -68,7 +73,7 @@ public final class EpochStreamTarget implements Target {
     List<HostAndPort> seeds =
         urls.stream().map(url -> HostAndPort.fromString(url.getAuthority())).toList();
     return new RoutingChannel(
-        workerLoops.computeIfAbsent(loop, CoarseTimerLoop::new),
+        getWorkerLoop(loop),
         new NettyNetwork(loop, getSecurity(urls.get(0)))
             .withSocketInitializer(EphemeralPorts::useWholeRange),
         seeds,

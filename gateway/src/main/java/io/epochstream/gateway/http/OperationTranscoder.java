@@ -1,0 +1,256 @@
+package io.epochstream.gateway.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RoutingTable;
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.wire.BatchingAdvice;
+import io.epochstream.protocol.wire.ClientMessageEncoder;
+import io.epochstream.protocol.wire.FrameWriter;
+import io.epochstream.protocol.wire.Hello;
+import io.epochstream.protocol.wire.RequestOptions;
+import io.epochstream.protocol.wire.ServerMessageDecoder;
+import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.runtime.DelayBudget;
+import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.MemoryAccount;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Converts lines of JSON operations to the relayed requests of a binary session, and that session's
+ * responses to lines of results. The session checks the token, bounds the memory, forwards to the
+ * leaders and batches the results. Owned by the I/O loop.
+ */
+final class OperationTranscoder implements Connection {
+  /** Bounds the output that one message of invalid lines causes. */
+  static final int MAX_OPERATIONS_PER_MESSAGE = 1000;
+
+  private static final List<String> GREETING_FIELD_NAMES = List.of("token");
+  private static final long TIMEOUT_MS = HttpGateway.CHANNEL_OPTIONS.requestTimeout().toMillis();
+  private static final Response DONE = new Response.Done();
+  private static final byte[] WELCOME = "{\"status\":200}\n".getBytes(UTF_8);
+  private static final byte[] INTERVAL = "{\"intervalMs\":".getBytes(UTF_8);
+
+  /** Carries whole messages to the client. */
+  interface Transport {
+    void sendMessage(byte[] message);
+
+    long getPendingBytes();
+
+    void close();
+  }
+
+  private final EventLoop loop;
+  private final Transport transport;
+  private final MemoryAccount account;
+  private final RefusalCounts refusalCounts;
+  private final ConnectionHandler session;
+  private final ClientMessageEncoder encoder;
+
+  /** The start of the session's clock. */
+  private final long startNanos;
+
+  private long nextIndex;
+  private int unansweredCount;
+  private boolean hasGreeting;
+  private boolean closed;
+
+  OperationTranscoder(
+      EventLoop loop,
+      Transport transport,
+      MemoryAccount account,
+      Function<Connection, ConnectionHandler> sessionFactory,
+      RefusalCounts refusalCounts) {
+    this.loop = loop;
+    this.transport = transport;
+    this.account = account;
+    this.refusalCounts = refusalCounts;
+    startNanos = loop.nanoTime();
+    session = sessionFactory.apply(this);
+    encoder = new ClientMessageEncoder(new FrameWriter(this::allocateFrame, session::onFrame));
+  }
+
+  boolean hasUnansweredOperations() {
+    return unansweredCount > 0;
+  }
+
+  void handleMessage(byte[] message) {
+    if (closed) {
+      return;
+    }
+    ResultWriter refusals = new ResultWriter();
+    try {
+      if (hasGreeting) {
+        encodeOperations(message, refusals);
+      } else {
+        hasGreeting = true;
+        String token = JsonBody.parseObject(message, GREETING_FIELD_NAMES).getString("token", "");
+        encoder.writeHello(new Hello(token, DelayBudget.MERGE_WINDOW_MS));
+      }
+    } catch (RefusalException e) {
+      refusals.onReject(e.getRefusal());
+      refusals.sendLines();
+      close();
+      return;
+    }
+    encoder.flush();
+    refusals.sendLines();
+  }
+
+  private void encodeOperations(byte[] message, ResultWriter refusals) {
+    long nowNanos = loop.nanoTime();
+    encoder.setTime(nowNanos);
+    long deadlineMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) + TIMEOUT_MS;
+    RequestOptions options =
+        RequestOptions.of(/* relayed= */ true, RequestOptions.NO_TIME, deadlineMs, null);
+    int operationCount = 0;
+    for (int start = 0, end; start < message.length; start = end + 1) {
+      if (++operationCount > MAX_OPERATIONS_PER_MESSAGE) {
+        throw RefusalException.limitExceeded(
+            "the message has more than %d operations", MAX_OPERATIONS_PER_MESSAGE);
+      }
+      end = findLineEnd(message, start);
+      long index = nextIndex++;
+      unansweredCount++;
+      try {
+        Command command = parseCommand(Arrays.copyOfRange(message, start, end));
+        // The encoder has no size limit here, so it writes every request.
+        boolean unused =
+            encoder.writeRequest(
+                index, command, command.getRoutingHash(), WireProtocol.NO_PREDECESSOR, options);
+      } catch (RefusalException e) {
+        refusals.onResponse(index, e.getRefusal());
+      }
+    }
+  }
+
+  private static int findLineEnd(byte[] message, int start) {
+    int end = start;
+    while (end < message.length && message[end] != '\n') {
+      end++;
+    }
+    return end;
+  }
+
+  /** An append names its content type, which spares the query that a request needs for it. */
+  private static Command parseCommand(byte[] line) {
+    JsonFields fields = JsonBody.parseObject(line, AttemptCommandParser.FIELD_NAMES);
+    Command command = AttemptCommandParser.parseCommand(fields.getString("op"), fields);
+    return command instanceof Command.Append append
+        ? AttemptCommandParser.decodeRecords(
+            append, ContentKind.of(fields.getString("contentType")))
+        : command;
+  }
+
+  void onTransportClosed() {
+    if (!closed) {
+      closed = true;
+      loop.execute(session::onClose);
+    }
+  }
+
+  @Override
+  public ByteBuf allocateFrame() {
+    return Unpooled.buffer();
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    ResultWriter results = new ResultWriter();
+    ServerMessageDecoder.decodeFrame(frame, results);
+    frame.release();
+    results.sendLines();
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return transport.getPendingBytes();
+  }
+
+  @Override
+  public MemoryAccount getMemoryAccount() {
+    return account;
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      transport.close();
+    }
+  }
+
+  /** Collects the lines of one message. A client has no use for routes and clocks. */
+  private final class ResultWriter implements ServerMessageDecoder.Handler {
+    private final JsonOutput output = new JsonOutput(128);
+
+    void sendLines() {
+      if (output.getSize() > 0 && !closed) {
+        transport.sendMessage(output.toByteArray());
+      }
+    }
+
+    @Override
+    public void onWelcome(String clusterId) {
+      output.writeRaw(WELCOME);
+    }
+
+    @Override
+    public void onBatchingAdvice(BatchingAdvice advice) {
+      output.writeRaw(INTERVAL).writeNumber(Math.max(advice.lingerMs(), advice.mergeWindowMs()));
+      output.writeAscii('}').writeAscii('\n');
+    }
+
+    @Override
+    public void onReject(Response.Refused refusal) {
+      refusalCounts.recordResponse(refusal);
+      int status = refusal.code().getHttpStatus();
+      output.writeRaw(JsonReplies.serialize(JsonReplies.createProblem(status, refusal)));
+      output.writeAscii('\n');
+    }
+
+    @Override
+    public void onResponse(long requestId, Response response) {
+      unansweredCount--;
+      refusalCounts.recordResponse(response);
+      AttemptReplies.writeResultLine(
+          output, requestId, response instanceof Response.Appended ? DONE : response);
+    }
+
+    @Override
+    public void onAppendAck(long requestId) {
+      onResponse(requestId, DONE);
+    }
+
+    @Override
+    public void onMessageLimit(long maxMessageBytes) {}
+
+    @Override
+    public void onRoutingTable(RoutingTable table) {}
+
+    @Override
+    public void onLeader(ShardLeader leader) {}
+
+    @Override
+    public void onChange(long subscriptionId, StreamChange change) {}
+
+    @Override
+    public void onSubscriptionEnd(long subscriptionId, Response cause) {}
+
+    @Override
+    public void onPong() {}
+
+    @Override
+    public void onClock(long clockMs) {}
+  }
+}

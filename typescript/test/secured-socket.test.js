@@ -1,0 +1,122 @@
+// The writer's WebSocket against a real node with tokens and TLS. The proxies and browsers have their own files.
+import { execFile } from "node:child_process";
+import { randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { get } from "node:https";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { beforeAll, expect, test } from "vitest";
+import { WebSocket } from "ws";
+import { waitUntil } from "../../conformance/adapters/wait-until.js";
+import { findFreePort } from "../../conformance/free-port.js";
+import { startProcess } from "../../conformance/local-cluster.js";
+import { createToken } from "../src/index.js";
+
+const runProgram = promisify(execFile);
+const secret = randomBytes(32).toString("hex");
+const GRANTS = [{ action: "write", prefix: "chat/" }];
+let url;
+let certificateFile;
+
+beforeAll(async () => {
+  const directory = await mkdtemp(join(tmpdir(), "epochstream-socket-"));
+  const getPath = (name) => join(directory, name);
+  certificateFile = getPath("tls.crt");
+  await writeFile(getPath("token"), secret, { mode: 0o600 });
+  await writeFile(getPath("cluster"), randomBytes(32).toString("hex"), { mode: 0o600 });
+  const certificateOptions =
+    "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 1 -subj /CN=test -addext subjectAltName=IP:127.0.0.1";
+  const files = ["-keyout", getPath("tls.key"), "-out", certificateFile];
+  await runProgram("openssl", [...certificateOptions.split(" "), ...files]);
+  const launcher = join(import.meta.dirname, "../../bin/epochstream");
+  await runProgram(launcher, ["cluster", "init", "--replication-factor=1", "--data-dir", getPath("data")]);
+  url = `https://127.0.0.1:${await findFreePort()}`;
+  const node = startProcess(launcher, [
+    ...["server", `--data-dir=${getPath("data")}`, `--port=${new URL(url).port}`, "--token-audience=test"],
+    ...[`--token-secret-file=${getPath("token")}`, `--cluster-secret-file=${getPath("cluster")}`],
+    ...[
+      `--tls-certificate=${certificateFile}`,
+      `--tls-key=${getPath("tls.key")}`,
+      `--tls-ca=${certificateFile}`,
+    ],
+  ]);
+  const ca = await readFile(certificateFile);
+  const isReady = async () => {
+    const [response] = await once(get(`${url}/readyz`, { ca }), "response").catch(() => []);
+    return response?.resume().statusCode === 200;
+  };
+  await waitUntil(isReady, "the node is ready");
+  return async () => {
+    await node.stop();
+    await rm(directory, { recursive: true });
+  };
+});
+
+async function openSocket(token) {
+  const ca = await readFile(certificateFile);
+  const socket = new WebSocket(`${url.replace("https", "wss")}/v1/attempts/socket`, { ca });
+  const lines = [];
+  socket.on("message", (data) => lines.push(...`${data}`.trimEnd().split("\n").map(JSON.parse)));
+  const closed = once(socket, "close");
+  await once(socket, "open");
+  socket.send(JSON.stringify({ token }));
+  await expect.poll(() => lines.find(({ status }) => status)).toBeDefined();
+  return { socket, lines, closed };
+}
+
+test("a writer outlasts its tokens over TLS without a request, and its process exits by itself", async () => {
+  const program = `
+    import { setTimeout } from "node:timers/promises";
+    import { createToken, EpochStreamClient } from "epochstream";
+    globalThis.fetch = () => process.exit(3);
+    const options = ${JSON.stringify({ secret, audience: "test", grants: GRANTS })};
+    let tokenCount = 0;
+    const token = () => createToken({ ...options, ttlSeconds: ++tokenCount === 1 ? 5 : 600 });
+    const client = new EpochStreamClient({ urls: "${url}", token });
+    const writer = await client.openAttempt({ stream: "chat/tls", epoch: [0, 1, 1], startedAtMs: Date.now() });
+    let appendCount = 0;
+    while (tokenCount < 2) {
+      await writer.append(appendCount++);
+      await setTimeout(20);
+    }
+    await writer.prepare();
+    console.log((await writer.commit()).recordCount - appendCount);
+    // The idle timeout would close the socket after 30 s.
+    globalThis.setTimeout(() => process.exit(4), 20_000).unref();`;
+  const { stdout } = await runProgram(process.execPath, ["--input-type=module", "--eval", program], {
+    cwd: import.meta.dirname,
+    env: { ...process.env, NODE_EXTRA_CA_CERTS: certificateFile, FORCE_COLOR: "0" },
+  });
+  expect(stdout).toBe("0\n");
+});
+
+test.each([undefined, "invalid"])("the token %s is refused, and the socket closes", async (token) => {
+  const { lines, closed } = await openSocket(token);
+  await closed;
+  expect(lines).toMatchObject([{ status: 401, code: "UNAUTHENTICATED" }]);
+});
+
+test("each line of a message succeeds or fails alone", async () => {
+  const token = await createToken({ secret, audience: "test", ttlSeconds: 600, grants: GRANTS });
+  const { socket, lines } = await openSocket(token);
+  const id = { stream: "chat/lines", epoch: [0, 1, 1], writer: "w" };
+  const open = { op: "open", ...id, startedAtMs: Date.now() };
+  const operations = [
+    JSON.stringify({ ...open, stream: "other" }),
+    "{not JSON",
+    JSON.stringify({ op: "append", ...id, sequence: 0, records: [1] }),
+    JSON.stringify(open),
+  ];
+  socket.send(operations.join("\n"));
+  const listResults = () => lines.filter((line) => "index" in line).sort((a, b) => a.index - b.index);
+  await expect.poll(listResults).toHaveLength(4);
+  socket.terminate();
+  expect(listResults()).toMatchObject([
+    { code: "FORBIDDEN" },
+    { code: "INVALID_REQUEST" },
+    { code: "INVALID_REQUEST", detail: expect.stringContaining("contentType") },
+    { status: 200, prepared: [] },
+  ]);
+});
