@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends attempts as the TypeScript and Python clients do: over one WebSocket, with one operation of
  * each attempt in flight, and appends at the advised interval. What those clients send as single
- * HTTP requests, which is all else and the appends above a message's size, uses the binary protocol.
+ * HTTP requests, which is all else and the appends above a message's size, uses the binary
+ * protocol.
  */
 final class SocketWriterChannel implements ClusterChannel {
   /** Leaves room in a message for the other fields. */
