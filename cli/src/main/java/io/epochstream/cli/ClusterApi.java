@@ -125,15 +125,17 @@ final class ClusterApi {
   /** Passes each item of the listing {@code /v1/<kind>?<query>} to {@code visitor}. */
   void forEachItem(String kind, String query, Consumer<JsonNode> visitor)
       throws IOException, InterruptedException {
+    forEachItem("/v1/" + kind, kind, query, visitor);
+  }
+
+  /** Follows a listing at {@code path}, whose pages have their items in the field {@code kind}. */
+  void forEachItem(String path, String kind, String query, Consumer<JsonNode> visitor)
+      throws IOException, InterruptedException {
     for (String cursor = ""; cursor != null; ) {
       JsonNode page =
           sendRequest(
               "GET",
-              "/v1/"
-                  + kind
-                  + "?"
-                  + query
-                  + (cursor.isEmpty() ? "" : "&cursor=" + encodeText(cursor)));
+              path + "?" + query + (cursor.isEmpty() ? "" : "&cursor=" + encodeText(cursor)));
       page.path(kind).forEach(visitor);
       cursor = page.path("nextCursor").textValue();
     }

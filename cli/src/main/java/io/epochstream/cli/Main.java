@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       ExternalCommand.SimulateScale.class,
       ClusterCommand.class,
       BackupCommand.class,
+      RetentionCommand.class,
       TokenCommand.class,
     })
 public final class Main implements IVersionProvider {

@@ -16,6 +16,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.SequenceRanges;
@@ -383,6 +384,11 @@ public final class RequestValidator {
       checkText(list.isPrefix() ? "prefix" : "stream", StreamNames.removeSuffixes(list.name()));
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
+    } else if (query instanceof Query.PreviewRetention preview) {
+      String problem = RetentionPolicy.findProblem(preview.policies());
+      if (problem != null) {
+        throw new ViolationException(problem);
+      }
     } else if (query instanceof Query.ListTailed list) {
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);

@@ -187,6 +187,13 @@ public final class ShardState {
     return precedesGenerations ? 0 : Math.max(0, timeMs + wallClock.latestOffsetMs());
   }
 
+  /**
+   * Returns a time that the wall clock has certainly reached at the shard time {@code shardTimeMs}.
+   */
+  public long toEarliestWallClockMs(long shardTimeMs) {
+    return shardTimeMs + wallClock.getExpiryOffsetMs(settings.maxClockErrorMs());
+  }
+
   public ShardSettings getSettings() {
     return settings;
   }

@@ -1,6 +1,7 @@
 package io.epochstream.protocol;
 
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A linearizable request that changes nothing but a TTL. An incarnation of 0 matches any. */
@@ -210,4 +211,8 @@ public sealed interface Query extends Request {
       ABSENT_STREAMS
     }
   }
+
+  /** Lists what {@code policies} would remove now. Answered by {@link Response.RetentionPage}. */
+  @InternalApi
+  record PreviewRetention(ScanCursor cursor, List<RetentionPolicy> policies) implements ScanQuery {}
 }

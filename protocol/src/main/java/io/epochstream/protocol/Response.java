@@ -81,6 +81,11 @@ public sealed interface Response {
   /** A page of streams. {@code next} is null after the last page of the last shard. */
   record StreamPage(List<StreamInfo> streams, @Nullable ScanCursor next) implements Response {}
 
+  /** {@code next} is null after the last page. */
+  @InternalApi
+  record RetentionPage(List<RetentionAction> actions, @Nullable ScanCursor next)
+      implements Response {}
+
   @InternalApi
   record Notified(boolean isResolverConnected) implements Response {}
 

@@ -57,6 +57,7 @@ final class Leader {
   private final ResolverQueue resolverQueue;
   private final NameRecaller recaller;
   private final SeedWaiters seedWaiters;
+  private final RetentionEnforcer retentionEnforcer;
 
   /** A subset of the attempts that were prepared with {@code close} before a data loss. */
   private final Set<AttemptId> attemptsWithClosedContinuation = new HashSet<>();
@@ -99,6 +100,17 @@ final class Leader {
     seedWaiters = new SeedWaiters(state);
     expiryScheduler = new ExpiryScheduler(state, readExecutor, this::maintainStream);
     recaller = new NameRecaller(state, this);
+    retentionEnforcer =
+        new RetentionEnforcer(
+            state,
+            bulkReadExecutor,
+            (request, callback) ->
+                submit(
+                    request,
+                    null,
+                    /* isValidatedJson= */ false,
+                    RequestContext.NON_OBSERVING,
+                    callback));
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
@@ -137,6 +149,7 @@ final class Leader {
     readExecutor.close();
     bulkReadExecutor.close();
     queryHandler.close();
+    retentionEnforcer.close();
     state.cache.discardLeaderState();
     proposer.close();
     pendingRequests.close();
@@ -154,6 +167,7 @@ final class Leader {
       requireNonNull(wallClockRecorder).recordIfDue();
       requireNonNull(dataLossRecorder).runTick();
       expiryScheduler.runTick();
+      retentionEnforcer.runTick();
       requireNonNull(offloader).runTick();
     }
   }
@@ -349,6 +363,9 @@ final class Leader {
       }
     } else if (request instanceof Query.StreamQuery query) {
       queryCachedStream(query, requestContext, callback);
+    } else if (request instanceof Query.PreviewRetention preview) {
+      Reply reply = pendingRequests.trackRequest(request, null, callback);
+      proposer.awaitBarrier(() -> retentionEnforcer.answerPreview(preview, reply::send));
     } else {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       proposer.awaitBarrier(() -> queryHandler.answerScan((Query.ScanQuery) request, reply::send));

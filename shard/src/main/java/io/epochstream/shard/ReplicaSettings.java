@@ -3,6 +3,8 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.core.ShardSettings;
+import io.epochstream.protocol.RetentionPolicy;
+import java.util.List;
 
 /**
  * The settings that all shard replicas of a node share.
@@ -14,6 +16,7 @@ import io.epochstream.core.ShardSettings;
  * @param writeIntervalMs the time without a new entry after which a shard writes to the store
  * @param minFreeDiskBytes the free disk space below which new records are refused
  * @param packsRecords whether this node, as a leader, omits the prefixes that records share
+ * @param retentionPolicies the policies that this node applies while it leads
  */
 public record ReplicaSettings(
     ShardSettings shardSettings,
@@ -21,9 +24,11 @@ public record ReplicaSettings(
     long writeBatchBytes,
     long writeIntervalMs,
     long minFreeDiskBytes,
-    boolean packsRecords) {
+    boolean packsRecords,
+    List<RetentionPolicy> retentionPolicies) {
   public static final ReplicaSettings DEFAULT =
-      new ReplicaSettings(ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30, true);
+      new ReplicaSettings(
+          ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30, true, List.of());
 
   public ReplicaSettings {
     checkArgument(memoryBudgetBytes > 0, "memoryBudgetBytes %s is not positive", memoryBudgetBytes);
@@ -39,17 +44,30 @@ public record ReplicaSettings(
         writeBatchBytes,
         writeIntervalMs,
         minFreeDiskBytes,
-        packsRecords);
+        packsRecords,
+        retentionPolicies);
   }
 
   public ReplicaSettings withMemoryBudgetBytes(long bytes) {
     return new ReplicaSettings(
-        shardSettings, bytes, writeBatchBytes, writeIntervalMs, minFreeDiskBytes, packsRecords);
+        shardSettings,
+        bytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        packsRecords,
+        retentionPolicies);
   }
 
   public ReplicaSettings withWriteThresholds(long batchBytes, long intervalMs) {
     return new ReplicaSettings(
-        shardSettings, memoryBudgetBytes, batchBytes, intervalMs, minFreeDiskBytes, packsRecords);
+        shardSettings,
+        memoryBudgetBytes,
+        batchBytes,
+        intervalMs,
+        minFreeDiskBytes,
+        packsRecords,
+        retentionPolicies);
   }
 
   public ReplicaSettings withRecordPacking(boolean enabled) {
@@ -59,6 +77,18 @@ public record ReplicaSettings(
         writeBatchBytes,
         writeIntervalMs,
         minFreeDiskBytes,
-        enabled);
+        enabled,
+        retentionPolicies);
+  }
+
+  public ReplicaSettings withRetentionPolicies(List<RetentionPolicy> policies) {
+    return new ReplicaSettings(
+        shardSettings,
+        memoryBudgetBytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        packsRecords,
+        policies);
   }
 }

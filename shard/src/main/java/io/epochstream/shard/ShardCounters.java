@@ -14,6 +14,8 @@ public final class ShardCounters {
     APPLIED_OPERATIONS("Operations in the applied log entries."),
     ROW_LOADS("Stream and producer rows requested from the store."),
     ROW_WRITES("Mutations in the store's write batches."),
+    RETENTION_DELETES("Streams that this node, as leader, deleted for a retention policy."),
+    RETENTION_TRIMS("Trims that this node, as leader, made for a retention policy."),
     OBJECT_READS("Blocks that requests have read from the object store."),
     OBJECT_READ_FAILURES("Requests that got UNAVAILABLE because of the object store."),
     OBJECT_UPLOADS("Record objects that this node has uploaded."),

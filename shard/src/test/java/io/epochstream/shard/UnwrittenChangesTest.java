@@ -66,7 +66,8 @@ class UnwrittenChangesTest {
                 defaults.writeBatchBytes(),
                 defaults.writeIntervalMs(),
                 minFreeBytes,
-                defaults.packsRecords()),
+                defaults.packsRecords(),
+                defaults.retentionPolicies()),
             1);
     shard.getLeader().freeDiskBytes = 2 * minFreeBytes;
 

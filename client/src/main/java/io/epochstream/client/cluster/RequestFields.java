@@ -8,6 +8,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.SeedRange;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +128,12 @@ final class RequestFields {
       checkText("name", list.name());
     } else if (query instanceof Query.ListStreams list) {
       checkText("prefix", list.prefix());
+    } else if (query instanceof Query.PreviewRetention preview) {
+      checkPresent("policies", preview.policies());
+      for (RetentionPolicy policy : preview.policies()) {
+        checkPresent("a policy", policy);
+        checkText("prefix", policy.prefix());
+      }
     } else if (query instanceof Query.ListTailed list) {
       checkPresent("kind", list.kind());
     }

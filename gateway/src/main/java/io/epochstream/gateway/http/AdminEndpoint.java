@@ -13,6 +13,8 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RetentionAction;
+import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
@@ -80,6 +82,25 @@ final class AdminEndpoint {
             ALL_HASHES,
             (cursor, limit) ->
                 new Query.ListStreams(cursor, prefix, includeClosed, minIdleMs, limit))
+        .start();
+  }
+
+  static void previewRetention(HttpExchange exchange) {
+    List<RetentionPolicy> policies;
+    try {
+      policies = RetentionPolicy.parsePolicies(exchange.getRequest().getParameters("policy"));
+    } catch (IllegalArgumentException e) {
+      throw RefusalException.invalidRequest("%s", String.valueOf(e.getMessage()));
+    }
+    if (policies.isEmpty()) {
+      throw RefusalException.invalidRequest(
+          "parameter policy is missing, expected %s", RetentionPolicy.SYNTAX);
+    }
+    new Listing(
+            exchange,
+            "actions",
+            ALL_HASHES,
+            (cursor, limit) -> new Query.PreviewRetention(cursor, policies))
         .start();
   }
 
@@ -249,6 +270,17 @@ final class AdminEndpoint {
         continueScan(page.next());
       } else if (response instanceof Response.StreamPage page) {
         page.streams().forEach(stream -> items.add(JsonReplies.describeStream(stream)));
+        continueScan(page.next());
+      } else if (response instanceof Response.RetentionPage page) {
+        for (RetentionAction action : page.actions()) {
+          items
+              .addObject()
+              .put("action", action.deletesStream() ? "delete" : "trim")
+              .put("stream", action.stream())
+              .put("incarnation", action.incarnation())
+              .put("fromOffset", action.fromOffset())
+              .put("toOffset", action.toOffset());
+        }
         continueScan(page.next());
       } else {
         exchange.sendRefusal((Response.Refused) response);

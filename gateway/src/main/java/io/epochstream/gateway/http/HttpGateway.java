@@ -102,6 +102,7 @@ public final class HttpGateway {
     putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
     putRoute(HttpMethod.POST, "/v1/streams/close", AdminEndpoint::closeStream);
     putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
+    putRoute(HttpMethod.GET, "/v1/retention/preview", AdminEndpoint::previewRetention);
     putRoute(HttpMethod.GET, "/v1/streams/commits", GenerationEndpoint::listCommits);
     putRoute(HttpMethod.GET, "/v1/streams/conversation", GenerationEndpoint::readConversation);
     putRoute(HttpMethod.POST, "/v1/streams/supersede", GenerationEndpoint::supersedeStream);

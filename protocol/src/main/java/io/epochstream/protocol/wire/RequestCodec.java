@@ -67,6 +67,7 @@ public final class RequestCodec {
   private static final int LIST_STREAMS = 68;
   private static final int LIST_TAILED = 69;
   private static final int LIST_COMMITS = 80;
+  private static final int PREVIEW_RETENTION = 81;
   private static final int NOTIFY_RESOLVER = 90;
   private static final int REPORT_RUNNING = 91;
   private static final int AWAIT_RESOLVER_REQUESTS = 92;
@@ -366,6 +367,9 @@ public final class RequestCodec {
       output.writeBoolean(list.includeClosed());
       writeVarLong(output, list.minIdleMs());
       writeVarLong(output, list.limit());
+    } else if (query instanceof Query.PreviewRetention preview) {
+      writeScanCursor(output.writeByte(PREVIEW_RETENTION), preview.cursor());
+      writeList(output, preview.policies(), RetentionCodec::writePolicy);
     } else if (query instanceof Query.ListTailed list) {
       output.writeByte(LIST_TAILED);
       writeScanCursor(output, list.cursor());
@@ -417,6 +421,9 @@ public final class RequestCodec {
               readBoolean(input),
               readVarLong(input),
               (int) readVarLong(input));
+      case PREVIEW_RETENTION ->
+          new Query.PreviewRetention(
+              readScanCursor(input), readList(input, RetentionCodec::readPolicy));
       case LIST_TAILED ->
           new Query.ListTailed(
               readScanCursor(input),

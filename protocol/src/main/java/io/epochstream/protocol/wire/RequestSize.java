@@ -77,6 +77,11 @@ public final class RequestSize {
       return estimateBytes(query.stream());
     } else if (request instanceof Query.ListStreams listing) {
       return estimateBytes(listing.prefix()) + estimateBytes(listing.cursor().position());
+    } else if (request instanceof Query.PreviewRetention preview) {
+      return estimateBytes(preview.cursor().position())
+          + preview.policies().stream()
+              .mapToLong(policy -> ELEMENT_BYTES + estimateBytes(policy.prefix()))
+              .sum();
     } else if (request instanceof Query.ListAttempts listing) {
       return estimateBytes(listing.name()) + estimateBytes(listing.cursor().position());
     }

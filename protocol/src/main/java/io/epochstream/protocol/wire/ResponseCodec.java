@@ -45,6 +45,7 @@ public final class ResponseCodec {
   private static final int COMMIT_PAGE = 20;
   private static final int SUPERSEDED = 21;
   private static final int CONVERSATION_PAGE = 22;
+  private static final int RETENTION_PAGE = 23;
   private static final int NOTIFIED = 30;
   private static final int RESOLVER_REQUESTS = 31;
 
@@ -118,6 +119,9 @@ public final class ResponseCodec {
       output.writeByte(STREAM_PAGE);
       writeList(output, page.streams(), ValueCodec::writeStreamInfo);
       writeOptional(output, page.next(), ValueCodec::writeScanCursor);
+    } else if (response instanceof Response.RetentionPage page) {
+      writeList(output.writeByte(RETENTION_PAGE), page.actions(), RetentionCodec::writeAction);
+      writeOptional(output, page.next(), ValueCodec::writeScanCursor);
     } else if (response instanceof Response.Notified notified) {
       output.writeByte(NOTIFIED).writeBoolean(notified.isResolverConnected());
     } else if (response instanceof Response.ResolverRequests page) {
@@ -171,6 +175,10 @@ public final class ResponseCodec {
       case STREAM_PAGE ->
           new Response.StreamPage(
               readList(input, ValueCodec::readStreamInfo),
+              readOptional(input, ValueCodec::readScanCursor));
+      case RETENTION_PAGE ->
+          new Response.RetentionPage(
+              readList(input, RetentionCodec::readAction),
               readOptional(input, ValueCodec::readScanCursor));
       case NOTIFIED -> new Response.Notified(readBoolean(input));
       case RESOLVER_REQUESTS -> ResolverCodec.readPage(input);

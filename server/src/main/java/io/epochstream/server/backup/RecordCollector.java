@@ -1,6 +1,5 @@
 package io.epochstream.server.backup;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -42,7 +41,7 @@ final class RecordCollector {
     List<BaseId> bases = store.listBases();
     RangeSet<Long> unknownHashes = findHashesWithoutBase(bases);
     RecordRetention retention = new RecordRetention(store, new RetentionHorizon(bases, horizonMs));
-    for (; !keys.isEmpty(); keys = store.objects.listNextKeys(prefix, Iterables.getLast(keys))) {
+    for (; !keys.isEmpty(); keys = store.objects.listNextKeys(prefix, keys.get(keys.size() - 1))) {
       store.objects.deleteObjects(
           keys.stream()
               .filter(
@@ -91,13 +90,13 @@ final class RecordCollector {
     String prefix = store.getKey(Kind.RECORDS, "");
     String firstName = sortedNames.get(0);
     String startAfter = prefix + firstName.substring(0, firstName.length() - 1);
-    while (startAfter.compareTo(prefix + Iterables.getLast(sortedNames)) < 0) {
+    while (startAfter.compareTo(prefix + sortedNames.get(sortedNames.size() - 1)) < 0) {
       List<String> keys = store.objects.listNextKeys(prefix, startAfter);
       if (keys.isEmpty()) {
         break;
       }
       keys.forEach(key -> missing.remove(store.getPath(Kind.RECORDS, key)));
-      startAfter = Iterables.getLast(keys);
+      startAfter = keys.get(keys.size() - 1);
     }
     return missing;
   }

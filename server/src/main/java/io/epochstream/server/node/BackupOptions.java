@@ -45,6 +45,7 @@ final class BackupOptions {
 
   @Option(
       names = "--previous-object-store",
+      split = ",",
       paramLabel = "URL",
       description =
           "An earlier --object-store that has offloaded records. They are read there until they are copied. Repeatable.")

@@ -43,4 +43,9 @@ public record NodeSettings(
     return new NodeSettings(
         replica, replication, controller, logSegmentBytes, nanos, featureLevels);
   }
+
+  public NodeSettings withReplica(ReplicaSettings settings) {
+    return new NodeSettings(
+        settings, replication, controller, logSegmentBytes, slowSyncNanos, featureLevels);
+  }
 }

@@ -9,6 +9,7 @@ import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
@@ -181,6 +182,7 @@ public final class ServerOptions {
         ReplicaSettings.DEFAULT
             .withMemoryBudgetBytes(streamMemoryBytes)
             .withRecordPacking(compression)
+            .withRetentionPolicies(RetentionPolicy.parsePolicies(streams.retentionPolicies))
             .withShardSettings(streams.createShardSettings()),
         defaults.withLogLimits(
             checkpointBytes,

@@ -6,8 +6,11 @@ import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.netty.FramedConnection;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The limits and timeouts of streams. A shard follows those of its current leader. */
@@ -57,6 +60,16 @@ final class StreamOptions {
   long retentionMs = ShardSettings.DEFAULT.retentionAfterCloseMs();
 
   @Option(
+      names = "--retention-policy",
+      paramLabel = "POLICY",
+      split = RetentionPolicy.SEPARATOR,
+      splitSynopsisLabel = ",",
+      description =
+          RetentionPolicy.SYNTAX
+              + ", such as age=30d:size=1GiB:prefix=chat/. Also deletes and trims stored streams; see 'retention preview'. Repeatable.")
+  List<String> retentionPolicies = new ArrayList<>();
+
+  @Option(
       names = "--clock-skew-ms",
       description = "How far a workflow engine's clock may be ahead of the cluster's.")
   long clockSkewMs = ShardSettings.DEFAULT.clockSkewMarginMs();
@@ -73,6 +86,7 @@ final class StreamOptions {
   long maxClockErrorMs = ShardSettings.DEFAULT.maxClockErrorMs();
 
   void checkValues() {
+    var unused = RetentionPolicy.parsePolicies(retentionPolicies);
     checkAtLeast("--max-name-bytes", maxNameBytes, 1);
     checkAtLeast("--max-record-bytes", maxRecordBytes, 1);
     checkAtLeast("--max-request-bytes", maxRequestBytes, WireProtocol.MAX_MERGED_BYTES);

@@ -13,6 +13,7 @@ import io.epochstream.storage.Table;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -66,6 +67,22 @@ public final class RecordRows {
     } catch (DamagedBlockException e) {
       return ValueFormat.encodeLostRow();
     }
+  }
+
+  /**
+   * Returns the size of the commit rows and chunks of {@code stream}, without reading them. Blocks.
+   */
+  public static long sumRowBytes(KeyValueReader reader, StreamId stream) {
+    LongAdder bytes = new LongAdder();
+    for (RowKind kind : List.of(RowKind.COMMIT, RowKind.CHUNK)) {
+      reader.scanSizes(
+          kind.getStreamRange(stream).toBounds(),
+          row -> {
+            bytes.add(row.valueBytes());
+            return true;
+          });
+    }
+    return bytes.sum();
   }
 
   /** The result is a view of the array that {@code input} wraps. */

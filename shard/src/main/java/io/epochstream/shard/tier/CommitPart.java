@@ -15,11 +15,12 @@ import io.netty.buffer.ByteBuf;
  *
  * @param records empty for a segment of a conversation, which then extends to the commit's end
  */
-record CommitPart(CommitInfo commit, long offset, boolean hasRollbacks, RecordBatch records) {
+public record CommitPart(
+    CommitInfo commit, long offset, boolean hasRollbacks, RecordBatch records) {
   /** About the encoded size of a part without its records and its producer. */
   private static final int HEADER_BYTES = 24;
 
-  long getEndOffset() {
+  public long getEndOffset() {
     return records.getRecordCount() == 0
         ? commit.getEndOffset()
         : offset + records.getRecordCount();
@@ -30,7 +31,7 @@ record CommitPart(CommitInfo commit, long offset, boolean hasRollbacks, RecordBa
   }
 
   /** Returns this part without the offsets before {@code firstOffset}, which precedes its end. */
-  CommitPart trimTo(long firstOffset) {
+  public CommitPart trimTo(long firstOffset) {
     if (firstOffset <= offset) {
       return this;
     }

@@ -2,6 +2,7 @@ package io.epochstream.shard.tier;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.core.NameDirectory;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
@@ -13,37 +14,42 @@ import io.epochstream.storage.KeyValueReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the records of one stream that are not offloaded yet, from a snapshot of the store. */
-final class LocalPartReader {
+public final class LocalPartReader {
   private static final int MAX_PART_BYTES = 256 << 10;
   private static final int COMMIT_PAGE_BYTES = 16 << 10;
 
   private final KeyValueReader snapshot;
   private final NamePage.Member member;
 
-  LocalPartReader(KeyValueReader snapshot, NamePage.Member member) {
+  public LocalPartReader(KeyValueReader snapshot, NamePage.Member member) {
     this.snapshot = snapshot;
     this.member = member;
   }
 
   /** Returns whether the first local record was committed by the wall clock time {@code timeMs}. */
   boolean startsBy(long timeMs) {
-    List<CommitInfo> commits = listCommits(member.getLocalOffset(), 1);
-    return !commits.isEmpty() && commits.get(0).committedAtMs() <= timeMs;
+    CommitInfo first = findCommit(member.getLocalOffset());
+    return first != null && first.committedAtMs() <= timeMs;
+  }
+
+  /** Returns the commit with the local record at {@code offset}, or null if its row is lost. */
+  public @Nullable CommitInfo findCommit(long offset) {
+    return Iterables.getFirst(listCommits(offset, 1), null);
   }
 
   /**
-   * Returns about {@code maxBytes} of consecutive parts from the first local record on. They end
-   * before the first commit after the wall clock time {@code cutoffMs}, and at a lost row. Blocks.
+   * Returns about {@code maxBytes} of consecutive parts from {@code fromOffset} on. They end before
+   * the first commit after the wall clock time {@code cutoffMs}, and at a lost row. Blocks.
    */
-  List<CommitPart> readParts(long cutoffMs, long maxBytes, int blockBytes) {
+  public List<CommitPart> readParts(long fromOffset, long cutoffMs, long maxBytes, int blockBytes) {
     List<CommitPart> parts = new ArrayList<>();
     ArrayDeque<CommitInfo> commits = new ArrayDeque<>();
     ArrayDeque<CommittedRecords> ranges = new ArrayDeque<>();
     long endOffset = member.state().getNextOffset();
-    for (long offset = member.getLocalOffset(), sizeBytes = 0;
-        offset < endOffset && sizeBytes < maxBytes; ) {
+    for (long offset = fromOffset, sizeBytes = 0; offset < endOffset && sizeBytes < maxBytes; ) {
       if (commits.isEmpty()) {
         commits.addAll(listCommits(offset, COMMIT_PAGE_BYTES));
       }

@@ -1,6 +1,5 @@
 package io.epochstream.shard.tier;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
@@ -78,12 +77,13 @@ final class NamePlanner {
                   : wallClockMs - settings.offloadAfterMs();
           List<CommitPart> parts =
               new LocalPartReader(snapshot, member)
-                  .readParts(cutoffMs, remainingBytes, settings.getBlockBytes());
+                  .readParts(
+                      member.getLocalOffset(), cutoffMs, remainingBytes, settings.getBlockBytes());
           localParts.putAll(member.id().incarnation(), parts);
           remainingBytes -= parts.stream().mapToLong(CommitPart::estimateBytes).sum();
           isComplete &=
               !parts.isEmpty()
-                  && Iterables.getLast(parts).getEndOffset() == member.state().getNextOffset();
+                  && parts.get(parts.size() - 1).getEndOffset() == member.state().getNextOffset();
         }
       }
     }

@@ -60,7 +60,7 @@ public final class ObjectPacker {
                 tier.getOrigin(),
                 shardId,
                 plans.get(0).name().hash(),
-                Iterables.getLast(plans).name().hash(),
+                plans.get(plans.size() - 1).name().hash(),
                 deadlineMs,
                 offsetCount,
                 nonce));

@@ -58,7 +58,7 @@ public final class RecordBlock implements Block {
   }
 
   /** Returns the parts of {@code extent}, which is in this block, that end after {@code offset}. */
-  List<CommitPart> listParts(long incarnation, Extent extent, long offset) {
+  public List<CommitPart> listParts(long incarnation, Extent extent, long offset) {
     List<CommitPart> all = parts.get(incarnation);
     List<Long> endOffsets = Lists.transform(all, CommitPart::getEndOffset);
     int firstIndex = Collections.binarySearch(endOffsets, Math.max(offset, extent.offset()) + 1);

@@ -102,7 +102,7 @@ final class RestoreWorkload {
     if (!(response instanceof Response.Records page) || page.ranges().isEmpty()) {
       return response;
     }
-    CommittedRecords last = Iterables.getLast(page.ranges());
+    CommittedRecords last = page.ranges().get(page.ranges().size() - 1);
     long offset = last.offset() + last.records().getRecordCount();
     if (offset == page.stream().nextOffset()) {
       return page;

@@ -27,6 +27,7 @@ import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.node.RestoreRequest;
+import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardCounters;
 import io.epochstream.shard.ShardReplica;
@@ -199,6 +200,11 @@ final class SimulatedNode {
   void setClockOffsetMillis(long offsetMillis) {
     clockOffsetMillis = offsetMillis;
     process.setClockOffsetMillis(offsetMillis);
+  }
+
+  /** Takes effect at the next start. */
+  void setReplicaSettings(ReplicaSettings replica) {
+    settings = settings.withReplica(replica);
   }
 
   /** Takes effect at the next start, like an installation of another release. */

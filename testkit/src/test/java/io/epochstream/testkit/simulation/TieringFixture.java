@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.controller.rebuild.BackupSource;
@@ -91,6 +92,7 @@ final class TieringFixture implements AutoCloseable {
         "a response", client.loop, callback -> channel.send(request, callback));
   }
 
+  @CanIgnoreReturnValue
   <T extends Response> T sendRequest(Request request, Class<T> type) {
     Response response = sendRequest(request);
     assertThat(response).isInstanceOf(type);
@@ -131,19 +133,16 @@ final class TieringFixture implements AutoCloseable {
 
   void createStream(String stream, int recordCount, boolean close, Expiry expiry) {
     records.removeAll(stream);
-    var unused =
-        sendRequest(
-            new Command.Create(
-                stream, CONTENT_TYPE, expiry, drawRecords(stream, recordCount), close),
-            Response.Written.class);
+    sendRequest(
+        new Command.Create(stream, CONTENT_TYPE, expiry, drawRecords(stream, recordCount), close),
+        Response.Written.class);
   }
 
   void appendRecords(String stream, int recordCount) {
-    var unused =
-        sendRequest(
-            new Command.PlainAppend(
-                stream, CONTENT_TYPE, drawRecords(stream, recordCount), false, null, null),
-            Response.Written.class);
+    sendRequest(
+        new Command.PlainAppend(
+            stream, CONTENT_TYPE, drawRecords(stream, recordCount), false, null, null),
+        Response.Written.class);
   }
 
   RecordBatch drawRecords(String stream, int recordCount) {
