@@ -85,8 +85,11 @@ final class PendingRequest {
   /** Whether the response to the last transmission was {@link #lastOverload}. */
   boolean overloaded;
 
-  /** The transmissions that arrived too late. Each doubles the validity of the next. */
+  /** The transmissions that were too slow. Each doubles the validity of the next. */
   private byte expiryCount;
+
+  /** When half of the latest transmission's validity has passed. */
+  private long validityMidpointNanos;
 
   Response.@Nullable Refused lastOverload;
   @Nullable Response finalResponse;
@@ -185,8 +188,12 @@ final class PendingRequest {
     return caller.issuedNanos() == Caller.UNSET ? startNanos : caller.issuedNanos();
   }
 
-  void doubleValidity() {
-    if (expiryCount < MAX_DOUBLINGS) {
+  /**
+   * Doubles the validity, unless the refusal was too prompt for a slow transfer. The end of its
+   * term also expires a transmission, and a longer validity would only delay a later failure.
+   */
+  void recordExpiry(long nowNanos) {
+    if (nowNanos - validityMidpointNanos >= 0 && expiryCount < MAX_DOUBLINGS) {
       expiryCount++;
     }
   }
@@ -264,6 +271,7 @@ final class PendingRequest {
     }
     long durationNanos =
         (VALIDITY_NANOS << expiryCount) + NANOS_PER_BYTE * (queuedBytes + costBytes);
+    validityMidpointNanos = nowNanos + durationNanos / 2;
     return new Validity(
         nowNanos + Math.min(durationNanos, deadlineNanos - nowNanos),
         request instanceof IncarnationCommand

@@ -109,7 +109,7 @@ final class ResponseHandler {
     if (tracker.role == ChannelRole.RELAY) {
       request.pipeline.failRequest(request, WireProtocol.TRANSMISSION_EXPIRED);
     } else {
-      request.doubleValidity();
+      request.recordExpiry(tracker.loop.nanoTime());
       retryRequest(request);
     }
   }

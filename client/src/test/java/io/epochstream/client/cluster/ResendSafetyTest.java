@@ -158,6 +158,22 @@ class ResendSafetyTest {
     assertThat(shard.results).containsExactly(WRITTEN);
   }
 
+  /** A leader also refuses a transmission at once if its term has ended. */
+  @ParameterizedTest
+  @CsvSource({"0, 3000", "2000, 6000"})
+  void onlyASlowTransmissionDoublesTheValidity(long delayMs, long expectedValidityMs) {
+    ScriptedShard slowShard =
+        new ScriptedShard(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofMinutes(1)));
+    slowShard.sendRequests(createAppend("a", null));
+    slowShard.runMillis(delayMs);
+
+    slowShard.getLeader().sendResponses(WireProtocol.TRANSMISSION_EXPIRED);
+    slowShard.awaitBackoff();
+
+    assertThat(slowShard.getLeader().getOldestOptions().deadlineMs() - delayMs)
+        .isBetween(expectedValidityMs - 100, expectedValidityMs + 1000);
+  }
+
   @Test
   void gapIsDefiniteAtOnceAfterAnElection() {
     shard.sendRequests(createAppend("p", 0, 1));
