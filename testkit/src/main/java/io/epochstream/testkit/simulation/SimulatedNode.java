@@ -398,13 +398,15 @@ final class SimulatedNode {
 
   private NodeEnvironment createEnvironment(EventLoop loop, Network network) {
     long latencyNanos = cluster.settings.diskLatencyNanos();
+    // With block copies, an operation of the log has one sync instead of two.
+    long logLatencyNanos = latencyNanos / (cluster.settings.node().slowSyncNanos() == 0 ? 2 : 1);
     return new NodeEnvironment(
         loop,
         network,
         storage.disk(),
         new InspectedStore(cluster.openStore(storage), cluster.history::checkStoredBytes),
-        process.createExecutor(loop, 1, latencyNanos),
-        process.createExecutor(loop, WriteAheadLog.COPY_THREAD_COUNT, latencyNanos),
+        process.createExecutor(loop, 1, logLatencyNanos),
+        process.createExecutor(loop, WriteAheadLog.COPY_THREAD_COUNT, logLatencyNanos),
         process.createExecutor(loop, 1, latencyNanos),
         process.createExecutor(loop, 1, 10 * latencyNanos),
         process.createExecutor(loop, READ_THREAD_COUNT, latencyNanos / 2),
