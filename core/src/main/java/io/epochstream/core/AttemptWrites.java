@@ -168,14 +168,15 @@ final class AttemptWrites {
     List<Attempt> prepared =
         new ArrayList<>(stream.producers.listPreparedAttempts(MAX_LISTED_ATTEMPTS + 1));
     prepared.remove(opened);
-    return new Response.Opened(describeAttempts(stream, prepared));
+    return prepared.isEmpty() ? NOTHING_PREPARED : new Response.Opened(describeAttempts(stream, prepared));
   }
 
   private List<AttemptInfo> describeAttempts(StreamState stream, List<Attempt> attempts) {
-    return attempts.stream()
-        .limit(MAX_LISTED_ATTEMPTS)
-        .map(attempt -> attempt.getInfo(stream.getName(), shard.getTimeMs()))
-        .toList();
+    AttemptInfo[] infos = new AttemptInfo[Math.min(attempts.size(), MAX_LISTED_ATTEMPTS)];
+    for (int i = 0; i < infos.length; i++) {
+      infos[i] = attempts.get(i).getInfo(stream.getName(), shard.getTimeMs());
+    }
+    return List.of(infos);
   }
 
   Response executeAppend(Command.Append command, StreamState stream) {

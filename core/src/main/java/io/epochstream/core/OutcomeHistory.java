@@ -1,4 +1,5 @@
 package io.epochstream.core;
+import io.epochstream.protocol.ArrayCursor;
 
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
@@ -25,6 +26,7 @@ final class OutcomeHistory {
   static final byte[] EMPTY = {};
 
   private static final int HEADER_BYTES = 3 * Long.BYTES;
+  private static final int MAX_ENTRY_BYTES = 1 + Long.BYTES + 5 * ArrayCursor.MAX_VAR_LONG_BYTES;
   private static final VarHandle LONG_VIEW =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -43,26 +45,30 @@ final class OutcomeHistory {
     long previousOffset = isFirst ? outcome.offset() : readHeaderField(history, 2);
     long offset = outcome.isCommitted() ? outcome.offset() : previousOffset;
 
-    ByteBuf output = ScratchBuffer.acquire();
-    output.writeLong(epoch.run()).writeLong(epoch.task()).writeLong(offset);
-    output.writeByte(0).writeLong(outcome.writerHash());
-    writeVarLong(output, epoch.attempt() * 2 + (outcome.isCommitted() ? 1 : 0));
-    writeVarLong(output, outcome.recordCount());
-    Fields.writeZigZag(output, previousRun - epoch.run());
-    Fields.writeZigZag(output, previousTask - epoch.task());
-    Fields.writeZigZag(output, previousOffset - offset);
-    output.setByte(HEADER_BYTES, output.writerIndex() - HEADER_BYTES);
+    ArrayCursor output = new ArrayCursor(new byte[HEADER_BYTES + MAX_ENTRY_BYTES], 0);
+    output.writeLong(epoch.run());
+    output.writeLong(epoch.task());
+    output.writeLong(offset);
+    output.writeByte(0);
+    output.writeLong(outcome.writerHash());
+    output.writeVarLong(epoch.attempt() * 2 + (outcome.isCommitted() ? 1 : 0));
+    output.writeVarLong(outcome.recordCount());
+    output.writeZigZag(previousRun - epoch.run());
+    output.writeZigZag(previousTask - epoch.task());
+    output.writeZigZag(previousOffset - offset);
+    int prefixBytes = output.getIndex();
+    output.getArray()[HEADER_BYTES] = (byte) (prefixBytes - HEADER_BYTES);
 
     int end = HEADER_BYTES;
     for (int count = 1; count < AttemptDecision.HISTORY_LENGTH && end < history.length; count++) {
       end += history[end];
     }
+    int sizeBytes = prefixBytes + end - HEADER_BYTES;
+    byte[] next = sizeBytes == history.length ? history : new byte[sizeBytes];
     if (!isFirst) {
-      output.writeBytes(history, HEADER_BYTES, end - HEADER_BYTES);
+      System.arraycopy(history, HEADER_BYTES, next, prefixBytes, end - HEADER_BYTES);
     }
-    byte[] next =
-        output.readableBytes() == history.length ? history : new byte[output.readableBytes()];
-    output.readBytes(next);
+    System.arraycopy(output.getArray(), 0, next, 0, prefixBytes);
     return next;
   }
 

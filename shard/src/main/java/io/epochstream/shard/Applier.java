@@ -22,6 +22,9 @@ final class Applier {
   /** Bounds one loop task, so that a backlog does not delay heartbeats and other shards. */
   private static final int OPERATIONS_PER_TASK = 4096;
 
+  /** The records of a smaller entry miss the CPU's cache too rarely to pay for its other bytes. */
+  private static final int MIN_COPIED_ENTRY_BYTES = 1024;
+
   private final ShardContext context;
   private final ShardState shard;
   private final ShardClock clock;
@@ -50,6 +53,7 @@ final class Applier {
     final List<Runnable> callbacks = new ArrayList<>(1);
     @Nullable ShardEntry decoded;
     boolean loadsStarted;
+    boolean begun;
 
     QueuedEntry(long index, byte[] encoded, @Nullable ShardEntry decoded) {
       this.index = index;
@@ -121,7 +125,7 @@ final class Applier {
       // Only the next entry, so that its bytes are still in the CPU's cache when it is applied.
       decodeEntries(1);
       QueuedEntry entry = decodedEntries.peek();
-      if (entry == null || !applyOperations(requireNonNull(entry.decoded))) {
+      if (entry == null || !applyOperations(entry)) {
         break;
       }
       operationCount += operationIndex;
@@ -152,9 +156,14 @@ final class Applier {
   }
 
   /** Returns false if an operation has to wait for a row. */
-  private boolean applyOperations(ShardEntry entry) {
-    if (operationIndex == 0) {
+  private boolean applyOperations(QueuedEntry queued) {
+    ShardEntry entry = requireNonNull(queued.decoded);
+    if (!queued.begun) {
+      queued.begun = true;
       writer.beginEntry();
+      if (consistsOfSmallAppends(entry, queued.encoded.length)) {
+        writer.getFragments().storeEntry(queued.encoded);
+      }
       entry.applyHeader(shard);
       context.checkFeatureLevel(shard);
       clock.followEntry(entry.timeMs());
@@ -177,6 +186,18 @@ final class Applier {
       }
     }
     return true;
+  }
+
+  /** Returns whether a copy of the whole entry takes at most a quarter more than its records. */
+  private static boolean consistsOfSmallAppends(ShardEntry entry, int entryBytes) {
+    long recordBytes = 0;
+    for (Operation operation : entry.operations()) {
+      if (operation instanceof AttemptOperation append
+          && append.records.getSizeBytes() < AttemptBuffer.RUN_BYTES) {
+        recordBytes += append.records.getSizeBytes();
+      }
+    }
+    return entryBytes >= MIN_COPIED_ENTRY_BYTES && recordBytes + recordBytes / 4 >= entryBytes;
   }
 
   /** Returns whether no operation of {@code group} will wait, so that no read sees a part of it. */

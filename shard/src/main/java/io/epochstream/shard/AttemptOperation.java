@@ -1,4 +1,6 @@
 package io.epochstream.shard;
+import java.util.Objects;
+import io.epochstream.protocol.ArrayCursor;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.protocol.Fields.readVarInt;
@@ -24,6 +26,9 @@ final class AttemptOperation extends Operation {
   private static final int PREPARE_TAG = 4;
   private static final int PREPARE_AND_CLOSE_TAG = 5;
   private static final int COMMIT_TAG = 6;
+
+  /** The tag, the hash, four varints, and the bytes that packing has saved. */
+  private static final int MAX_HEADER_BYTES = 1 + Integer.BYTES + 4 * ArrayCursor.MAX_VAR_LONG_BYTES + Short.BYTES;
 
   private int tag;
   private int streamHash;
@@ -76,20 +81,20 @@ final class AttemptOperation extends Operation {
     return operation.setHeader(tag, (int) streamHash, attemptNumber, sequence);
   }
 
-  /** {@code input} must wrap the whole array of an entry. */
-  static AttemptOperation readFrom(ObjectPool<AttemptOperation> pool, int tag, ByteBuf input) {
+  static AttemptOperation readFrom(ObjectPool<AttemptOperation> pool, int tag, ArrayCursor input) {
     checkState(tag >= APPEND_TAG && tag <= COMMIT_TAG, "unknown operation tag %s", tag);
     AttemptOperation operation =
         pool.acquireObject()
-            .setHeader(tag, input.readInt(), readVarLong(input), readVarLong(input));
+            .setHeader(tag, input.readInt(), input.readVarLong(), input.readVarLong());
     if (tag == APPEND_TAG) {
-      int recordCount = readVarInt(input);
-      int unpackedBytes = readVarInt(input);
+      int recordCount = Math.toIntExact(input.readVarLong());
+      int unpackedBytes = Math.toIntExact(input.readVarLong());
       int sizeBytes =
           unpackedBytes - (isPackable(recordCount, unpackedBytes) ? input.readUnsignedShort() : 0);
+      Objects.checkFromIndexSize(input.getIndex(), sizeBytes, input.getArray().length);
       operation.records.setContent(recordCount, unpackedBytes);
-      operation.records.setRange(input.array(), input.readerIndex(), sizeBytes);
-      input.skipBytes(sizeBytes);
+      operation.records.setRange(input.getArray(), input.getIndex(), sizeBytes);
+      input.setIndex(input.getIndex() + sizeBytes);
     }
     return operation;
   }
@@ -106,42 +111,45 @@ final class AttemptOperation extends Operation {
 
   @Override
   void writeTo(ByteBuf output, boolean packsRecords) {
-    output.writeByte(tag).writeInt(streamHash);
-    writeVarLong(output, attemptNumber);
-    writeVarLong(output, sequence);
-    if (isAppend()) {
-      writeRecords(output, packsRecords);
+    int sizeBytes = records.getUnpackedBytes();
+    boolean isLarge = sizeBytes > Proposer.MAX_BUFFER_BYTES;
+    output.ensureWritable(MAX_HEADER_BYTES + (isLarge ? 0 : sizeBytes));
+    ArrayCursor cursor = new ArrayCursor(output.array(), output.writerIndex());
+    cursor.writeByte(tag);
+    cursor.writeInt(streamHash);
+    cursor.writeVarLong(attemptNumber);
+    cursor.writeVarLong(sequence);
+    if (!isAppend()) {
+      output.writerIndex(cursor.getIndex());
+      return;
     }
+    cursor.writeVarLong(records.getRecordCount());
+    cursor.writeVarLong(sizeBytes);
+    if (isLarge) {
+      // The exact size, so that the proposer can take the array as the entry.
+      output.writerIndex(cursor.getIndex()).capacity(cursor.getIndex() + sizeBytes);
+    }
+    output.writerIndex(writeRecords(output.array(), cursor.getIndex(), packsRecords));
   }
 
-  /**
-   * Writes the count, the unpacked size, the bytes saved if the append is packable, and the
-   * records.
-   */
-  private void writeRecords(ByteBuf output, boolean packsRecords) {
+  /** Writes the bytes saved if the append is packable, and the records. Returns their end. */
+  private int writeRecords(byte[] output, int index, boolean packsRecords) {
     int sizeBytes = records.getUnpackedBytes();
-    writeVarLong(output, records.getRecordCount());
-    writeVarLong(output, sizeBytes);
     boolean packable = isPackable(records.getRecordCount(), sizeBytes);
-    if (packable) {
-      output.writeShort(0);
-    }
-    int recordsOffset = output.writerIndex();
-    if (sizeBytes > Proposer.MAX_BUFFER_BYTES) {
-      // The exact size, so that the proposer can take the array as the entry.
-      output.capacity(recordsOffset + sizeBytes);
-    }
+    int recordsOffset = index + (packable ? Short.BYTES : 0);
+    int packedBytes = sizeBytes;
     if (packable && packsRecords) {
-      int packedBytes =
-          PrefixCodec.packRecords(
-              records.unpack(), output.ensureWritable(sizeBytes).array(), recordsOffset);
-      output.setShort(recordsOffset - Short.BYTES, sizeBytes - packedBytes);
-      output.writerIndex(recordsOffset + packedBytes);
+      packedBytes = PrefixCodec.packRecords(records.unpack(), output, recordsOffset);
     } else {
-
-      output.writeBytes(records.getArray(), records.getArrayOffset(), sizeBytes);
+      System.arraycopy(
+          records.getArray(), records.getArrayOffset(), output, recordsOffset, sizeBytes);
     }
-    records.setRange(output.array(), recordsOffset, output.writerIndex() - recordsOffset);
+    if (packable) {
+      output[index] = (byte) ((sizeBytes - packedBytes) >> Byte.SIZE);
+      output[index + 1] = (byte) (sizeBytes - packedBytes);
+    }
+    records.setRange(output, recordsOffset, packedBytes);
+    return recordsOffset + packedBytes;
   }
 
   /** A larger append stays in its entry, where reads use it without a copy. */

@@ -1,4 +1,5 @@
 package io.epochstream.shard;
+import io.epochstream.protocol.RecordBatch;
 
 import static io.epochstream.core.StatePrefetcher.readReference;
 
@@ -23,12 +24,16 @@ public final class CachePrefetcher {
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_ENTRY_BYTES = 256 << 10;
 
+  private static final int MAX_RECORD_BYTES = 512;
+
   private final StatePrefetcher states = new StatePrefetcher();
 
   // Parallel arrays.
   private final AttemptHandle[] handles = new AttemptHandle[BATCH_SIZE];
   private final Request[] requests = new Request[BATCH_SIZE];
   private int handleCount;
+
+  private final RecordBatch[] batches = new RecordBatch[BATCH_SIZE];
 
   private final ActiveAttempt[] attempts = new ActiveAttempt[BATCH_SIZE];
   private final StreamChanges[] changes = new StreamChanges[BATCH_SIZE];
@@ -66,7 +71,7 @@ public final class CachePrefetcher {
     for (int i = 0; i < handleCount; i++) {
       sum += handles[i].deadlineMs + readReference(handles[i].stream);
     }
-    sum += namedStreams.loadStreams();
+    sum += namedStreams.loadStreams() + loadRecords();
     for (int i = 0; i < handleCount; i++) {
       AttemptHandle handle = handles[i];
       pinnedStreams.addStream(handle.stream);
@@ -81,6 +86,27 @@ public final class CachePrefetcher {
     handleCount = 0;
     namedStreams.addStates(/* needsHistory= */ true);
     checksum = sum + finishLoads(/* notifies= */ false);
+  }
+
+  /** The records of appends are in the cache of an I/O loop's CPU. */
+  private long loadRecords() {
+    int count = 0;
+    for (int i = 0; i < handleCount; i++) {
+      if (requests[i] instanceof Command.Append append) {
+        batches[count++] = append.records();
+      }
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      byte[] array = batches[i].getArray();
+      int start = batches[i].getArrayOffset();
+      int end = start + Math.min(batches[i].getSizeBytes(), MAX_RECORD_BYTES);
+      for (int index = start; index < end; index += CACHE_LINE_BYTES) {
+        sum += array[index];
+      }
+    }
+    Arrays.fill(batches, 0, count, null);
+    return sum;
   }
 
   /** Loads the applied state that {@code operations} will change. */

@@ -1,4 +1,5 @@
 package io.epochstream.shard;
+import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.shard.SlabPool.SLAB_BYTES;
@@ -53,6 +54,8 @@ final class FragmentTable {
   private int nextBlockSlot;
   private int pageEndSlot;
   private int pinCount = 1;
+  private byte @Nullable [] storedEntry;
+  private long storedEntryPosition;
   private final ByteBuf encoding = Unpooled.buffer(0);
   private final LongArrayList reversedSlots = new LongArrayList(0);
 
@@ -68,7 +71,20 @@ final class FragmentTable {
    */
   long storeRecords(PackedRecords records, boolean isFirstSlot) {
     memory.addBytes(isFirstSlot ? BLOCK_BYTES : 0);
+    if (records.getArray() == storedEntry) {
+      return ((long) records.getSizeBytes() << POSITION_BITS)
+          | (storedEntryPosition + records.getArrayOffset());
+    }
     return storeBytes(records.getArray(), records.getArrayOffset(), records.getSizeBytes());
+  }
+
+  /**
+   * Copies a whole log entry, so that {@link #storeRecords} need not copy its records. A slab is
+   * rarely in the CPU's cache, and only one long copy overlaps the misses.
+   */
+  void storeEntry(byte[] entry) {
+    storedEntryPosition = storeBytes(entry, 0, entry.length) & POSITION_MASK;
+    storedEntry = entry;
   }
 
   /**

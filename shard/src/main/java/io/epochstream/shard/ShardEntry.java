@@ -1,4 +1,5 @@
 package io.epochstream.shard;
+import io.epochstream.protocol.ArrayCursor;
 
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.RowCodec;
@@ -160,26 +161,28 @@ record ShardEntry(
     List<Operation> operations =
         new ArrayList<>(
             Math.min(MAX_INITIAL_OPERATIONS, encoded.length / USUAL_OPERATION_BYTES + 1));
-    while (input.isReadable()) {
-      int tag = input.readByte();
+    ArrayCursor cursor = new ArrayCursor(encoded, input.readerIndex());
+    while (cursor.isReadable()) {
+      int tag = cursor.readByte();
       long newTimeMs = Operation.UNCHANGED_TIME;
       if (tag == TIME_TAG) {
-        newTimeMs = Fields.readVarLong(input);
-        tag = input.readByte();
+        newTimeMs = cursor.readVarLong();
+        tag = cursor.readByte();
       }
       int groupSize = 1;
       if (tag == GROUP_TAG) {
-        groupSize = Fields.readVarInt(input);
-        tag = input.readByte();
+        groupSize = Math.toIntExact(cursor.readVarLong());
+        tag = cursor.readByte();
       }
-      boolean namesStream =
-          tag == StreamOperation.COMMAND_TAG
-              || tag == StreamOperation.UPDATE_TAG
-              || tag == StreamOperation.MAINTENANCE_TAG;
-      Operation operation =
-          namesStream
-              ? StreamOperation.readFrom(tag, input)
-              : AttemptOperation.readFrom(pool, tag, input);
+      Operation operation;
+      if (tag == StreamOperation.COMMAND_TAG
+          || tag == StreamOperation.UPDATE_TAG
+          || tag == StreamOperation.MAINTENANCE_TAG) {
+        operation = StreamOperation.readFrom(tag, input.readerIndex(cursor.getIndex()));
+        cursor.setIndex(input.readerIndex());
+      } else {
+        operation = AttemptOperation.readFrom(pool, tag, cursor);
+      }
       operation.newTimeMs = newTimeMs;
       operation.groupSize = groupSize;
       operations.add(operation);

@@ -65,6 +65,10 @@ public final class WriteAheadLog implements AutoCloseable {
       new PriorityQueue<>(
           Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequence));
 
+  /** The latest result of {@link #getGroup}, which Raft calls many times for each message. */
+  private @Nullable GroupIndex lastGroup;
+
+  private int lastGroupId;
   private @Nullable Block openBlock;
   private boolean writing;
 
@@ -483,7 +487,13 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   private GroupIndex getGroup(int groupId) {
-    return groups.getOrDefault(groupId, emptyGroup);
+    GroupIndex group = lastGroup;
+    if (group == null || groupId != lastGroupId) {
+      group = groups.get(groupId);
+      lastGroup = group;
+      lastGroupId = groupId;
+    }
+    return group == null ? emptyGroup : group;
   }
 
   private long appendRecord(LogRecord record) {
