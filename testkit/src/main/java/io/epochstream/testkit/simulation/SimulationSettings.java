@@ -42,7 +42,7 @@ record SimulationSettings(
         random.nextInt(1, 4),
         random.nextBoolean() ? drawControllerSettings(scheduler) : FIXED_PLACEMENT,
         random.nextInt(4) == 0 ? drawShardSettings(scheduler) : ShardSettings.DEFAULT,
-        /* variesSuspensionDelay= */ true);
+        /* variesTiming= */ true);
   }
 
   static SimulationSettings drawSettings(
@@ -54,7 +54,7 @@ record SimulationSettings(
         shardCount,
         FIXED_PLACEMENT,
         ShardSettings.DEFAULT,
-        /* variesSuspensionDelay= */ false);
+        /* variesTiming= */ false);
   }
 
   private static SimulationSettings drawSettings(
@@ -64,7 +64,7 @@ record SimulationSettings(
       int shardCount,
       ControllerSettings controller,
       ShardSettings shard,
-      boolean variesSuspensionDelay) {
+      boolean variesTiming) {
     long checkpointBytes = scheduler.drawLogUniform(1 << 10, 256 << 10);
     long retainedLogBytes = scheduler.getRandom().nextLong(checkpointBytes, 4 * checkpointBytes);
     // Most seeds do not extend the log in an outage, so that outages end in snapshots.
@@ -78,7 +78,7 @@ record SimulationSettings(
                 scheduler.drawLogUniform(512, 64 << 10))
             // Short enough for a starved leader to shed its groups within one fault.
             .withBalanceWindow(Duration.ofMillis(300));
-    if (variesSuspensionDelay && retainedLogBytes % 2 == 0) {
+    if (variesTiming && retainedLogBytes % 2 == 0) {
       // No single fault lasts as long as the default delay.
       replication = replication.withSuspensionDelay(Duration.ofMillis(200));
     }
@@ -100,7 +100,7 @@ record SimulationSettings(
         new NodeSettings(
                 replica, replication, controller, scheduler.drawLogUniform(1 << 10, 32 << 10))
             // A simulated sync takes no time within its operation, so only 0 enables block copies.
-            .withSlowSyncNanos(retainedLogBytes % 3 == 0 ? 0 : Long.MAX_VALUE));
+            .withSlowSyncNanos(variesTiming && retainedLogBytes % 3 == 0 ? 0 : Long.MAX_VALUE));
   }
 
   /**

@@ -1,4 +1,7 @@
 package io.epochstream.testkit.simulation;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.server.node.NodeSettings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Cuts the power of all nodes after a checkpoint, so that the log replays nothing. */
 class PowerLossTest {
   /** A power loss keeps a random subset of the unsynced writes, so one seed can lose none. */
+  private static final int COMMIT_COUNT = 10;
   private static final int SEED_COUNT = 8;
 
   @Test
@@ -32,6 +36,27 @@ class PowerLossTest {
         () ->
             assertThatThrownBy(this::recordStoreKeepsACheckpointedRecord)
                 .hasStackTraceContaining(CorruptStorageException.class.getName()));
+  }
+
+  @Test
+  void logWithBlockCopiesKeepsEachAcknowledgedCommit() {
+    NodeSettings node =
+        new NodeSettings(ReplicaSettings.DEFAULT, ReplicationSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT, 64 << 10).withSlowSyncNanos(0);
+    for (int seed = 1; seed <= SEED_COUNT; seed++) {
+      try (SimulatedCluster cluster =
+          ClusterFixture.startCluster(seed, new SimulationSettings(3, 1, 3, 1, 250_000, 5_000_000, node))) {
+        ScriptedClient client = new ScriptedClient(cluster);
+        for (int task = 1; task <= COMMIT_COUNT; task++) {
+          client.commitRecord(task);
+        }
+        assertThat(cluster.nodes).allSatisfy(member -> assertThat(member.getStorage().disk().listFiles()).contains("wal.copy0"));
+        cluster.nodes.forEach(SimulatedNode::cutPower);
+        cluster.nodes.forEach(SimulatedNode::start);
+
+        Response.Records page = (Response.Records) client.sendRequest(new Query.Read(ScriptedClient.STREAM, 0, 0, 1 << 10));
+        assertThat(page.stream().nextOffset()).as("seed %s", seed).isEqualTo(COMMIT_COUNT);
+      }
+    }
   }
 
   private static Response.Records readAfterPowerLoss(long seed) {
