@@ -117,6 +117,11 @@ sealed class AttemptBuffer extends ChainedTable.Entry<ActiveAttempt> permits Act
     runBytes += run.getSizeBytes();
   }
 
+  /** For a {@link CachePrefetcher}: reads the slot that the next append writes. */
+  long readNextSlot() {
+    return pendingSlots[pendingSlotCount];
+  }
+
   /** For a {@link CachePrefetcher}: reads the part of the table that a commit copies. */
   int readLastFragment() {
     return fragments == null || lastFragment == FragmentTable.NO_FRAGMENT

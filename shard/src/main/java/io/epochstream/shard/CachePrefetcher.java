@@ -177,6 +177,9 @@ public final class CachePrefetcher {
       ActiveAttempt active = attempts[i];
       sum += active.key + active.getSizeBytes() + readReference(active.getAttempt());
     }
+    for (int i = 0; i < count; i++) {
+      sum += attempts[i].readNextSlot();
+    }
     return sum;
   }
 
@@ -208,6 +211,7 @@ public final class CachePrefetcher {
       for (int i = 0; i < count; i++) {
         CachedStream stream = streams[i];
         sum += stream.key + readReference(stream.name) + readReference(stream.firstSubscription);
+        sum += stream.pinCount + (stream.firstSubscriptionKnown ? 1 : 0);
       }
       return sum;
     }
