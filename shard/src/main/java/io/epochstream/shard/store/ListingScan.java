@@ -31,8 +31,11 @@ public final class ListingScan<T> {
   /** Bounds the work for one page when few rows match. */
   private static final int MAX_SCANNED_ROWS = 16_384;
 
+  /** The same bound for a sweep, which repeats forever and asks for as many items as it can check. */
+  private static final int MAX_SWEPT_ROWS_PER_ITEM = 64;
+
   /**
-   * A page that reaches {@link #MAX_SCANNED_ROWS} ends at a multiple of this many hashes. A row's
+   * A page that reaches {@link #maxScannedRows} ends at a multiple of this many hashes. A row's
    * key or hash would reveal the name of a stream that the caller may not list.
    */
   private static final long HASH_BUCKET_SIZE = 1 << 16;
@@ -50,6 +53,7 @@ public final class ListingScan<T> {
   private final ShardRoute route;
   private final ScanCursor start;
   private final int limit;
+  private final int maxScannedRows;
   private final boolean endsListing;
   private final Source<T> source;
 
@@ -73,6 +77,11 @@ public final class ListingScan<T> {
     }
 
     String getStreamName(T item);
+
+    /** Returns whether the listing searches all streams for idle, open ones. */
+    default boolean isSweep() {
+      return false;
+    }
 
     Response createPage(List<T> items, @Nullable ScanCursor next);
   }
@@ -99,6 +108,8 @@ public final class ListingScan<T> {
     this.start = start;
     this.limit = Math.max(1, Math.min(limit, MAX_PAGE_ITEMS));
     this.source = source;
+    maxScannedRows =
+        source.isSweep() ? Math.min(MAX_SCANNED_ROWS, this.limit * MAX_SWEPT_ROWS_PER_ITEM) : MAX_SCANNED_ROWS;
     String position = start.position();
     byte[] suffix = HEX.parseHex(position, 0, Math.max(0, position.indexOf('.')));
     RowKind kind = source.getRowKind();
@@ -181,7 +192,7 @@ public final class ListingScan<T> {
   private void countScannedRow(long bucket) {
     long endHash = (bucket + 1) * HASH_BUCKET_SIZE;
     if (bucket > start.hash() / HASH_BUCKET_SIZE
-        && ++scannedRowCount >= MAX_SCANNED_ROWS
+        && ++scannedRowCount >= maxScannedRows
         && end == null
         && endHash < route.endHash()) {
       end = new ScanCursor(endHash, "."); // An empty position marks the start of a shard.

@@ -137,6 +137,11 @@ public final class Listings {
     }
 
     @Override
+    public boolean isSweep() {
+      return query.minIdleMs() > 0 && !query.includeClosed() && query.prefix().isEmpty();
+    }
+
+    @Override
     public String getStreamName(StreamInfo item) {
       return item.name();
     }
