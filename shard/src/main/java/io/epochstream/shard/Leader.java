@@ -55,6 +55,7 @@ final class Leader {
   private final ExpiryScheduler expiryScheduler;
   private final LeaderDelayMonitor delayMonitor;
   private final ResolverQueue resolverQueue;
+  private final HeldPrepares heldPrepares;
   private final NameRecaller recaller;
   private final SeedWaiters seedWaiters;
   private final RetentionEnforcer retentionEnforcer;
@@ -98,6 +99,7 @@ final class Leader {
     queryHandler = new QueryHandler(state, bulkReadExecutor);
     resolverQueue = new ResolverQueue(context.loop, state.route.endHash());
     seedWaiters = new SeedWaiters(state);
+    heldPrepares = new HeldPrepares(context.loop);
     expiryScheduler = new ExpiryScheduler(state, readExecutor, this::maintainStream);
     recaller = new NameRecaller(state, this);
     retentionEnforcer =
@@ -154,6 +156,7 @@ final class Leader {
     proposer.close();
     pendingRequests.close();
     resolverQueue.close();
+    heldPrepares.close();
     if (offloader != null) {
       offloader.close();
     }
@@ -674,6 +677,15 @@ final class Leader {
     long sequence = attempt == null ? 0 : attempt.getNextSequence();
     List<GenerationCoordinator.Step> group = new ArrayList<>();
     Response response = runCommand(command, speculative, group);
+    if (heldPrepares.shouldHold(command, response)) {
+      Reply reply = pendingRequests.trackRequest(command, stream, originalCallback);
+      heldPrepares.holdPrepare(
+          stream,
+          () ->
+              submitCommand(
+                  command, handle, /* isValidatedJson= */ false, requestContext, reply.untrack()));
+      return;
+    }
     requestContext.onExecuted(response);
     Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
@@ -685,6 +697,7 @@ final class Leader {
     if (speculative.getChangeCount() != changeCount) {
       if (group.size() > 1) {
         proposeGroup(group, command, callback);
+        heldPrepares.onProposed(stream, command);
         return;
       }
       Operation operation =
@@ -699,6 +712,7 @@ final class Leader {
           stream,
           command,
           callback);
+      heldPrepares.onProposed(stream, command);
       return;
     }
     Reply reply = pendingRequests.trackRequest(command, stream, callback);
@@ -765,7 +779,7 @@ final class Leader {
     } else {
       response = requireNonNull(machine).executeNewCommand(command, speculative, nowMs);
     }
-    return response instanceof Response.Refused refused
+    return response instanceof Response.Refused refused && !heldPrepares.shouldHold(command, refused)
         ? gate.announceRefusal(command, refused)
         : response;
   }

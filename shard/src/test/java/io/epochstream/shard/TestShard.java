@@ -164,6 +164,10 @@ final class TestShard {
   Response call(Request request) {
     List<Response> responses = submit(request);
     runUntilIdle();
+    if (responses.isEmpty() && request instanceof Command.Prepare prepare && prepare.ordered()) {
+      advanceClocks(TimeUnit.NANOSECONDS.toMillis(HeldPrepares.MAX_HOLD_NANOS));
+      runUntilIdle();
+    }
     assertThat(responses).hasSize(1);
     return responses.get(0);
   }
