@@ -155,6 +155,10 @@ final class StepExecution {
     AttemptExecution execution = requireNonNull(attempt.execution);
     execution.awaitPrepare(
         prepared -> {
+          if (context.readBackStarted) {
+            // The engine has not drained. A completion now would have no time to become visible.
+            return;
+          }
           if (prepared) {
             acceptCompletion(attempt, execution);
           } else {
