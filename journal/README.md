@@ -124,6 +124,7 @@ that a later one has replaced in whole or in part.
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |
 | [mass-terminations](mass-terminations.md) | Exclude running workflows from the list, and let ended ones use ten times the rate of polling |
+| [held-prepares](held-prepares.md) | Hold a prepare for up to 10 ms when it overtakes the previous commit |
 | [resolver-wake-up](resolver-wake-up.md) | Queue what writers wait for in the leader's memory, and order producers without a list of children |
 | [temporal-forks](temporal-forks.md) | Let the resolver fork, redirect or bind each generation once, without a cutover time |
 | [thin-java-plugin](thin-java-plugin.md) | Compute the Java plugin's stream from its run's first event, and leave every history to the resolver |

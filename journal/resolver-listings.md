@@ -31,3 +31,10 @@ We had assumed that rebuilding the tailed streams was the largest part. It took 
 ## What failed
 
 Larger sweep pages without pacing sent each page's requests to the engine at once, and `sweepClosesIdleStreamsAtTheConfiguredRate` failed.
+
+## The sweep's pages
+
+While few open streams were idle, each of four resolvers had 16,384 rows decoded per second to find 25 streams, which took [up to 0.55 cores](page-touches.md#bursts).
+A page of the sweep now scans at most 64 rows per requested item, a tenth of that. The sweep keeps its rate while one stream in 64 is open and idle. We did not time the change.
+
+An index of open streams by last write would cost a row per write batch and stream, which is more than the sweep now takes. At scale 0.15, all listings together took 0.6 of 50 µs per append.

@@ -168,7 +168,9 @@ final class AttemptWrites {
     List<Attempt> prepared =
         new ArrayList<>(stream.producers.listPreparedAttempts(MAX_LISTED_ATTEMPTS + 1));
     prepared.remove(opened);
-    return prepared.isEmpty() ? NOTHING_PREPARED : new Response.Opened(describeAttempts(stream, prepared));
+    return prepared.isEmpty()
+        ? NOTHING_PREPARED
+        : new Response.Opened(describeAttempts(stream, prepared));
   }
 
   private List<AttemptInfo> describeAttempts(StreamState stream, List<Attempt> attempts) {

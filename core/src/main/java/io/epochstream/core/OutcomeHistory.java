@@ -1,10 +1,9 @@
 package io.epochstream.core;
-import io.epochstream.protocol.ArrayCursor;
 
 import static io.epochstream.protocol.Fields.readVarLong;
-import static io.epochstream.protocol.Fields.writeVarLong;
 
 import com.google.common.collect.ImmutableList;
+import io.epochstream.protocol.ArrayCursor;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;

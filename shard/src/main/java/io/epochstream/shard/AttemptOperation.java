@@ -1,12 +1,8 @@
 package io.epochstream.shard;
-import java.util.Objects;
-import io.epochstream.protocol.ArrayCursor;
 
 import static com.google.common.base.Preconditions.checkState;
-import static io.epochstream.protocol.Fields.readVarInt;
-import static io.epochstream.protocol.Fields.readVarLong;
-import static io.epochstream.protocol.Fields.writeVarLong;
 
+import io.epochstream.protocol.ArrayCursor;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.RecordBatch;
@@ -14,6 +10,7 @@ import io.epochstream.runtime.ObjectPool;
 import io.epochstream.shard.store.PackedRecords;
 import io.epochstream.shard.store.PrefixCodec;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +25,8 @@ final class AttemptOperation extends Operation {
   private static final int COMMIT_TAG = 6;
 
   /** The tag, the hash, four varints, and the bytes that packing has saved. */
-  private static final int MAX_HEADER_BYTES = 1 + Integer.BYTES + 4 * ArrayCursor.MAX_VAR_LONG_BYTES + Short.BYTES;
+  private static final int MAX_HEADER_BYTES =
+      1 + Integer.BYTES + 4 * ArrayCursor.MAX_VAR_LONG_BYTES + Short.BYTES;
 
   private int tag;
   private int streamHash;

@@ -1,5 +1,4 @@
 package io.epochstream.shard;
-import io.epochstream.protocol.RecordBatch;
 
 import static io.epochstream.core.StatePrefetcher.readReference;
 
@@ -7,6 +6,7 @@ import io.epochstream.core.StatePrefetcher;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.runtime.Cancellable;
 import java.util.Arrays;

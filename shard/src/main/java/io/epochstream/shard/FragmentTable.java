@@ -1,5 +1,4 @@
 package io.epochstream.shard;
-import org.jspecify.annotations.Nullable;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.shard.SlabPool.SLAB_BYTES;
@@ -14,6 +13,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that one write batch has staged, in the order of their arrival. A <em>fragment</em>

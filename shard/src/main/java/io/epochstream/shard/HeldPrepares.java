@@ -34,7 +34,9 @@ final class HeldPrepares {
         && prepare.ordered();
   }
 
-  /** Runs {@code retry} once, after the next outcome on {@code stream} or after the longest hold. */
+  /**
+   * Runs {@code retry} once, after the next outcome on {@code stream} or after the longest hold.
+   */
   void holdPrepare(CachedStream stream, Runnable retry) {
     retriesByStream.put(stream, retry);
     loop.schedule(

@@ -779,7 +779,8 @@ final class Leader {
     } else {
       response = requireNonNull(machine).executeNewCommand(command, speculative, nowMs);
     }
-    return response instanceof Response.Refused refused && !heldPrepares.shouldHold(command, refused)
+    return response instanceof Response.Refused refused
+            && !heldPrepares.shouldHold(command, refused)
         ? gate.announceRefusal(command, refused)
         : response;
   }

@@ -1,10 +1,10 @@
 package io.epochstream.shard;
-import io.epochstream.protocol.ArrayCursor;
 
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
+import io.epochstream.protocol.ArrayCursor;
 import io.epochstream.protocol.Fields;
 import io.epochstream.runtime.ObjectPool;
 import io.netty.buffer.ByteBuf;

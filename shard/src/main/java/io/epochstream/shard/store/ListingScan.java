@@ -31,12 +31,14 @@ public final class ListingScan<T> {
   /** Bounds the work for one page when few rows match. */
   private static final int MAX_SCANNED_ROWS = 16_384;
 
-  /** The same bound for a sweep, which repeats forever and asks for as many items as it can check. */
+  /**
+   * The same bound for a sweep, which repeats forever and asks for as many items as it can check.
+   */
   private static final int MAX_SWEPT_ROWS_PER_ITEM = 64;
 
   /**
-   * A page that reaches {@link #maxScannedRows} ends at a multiple of this many hashes. A row's
-   * key or hash would reveal the name of a stream that the caller may not list.
+   * A page that reaches {@link #maxScannedRows} ends at a multiple of this many hashes. A row's key
+   * or hash would reveal the name of a stream that the caller may not list.
    */
   private static final long HASH_BUCKET_SIZE = 1 << 16;
 
@@ -109,7 +111,9 @@ public final class ListingScan<T> {
     this.limit = Math.max(1, Math.min(limit, MAX_PAGE_ITEMS));
     this.source = source;
     maxScannedRows =
-        source.isSweep() ? Math.min(MAX_SCANNED_ROWS, this.limit * MAX_SWEPT_ROWS_PER_ITEM) : MAX_SCANNED_ROWS;
+        source.isSweep()
+            ? Math.min(MAX_SCANNED_ROWS, this.limit * MAX_SWEPT_ROWS_PER_ITEM)
+            : MAX_SCANNED_ROWS;
     String position = start.position();
     byte[] suffix = HEX.parseHex(position, 0, Math.max(0, position.indexOf('.')));
     RowKind kind = source.getRowKind();

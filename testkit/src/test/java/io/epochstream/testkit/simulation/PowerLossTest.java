@@ -1,7 +1,4 @@
 package io.epochstream.testkit.simulation;
-import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.shard.ReplicaSettings;
-import io.epochstream.server.node.NodeSettings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +7,9 @@ import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.storage.CorruptStorageException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class PowerLossTest {
   /** A power loss keeps a random subset of the unsynced writes, so one seed can lose none. */
   private static final int COMMIT_COUNT = 10;
+
   private static final int SEED_COUNT = 8;
 
   @Test
@@ -41,19 +42,29 @@ class PowerLossTest {
   @Test
   void logWithBlockCopiesKeepsEachAcknowledgedCommit() {
     NodeSettings node =
-        new NodeSettings(ReplicaSettings.DEFAULT, ReplicationSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT, 64 << 10).withSlowSyncNanos(0);
+        new NodeSettings(
+                ReplicaSettings.DEFAULT,
+                ReplicationSettings.DEFAULTS,
+                SimulationSettings.FIXED_PLACEMENT,
+                64 << 10)
+            .withSlowSyncNanos(0);
     for (int seed = 1; seed <= SEED_COUNT; seed++) {
       try (SimulatedCluster cluster =
-          ClusterFixture.startCluster(seed, new SimulationSettings(3, 1, 3, 1, 250_000, 5_000_000, node))) {
+          ClusterFixture.startCluster(
+              seed, new SimulationSettings(3, 1, 3, 1, 250_000, 5_000_000, node))) {
         ScriptedClient client = new ScriptedClient(cluster);
         for (int task = 1; task <= COMMIT_COUNT; task++) {
           client.commitRecord(task);
         }
-        assertThat(cluster.nodes).allSatisfy(member -> assertThat(member.getStorage().disk().listFiles()).contains("wal.copy0"));
+        assertThat(cluster.nodes)
+            .allSatisfy(
+                member -> assertThat(member.getStorage().disk().listFiles()).contains("wal.copy0"));
         cluster.nodes.forEach(SimulatedNode::cutPower);
         cluster.nodes.forEach(SimulatedNode::start);
 
-        Response.Records page = (Response.Records) client.sendRequest(new Query.Read(ScriptedClient.STREAM, 0, 0, 1 << 10));
+        Response.Records page =
+            (Response.Records)
+                client.sendRequest(new Query.Read(ScriptedClient.STREAM, 0, 0, 1 << 10));
         assertThat(page.stream().nextOffset()).as("seed %s", seed).isEqualTo(COMMIT_COUNT);
       }
     }
