@@ -53,4 +53,26 @@ the first 20 s of load.
   touch, on the allocating thread. At 190 MB/s that is 0.17 cores per node for 20 s. `MADV_POPULATE_WRITE` saved only 0.1 ms of it.
 
 Only the pre-touched heap helped. It takes 4 GiB from an idle node, so it is [an option](../docs/monitoring.md#memory) and
-not the default. Running a synthetic load before a node serves remains untried.
+not the default.
+
+## The leader's code
+
+At half load, the worst window of two quiet runs came 30 s after a restart, with 893 and 1,229 ms. The [warm-up](leadership-balance.md#the-warm-up) before
+leadership returns compiles only what a follower runs. In a profile of the second after a restarted node's first handover, its shard loop spent 68 ms loading
+classes and linking lambdas and 72 ms in the interpreter, and C1 took 264 ms beside it. Its second shard, 5 s later, cost nothing.
+
+| Option | Assessment |
+| --- | --- |
+| Load the classes at the start | Not built: it links no lambda and compiles nothing |
+| Lead for short trials | Not built: each is a stall of real requests |
+| A temporary node in the same JVM | Not built: it needs a directory and an unauthenticated port, and logs like a real node |
+| **A scratch shard in memory, behind real sessions, on its own thread** | Chosen. It runs once, and only on a node that has load and leads nothing |
+
+The load stays below C2's thresholds, so that C2 still sees the profile of the real traffic. Saltgrove ran at scale 0.12 and 0.13 on three nodes with two CPUs, on a shared host:
+
+| Version | Commit p99 of the window with a restarted node's first handover, ms | Longest stall of its shard loop, ms |
+| --- | --- | --- |
+| Before | 283; 277 on six nodes with one CPU | 128; 87 |
+| After | 37, 38 and 54 | 32 |
+
+The scratch shard has no Raft group, so about 50 classes and lambdas of elections and replication still load at the first handover, in 10 to 30 ms.
