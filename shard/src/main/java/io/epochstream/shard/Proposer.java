@@ -6,6 +6,7 @@ import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.shard.ShardCounters.Latency;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -35,7 +36,7 @@ final class Proposer {
   // An entry passes through these queues in order. A sealed one waits for capacity in the group.
   private final ArrayDeque<Proposal> sealedProposals = new ArrayDeque<>();
   private final ArrayDeque<Proposal> uncommittedProposals = new ArrayDeque<>();
-  private final ArrayDeque<ShardEntry> unappliedEntries = new ArrayDeque<>();
+  private final ArrayDeque<Proposal> unappliedProposals = new ArrayDeque<>();
 
   /** Barriers whose leadership confirmation has arrived, in the order of their entry counts. */
   private final ArrayDeque<Barrier> barriers = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class Proposer {
   private @Nullable ShardSettings unloggedSettings;
   private int unloggedFeatureLevel = ShardEntry.UNCHANGED_LEVEL;
   private long timeMs;
+  private long openEntryStartNanos;
 
   /** The latest shard time in {@link #openBuffer}. */
   private long encodedTimeMs;
@@ -59,7 +61,24 @@ final class Proposer {
   private boolean flushQueued;
   private boolean closed;
 
-  private record Proposal(ShardEntry entry, byte[] encoded) {}
+  private final class Proposal {
+    final ShardEntry entry;
+    final byte[] encoded;
+    private long stageStartNanos;
+
+    Proposal(ShardEntry entry, byte[] encoded, long startNanos) {
+      this.entry = entry;
+      this.encoded = encoded;
+      stageStartNanos = startNanos;
+    }
+
+    /** Records the time since the end of the previous stage. */
+    void finishStage(Latency stage) {
+      long nowNanos = state.context.loop.nanoTime();
+      state.context.counters.getHistogram(stage).recordNanos(nowNanos - stageStartNanos);
+      stageStartNanos = nowNanos;
+    }
+  }
 
   private record Barrier(long entryCount, Runnable callback) {}
 
@@ -144,6 +163,7 @@ final class Proposer {
   private ShardEntry startEntry(ShardEntry entry) {
     entry.writeHeader(openBuffer);
     encodedTimeMs = timeMs;
+    openEntryStartNanos = state.context.loop.nanoTime();
     openedCount++;
     queueFlush();
     return entry;
@@ -152,7 +172,7 @@ final class Proposer {
   /** Adds an entry that the replica handles itself. No operation may follow it. */
   void addFinalEntry(byte[] encoded) {
     sealOpenEntry();
-    sealedProposals.add(new Proposal(new ShardEntry(timeMs), encoded));
+    sealedProposals.add(new Proposal(new ShardEntry(timeMs), encoded, state.context.loop.nanoTime()));
     openedCount++;
     queueFlush();
   }
@@ -163,7 +183,7 @@ final class Proposer {
       boolean takesArray = openBuffer.capacity() > MAX_BUFFER_BYTES && !openBuffer.isWritable();
       byte[] encoded = takesArray ? openBuffer.array() : ByteBufUtil.getBytes(openBuffer);
       openEntry.moveRecordsTo(encoded);
-      sealedProposals.add(new Proposal(openEntry, encoded));
+      sealedProposals.add(new Proposal(openEntry, encoded, openEntryStartNanos));
       openEntry = null;
       openBuffer =
           openBuffer.capacity() > MAX_BUFFER_BYTES ? Unpooled.buffer() : openBuffer.clear();
@@ -195,7 +215,7 @@ final class Proposer {
   /** Explains, for a log line, what the oldest unapplied entry waits for. */
   String describeWait() {
     String cause = "the node's next batch";
-    if (!unappliedEntries.isEmpty()) {
+    if (!unappliedProposals.isEmpty()) {
       cause = "the applier";
     } else if (!uncommittedProposals.isEmpty()) {
       cause = "an fsync on a majority";
@@ -205,19 +225,20 @@ final class Proposer {
             cause,
             openedCount - proposedCount,
             uncommittedProposals.size(),
-            unappliedEntries.size());
+            unappliedProposals.size());
   }
 
   /** Passes the next proposed entry, which has committed at {@code index}, to the applier. */
   void commitEntry(long index, byte[] encoded) {
     Proposal proposal = uncommittedProposals.poll();
     checkState(
-        proposal != null && Arrays.equals(proposal.encoded(), encoded),
+        proposal != null && Arrays.equals(proposal.encoded, encoded),
         "shard %s committed an entry at index %s that its leader did not propose next",
         state.route.id(),
         index);
-    state.applier.addEntry(index, encoded, proposal.entry());
-    unappliedEntries.add(proposal.entry());
+    proposal.finishStage(Latency.ENTRY_REPLICATION);
+    state.applier.addEntry(index, encoded, proposal.entry);
+    unappliedProposals.add(proposal);
     state.applier.whenApplied(this::finishEntry);
   }
 
@@ -235,9 +256,9 @@ final class Proposer {
   void close() {
     sealOpenEntry();
     closed = true;
-    unappliedEntries.forEach(entry -> failEntry(entry, /* maybeApplied= */ true));
-    uncommittedProposals.forEach(proposal -> failEntry(proposal.entry(), /* maybeApplied= */ true));
-    sealedProposals.forEach(proposal -> failEntry(proposal.entry(), /* maybeApplied= */ false));
+    unappliedProposals.forEach(proposal -> failEntry(proposal.entry, /* maybeApplied= */ true));
+    uncommittedProposals.forEach(proposal -> failEntry(proposal.entry, /* maybeApplied= */ true));
+    sealedProposals.forEach(proposal -> failEntry(proposal.entry, /* maybeApplied= */ false));
   }
 
   private static void failEntry(ShardEntry entry, boolean maybeApplied) {
@@ -252,7 +273,9 @@ final class Proposer {
     if (!closed) {
       appliedCount++;
       queueFlush();
-      appliedListener.accept(unappliedEntries.remove());
+      Proposal proposal = unappliedProposals.remove();
+      proposal.finishStage(Latency.ENTRY_APPLY);
+      appliedListener.accept(proposal.entry);
       releaseBarriers();
     }
   }
@@ -281,7 +304,8 @@ final class Proposer {
       Proposal proposal = sealedProposals.remove();
       uncommittedProposals.add(proposal);
       proposedCount++;
-      group.propose(proposal.encoded());
+      proposal.finishStage(Latency.ENTRY_BATCH);
+      group.propose(proposal.encoded);
     }
   }
 }

@@ -1,5 +1,9 @@
 package io.epochstream.shard;
 
+import io.epochstream.runtime.LatencyBuckets;
+import java.util.EnumMap;
+import java.util.Map;
+
 /** Event counts of all shard replicas of a node since its start. Owned by the shard loop. */
 public final class ShardCounters {
   /** A kind of event. */
@@ -36,13 +40,32 @@ public final class ShardCounters {
     }
   }
 
+  /** A duration that the node measures as a leader. */
+  public enum Latency {
+    COMMIT_VISIBILITY(
+        "Time from a commit's arrival at its shard until the records are readable, excluding delivery to readers."),
+    ENTRY_BATCH("Time from a log entry's first operation until the leader proposes it."),
+    ENTRY_REPLICATION("Time from a log entry's proposal until a majority has synced it."),
+    ENTRY_APPLY("Time from a log entry's commit until the leader has applied it.");
+
+    private final String description;
+
+    Latency(String description) {
+      this.description = description;
+    }
+
+    /** Returns the help text of the latency's metric. */
+    public String getDescription() {
+      return description;
+    }
+  }
+
   private final long[] counts = new long[Counter.values().length];
 
-  private final LatencyBuckets commitLatency = new LatencyBuckets();
+  private final Map<Latency, LatencyBuckets> histograms = new EnumMap<>(Latency.class);
 
-  /** Returns the times from a commit's arrival at the leader until its records were readable. */
-  public LatencyBuckets getCommitLatency() {
-    return commitLatency;
+  public LatencyBuckets getHistogram(Latency latency) {
+    return histograms.computeIfAbsent(latency, unused -> new LatencyBuckets());
   }
 
   @SuppressWarnings("EnumOrdinal")

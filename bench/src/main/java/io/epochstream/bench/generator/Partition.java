@@ -5,6 +5,7 @@ import io.epochstream.bench.backend.Feature;
 import io.epochstream.bench.backend.Target;
 import io.epochstream.bench.measure.AppendLatencies;
 import io.epochstream.bench.measure.Counter;
+import io.epochstream.bench.measure.Latency;
 import io.epochstream.bench.measure.Measurements;
 import io.epochstream.bench.measure.Recorder;
 import io.epochstream.bench.measure.Timeline;
@@ -353,7 +354,25 @@ final class Partition implements EngineListener {
   }
 
   @Override
+  public void onOpenAcknowledged(long sentNanos) {
+    recorder.recordLatency(Latency.OPEN_ACK, sentNanos, loop.nanoTime() - sentNanos);
+  }
+
+  @Override
+  public void onCommitSent(AttemptSchedule attempt) {
+    long scheduledNanos = attempt.getCompletionNanos();
+    recorder.recordLatency(
+        Latency.PREPARE_ACK, scheduledNanos, attempt.getCommitSentNanos() - scheduledNanos);
+  }
+
+  @Override
   public void onCommitAcknowledged(AttemptSchedule attempt, long offset) {
+    if (attempt.getCommitSentNanos() != AttemptSchedule.NEVER) {
+      recorder.recordLatency(
+          Latency.COMMIT_ACK,
+          attempt.getCompletionNanos(),
+          loop.nanoTime() - attempt.getCommitSentNanos());
+    }
     if (!recorder.getTimeline().isLimited(attempt.getCompletionNanos())) {
       return;
     }

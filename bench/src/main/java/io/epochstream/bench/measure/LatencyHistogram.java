@@ -46,6 +46,13 @@ public final class LatencyHistogram {
     return micros.getMaxValue() < INFINITE_MICROS ? 0 : micros.getCountAtValue(INFINITE_MICROS);
   }
 
+  public long countSamplesAbove(double limitMs) {
+    long minMicros = micros.nextNonEquivalentValue((long) (limitMs * 1000));
+    return minMicros > micros.getMaxValue()
+        ? 0
+        : micros.getCountBetweenValues(minMicros, micros.getMaxValue());
+  }
+
   /** Returns the latency at {@code percentile} (0 to 100), or null if there is no sample. */
   public @Nullable Double getPercentileMs(double percentile) {
     if (micros.getTotalCount() == 0) {

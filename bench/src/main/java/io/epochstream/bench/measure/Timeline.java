@@ -34,9 +34,7 @@ public final class Timeline {
     endNanos = startNanos + secondsToNanos(workload.durationSeconds());
     for (TimedEvent event : workload.events()) {
       long atNanos = getEventNanos(event);
-      double unsteadySeconds =
-          Math.max(event.forSeconds(), event.graceSeconds()) + RECOVERY_SECONDS;
-      unsteadyIntervals.add(new Interval(atNanos, atNanos + secondsToNanos(unsteadySeconds)));
+      unsteadyIntervals.add(new Interval(atNanos, getRecoveryEndNanos(event)));
       graceIntervals.add(new Interval(atNanos, atNanos + secondsToNanos(event.graceSeconds())));
     }
   }
@@ -69,6 +67,12 @@ public final class Timeline {
 
   public long getEventNanos(TimedEvent event) {
     return startNanos + secondsToNanos(event.atSeconds());
+  }
+
+  /** Returns the time from which {@code event} no longer prevents steady time. */
+  public long getRecoveryEndNanos(TimedEvent event) {
+    return getEventNanos(event)
+        + secondsToNanos(Math.max(event.forSeconds(), event.graceSeconds()) + RECOVERY_SECONDS);
   }
 
   public boolean isMeasured(long nanos) {

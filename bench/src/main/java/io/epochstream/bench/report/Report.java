@@ -1,6 +1,7 @@
 package io.epochstream.bench.report;
 
 import io.epochstream.bench.measure.LatencyHistogram;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public record Report(
     Map<String, LatencySummary> readerGroups,
     Map<String, Long> measuredCounts,
     Map<String, Long> totalCounts,
+    Map<String, PhaseSummary> phases,
     List<RunSamples.EventRecord> events,
     List<RunSamples.Election> elections,
     List<Window> windows) {
@@ -68,6 +70,20 @@ public record Report(
     }
   }
 
+  /** When half, 90% and all of the generator machines had finished a phase. */
+  public record PhaseSummary(double p50Seconds, double p90Seconds, double maxSeconds, int lastPart) {
+    static PhaseSummary of(List<RunSamples.PhaseTime> times) {
+      List<RunSamples.PhaseTime> sorted =
+          times.stream().sorted(Comparator.comparingDouble(RunSamples.PhaseTime::seconds)).toList();
+      int count = sorted.size();
+      return new PhaseSummary(
+          sorted.get((count - 1) / 2).seconds(),
+          sorted.get((9 * count - 1) / 10).seconds(),
+          sorted.get(count - 1).seconds(),
+          sorted.get(count - 1).part());
+    }
+  }
+
   /** One point of the time series. It includes the samples from grace periods. */
   public record Window(
       int startSeconds,
@@ -76,6 +92,8 @@ public record Report(
       long commitVisibilitySamples,
       @Nullable Double commitVisibilityP50Ms,
       @Nullable Double commitVisibilityP99Ms,
+      @Nullable Double prepareAckP99Ms,
+      @Nullable Double commitDeliveryP99Ms,
       @Nullable Double appendAckP99Ms,
       @Nullable Double provisionalP99Ms,
       @Nullable Double catchUpP99Ms,

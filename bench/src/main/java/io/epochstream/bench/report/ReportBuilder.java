@@ -1,5 +1,9 @@
 package io.epochstream.bench.report;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import com.google.common.base.CaseFormat;
 import io.epochstream.bench.backend.Deployment.ServerUsage;
 import io.epochstream.bench.generator.GeneratorResult;
@@ -194,9 +198,19 @@ public final class ReportBuilder {
         readerGroups,
         measuredCounts,
         totalCounts,
+        summarizePhases(),
         run.events(),
         run.elections(),
         createWindows());
+  }
+
+  private Map<String, Report.PhaseSummary> summarizePhases() {
+    return run.phases().stream()
+        .collect(
+            groupingBy(
+                RunSamples.PhaseTime::name,
+                LinkedHashMap::new,
+                collectingAndThen(toList(), Report.PhaseSummary::of)));
   }
 
   private List<Report.Window> createWindows() {
@@ -213,6 +227,8 @@ public final class ReportBuilder {
               visibility.getSampleCount(),
               visibility.getPercentileMs(50),
               visibility.getPercentileMs(99),
+              getP99Ms(samples, Latency.PREPARE_ACK),
+              getP99Ms(samples, Latency.COMMIT_DELIVERY),
               getP99Ms(samples, Latency.APPEND_ACK),
               getP99Ms(samples, Latency.PROVISIONAL),
               getP99Ms(samples, Latency.CATCH_UP),

@@ -39,6 +39,7 @@ public record RunSamples(
     List<EventRecord> events,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<Election> elections,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<MajoritySample> majorities,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<PhaseTime> phases,
     List<String> unsupported,
     List<String> failures) {
   public static final int FORMAT_VERSION = 2;
@@ -91,6 +92,9 @@ public record RunSamples(
 
   /** Whether each shard had a majority of recovered voters at {@code atSeconds}. */
   public record MajoritySample(double atSeconds, boolean hasMajorities) {}
+
+  /** The time that the generator machine {@code part} needed for a phase of the run. */
+  public record PhaseTime(String name, int part, double seconds) {}
 
   public static RunSamples readFile(Path file) throws IOException {
     try {
@@ -154,6 +158,7 @@ public record RunSamples(
         first.events,
         first.elections,
         first.majorities,
+        parts.stream().flatMap(part -> part.phases.stream()).toList(),
         first.unsupported,
         parts.stream().flatMap(part -> part.failures.stream()).toList());
   }

@@ -112,14 +112,19 @@ public final class WorkloadRun {
             "warning: %d server CPUs and %d generator threads exceed this machine's %d CPUs, so the run may be invalid; try --scale local or less"
                 .formatted(cpus.getServerCpuCount(), threadCount, hostCpuCount));
       }
+      long launchNanos = System.nanoTime();
       generators.startProcesses(
           plans, cpus.getGeneratorPrefix(threadCount, workload.getMeasuredEvents()));
       awaitPreload(generators);
+      long preloadNanos = System.nanoTime() - launchNanos;
       Timeline timeline = new Timeline(workload, awaitConnectTime() + getConnectNanos());
       generators.startLoad(timeline.getWarmupStartNanos());
       tasks.unsupported.addAll(unsupportedKeys);
       tasks.startTasks(workload, timeline, options.part().index() == 0);
-      GeneratorResult result = awaitResult(generators, timeline);
+      PhaseTimer phaseTimer = new PhaseTimer(workload, timeline, options.part().index());
+      GeneratorResult result = awaitResult(generators, timeline, phaseTimer);
+      List<RunSamples.PhaseTime> phases =
+          phaseTimer.listPhases(preloadNanos, result.measurements(), System.nanoTime());
       tasks.awaitTasks();
       tasks.failures.addAll(deployment.getFailures());
       if (options.urls().isEmpty()
@@ -148,6 +153,7 @@ public final class WorkloadRun {
           tasks.events,
           tasks.electionLog.getElections(),
           tasks.majorities,
+          phases,
           List.copyOf(tasks.unsupported),
           tasks.failures);
     }
@@ -200,13 +206,14 @@ public final class WorkloadRun {
     return startNanos;
   }
 
-  private GeneratorResult awaitResult(GeneratorProcesses generators, Timeline timeline)
+  private GeneratorResult awaitResult(GeneratorProcesses generators, Timeline timeline, PhaseTimer phaseTimer)
       throws IOException, InterruptedException {
     ProgressPrinter printer = new ProgressPrinter(timeline, progress);
     while (true) {
       Thread.sleep(POLL_INTERVAL_MS);
       GeneratorStatus status = generators.pollStatus();
       printer.addStatus(status, System.nanoTime());
+      phaseTimer.addDeliveries(status.recentVisibility(), System.nanoTime());
       statusListener.onStatus(timeline, status, System.nanoTime());
       if (status.result() != null) {
         return status.result();

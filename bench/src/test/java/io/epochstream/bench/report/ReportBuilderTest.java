@@ -148,6 +148,16 @@ class ReportBuilderTest {
   }
 
   @Test
+  void mergeReportsWhenHalfAndNinetyPercentAndAllOfThePartsFinishedAPhase() {
+    List<RunSamples> parts =
+        IntStream.range(0, 20)
+            .mapToObj(index -> createSamples(new PartitionId(index, 20), 0, List.of()))
+            .toList();
+    assertThat(ReportBuilder.buildReport(RunSamples.mergeParts(parts)).phases())
+        .containsExactly(Map.entry("preload", new Report.PhaseSummary(19, 27, 29, 19)));
+  }
+
+  @Test
   void summaryListsUnexplainedElectionsAndDiskBytesPerPayloadByte() {
     elections.add(new RunSamples.Election(21, new Deployment.ShardLeader(4, 2, 1), true));
     elections.add(new RunSamples.Election(70, new Deployment.ShardLeader(4, 3, 2), false));
@@ -189,6 +199,7 @@ class ReportBuilderTest {
         List.of(),
         elections,
         majorities,
+        List.of(new RunSamples.PhaseTime("preload", part.index(), 10.0 + part.index())),
         unsupported,
         List.of());
   }

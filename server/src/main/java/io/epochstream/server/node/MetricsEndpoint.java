@@ -13,6 +13,7 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.LatencyBuckets;
 import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.ShardCounters;
@@ -174,16 +175,18 @@ final class MetricsEndpoint {
         "stream_cache_bytes",
         "Estimated heap size of the cached streams.",
         context.getCacheBytes());
-    String histogramName = "commit_visibility_seconds";
-    appendHeader(
+    for (ShardCounters.Latency latency : ShardCounters.Latency.values()) {
+      appendHistogram(
+          text,
+          latency.name().toLowerCase(Locale.ROOT),
+          latency.getDescription(),
+          context.getCounters().getHistogram(latency));
+    }
+    appendHistogram(
         text,
-        histogramName,
-        "histogram",
-        "Time from a commit's arrival at its shard until the records are readable, excluding delivery to readers.");
-    context
-        .getCounters()
-        .getCommitLatency()
-        .appendPrometheusSamples(text, "epochstream_" + histogramName);
+        "log_sync",
+        "Time for a group commit's writes and fsyncs, including the waits for both threads.",
+        node.getLogSyncLatency());
   }
 
   private void appendReplicationMetrics(StringBuilder text) {
@@ -276,6 +279,12 @@ final class MetricsEndpoint {
   private static void appendCounter(StringBuilder text, String name, String help, Number value) {
     appendHeader(text, name + "_total", "counter", help);
     text.append("epochstream_%s_total %s\n".formatted(name, value));
+  }
+
+  private static void appendHistogram(
+      StringBuilder text, String name, String help, LatencyBuckets histogram) {
+    appendHeader(text, name + "_seconds", "histogram", help);
+    histogram.appendPrometheusSamples(text, "epochstream_" + name + "_seconds");
   }
 
   /** {@code help} must contain no backslash or line break. */

@@ -18,6 +18,7 @@ import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.runtime.LatencyBuckets;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.time.Duration;
@@ -230,6 +231,10 @@ public final class Node {
 
   public ShardDirectory getDirectory() {
     return directory;
+  }
+
+  LatencyBuckets getLogSyncLatency() {
+    return log.getSyncLatency();
   }
 
   public ReplicationService getReplication() {

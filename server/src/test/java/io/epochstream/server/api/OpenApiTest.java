@@ -56,6 +56,8 @@ class OpenApiTest {
               "epochstream_committed_attempts_total 1",
               "epochstream_commit_visibility_seconds_count 1",
               "epochstream_ready 1")
+          .anyMatch(line -> line.matches("epochstream_entry_replication_seconds_count [1-9]\\d*"))
+          .anyMatch(line -> line.matches("epochstream_log_sync_seconds_count [1-9]\\d*"))
           .allMatch(
               line ->
                   line.matches(

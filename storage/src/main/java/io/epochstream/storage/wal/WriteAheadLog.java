@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Streams;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.LatencyBuckets;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
@@ -78,6 +79,7 @@ public final class WriteAheadLog implements AutoCloseable {
   /** The write executor resets it between the two fsyncs of a group commit. */
   private volatile long writeStartNanos;
 
+  private final LatencyBuckets syncLatency = new LatencyBuckets();
   private long segmentStartNanos;
   private long appendedPosition;
   private long durablePosition;
@@ -349,6 +351,11 @@ public final class WriteAheadLog implements AutoCloseable {
     return writing ? loop.nanoTime() - writeStartNanos : 0;
   }
 
+  /** Returns the times from the start of each group commit until the loop learned of its end. */
+  public LatencyBuckets getSyncLatency() {
+    return syncLatency;
+  }
+
   /** Runs {@code callback} when the next fsync completes. An idle log starts one for that. */
   public void probeDisk(Runnable callback) {
     diskProbes.add(callback);
@@ -562,11 +569,13 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Without a block, it only probes the disk. */
   private void submitWrite(@Nullable Block block) {
     writing = true;
-    writeStartNanos = loop.nanoTime();
+    long submitNanos = loop.nanoTime();
+    writeStartNanos = submitNanos;
     committer.commitBlock(
         block,
         endPosition -> {
           writing = false;
+          syncLatency.recordNanos(loop.nanoTime() - submitNanos);
           durablePosition = endPosition;
           if (writeOverdue) {
             startWrite();

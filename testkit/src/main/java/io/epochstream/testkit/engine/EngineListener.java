@@ -31,6 +31,12 @@ public interface EngineListener {
   /** The attempt's failure is reported, or its successor starts. */
   default void onWithdrawalDue(AttemptSchedule attempt) {}
 
+  /** The attempt's {@code open}, which was sent at {@code sentNanos}, is durable. */
+  default void onOpenAcknowledged(long sentNanos) {}
+
+  /** The attempt's {@code prepare} is durable, and its worker sends {@code commit} now. */
+  default void onCommitSent(AttemptSchedule attempt) {}
+
   /** The records in {@code [fromSequence, toSequence)} are durable. */
   default void onAppendsAcknowledged(AttemptSchedule attempt, int fromSequence, int toSequence) {}
 

@@ -1,16 +1,16 @@
-package io.epochstream.shard;
+package io.epochstream.runtime;
 
 /** A cumulative histogram of durations, with fixed bounds. Not thread-safe. */
 public final class LatencyBuckets {
   private static final double[] BOUNDS_SECONDS = {
-    0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10
+    0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10
   };
 
   private final long[] bucketCounts = new long[BOUNDS_SECONDS.length];
   private long totalCount;
   private double totalSeconds;
 
-  void recordNanos(long durationNanos) {
+  public void recordNanos(long durationNanos) {
     double seconds = durationNanos / 1e9;
     totalCount++;
     totalSeconds += seconds;
