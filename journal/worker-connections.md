@@ -53,3 +53,37 @@ relayed commit can wait 300 ms for a silent relay. `ChannelRelayTest` kills, pau
 simulation draws low connection limits. The bound did not hold [on 113 lightly loaded nodes](full-scale-runs.md#liveness-probes), because a worker relayed only while
 some node advised a linger. Nearly all of those 6,000 connections per node were idle, so `3ab2c4d` removed that condition. Beyond 16 nodes, most attempts of a
 slow worker now take the extra hop at any load. Its latency there was not measured.
+
+## Replace the least recently used connection
+
+[On 64 machines](where-the-time-goes.md) a worker held 60 connections, and the servers sent it 1.76 data packets per append. Three causes added up:
+
+- A request that was 50 ms old connected to all replicas, and the connections stayed for a minute.
+- Every worker subscribes to the resolver's four leases, and a client with any subscription pinged **all** its connections every second. That was 0.8 packets per append.
+  The earlier guess, that the packets were appends which could not share a frame, explained only the other half.
+- The leases kept twelve connections by themselves.
+
+A Saltgrove worker runs only eight attempts at a time, so its current leaders fit the limit in a cluster of any size.
+
+| Option | Data packets from servers per append, without readers and replication | Outcome |
+| --- | --- | --- |
+| Relay beyond the limit | 2.1, measured on 128 machines | Now only the fallback |
+| One home node per worker | About 2.0 on 64 machines, by arithmetic | Not built. Batches between two nodes shrink with the square of the cluster |
+| Pack all shards on as few machines as the load needs | About 0.6, modelled | Not built. Nine machines would each need 160,000 packets/s, and these carry about 50,000 |
+| Connect for each attempt, and close the least recently used connection | 1.00, measured on 64 machines | Chosen |
+
+A connect costs about ten packets and a token check, once in 42 appends. The nodes' CPU rose from 117 to 120 µs per append, while that of their machines fell from 372 to 357.
+The median commit fell from 126 to 68 ms, and the steady p99 from 3.6 to 1.5 s. The shares of the pings and of the limit in that are unknown. TLS handshakes were not measured.
+
+| `WorkerConnectionsTest`, simulated | Before, 48 nodes | 48 nodes | 200 nodes |
+| --- | --- | --- | --- |
+| Frames from a worker per append | 1.33 | 1.12 | 1.15 |
+| Most connections | 27 | 16 | 16 |
+| The same through four power losses | 31 | 16 | 16 |
+| The same with up to 400 ms added to every response | 48 | 16 | 16 |
+| Slowest commit in the power losses, ms | 29 | 50 | 29 |
+
+The first version connected to followers by a request's age. It held 18 to 24 connections on real machines, and 34 in the last case above. It now goes by the leader's silence.
+
+**Not solved.** A worker that holds a resolver's lease lists all its shards, and a client above 500 appends/s never relays, so both exceed the limit. Replication does not shrink with the load of a node:
+it cost 0.26 packets per append at 6,000 appends/s per node, and a nearly idle node sends several. Two data packets per append therefore need about that load on each node.

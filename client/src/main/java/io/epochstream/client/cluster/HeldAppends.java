@@ -27,6 +27,10 @@ final class HeldAppends {
     this.connection = connection;
   }
 
+  boolean isEmpty() {
+    return requests.isEmpty();
+  }
+
   void setAdvice(BatchingAdvice advice) {
     holdNanos = TimeUnit.MILLISECONDS.toNanos((long) advice.mergeWindowMs() - advice.lingerMs());
   }

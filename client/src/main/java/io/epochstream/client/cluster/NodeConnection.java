@@ -69,6 +69,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   private final Set<PendingRequest> queuedRenewals = new LinkedHashSet<>(0);
 
   private final Long2ObjectMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>(0);
+  private long lastUseNanos;
   private long nextRequestId;
   private long nextUnsentId;
 
@@ -90,6 +91,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
       EventLoop loop, Network network, Topology topology, Endpoint endpoint, Hello hello) {
     this.loop = loop;
     this.helloNanos = loop.nanoTime();
+    this.lastUseNanos = helloNanos;
     this.liveness = new LivenessMonitor(loop, this);
     this.topology = topology;
     this.endpoint = endpoint;
@@ -112,6 +114,18 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
 
   void markUsed() {
     liveness.markUsed();
+    lastUseNanos = loop.nanoTime();
+  }
+
+  /** Returns the time since {@link #markUsed}, or 0 while there are requests or subscriptions. */
+  long getUnusedNanos(long nowNanos) {
+    return requests.isEmpty() && subscriptions.isEmpty() && heldAppends.isEmpty()
+        ? nowNanos - lastUseNanos
+        : 0;
+  }
+
+  boolean isClosed() {
+    return closeReason != null;
   }
 
   long getSilenceNanos() {
@@ -377,7 +391,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   void checkLiveness(boolean awaitsPushes, long subscriptionTimeoutNanos, long maxPingDelayNanos) {
     liveness.runTick(
         !requests.isEmpty() || !subscriptions.isEmpty(),
-        awaitsPushes || inFlightCount > 0,
+        awaitsPushes || inFlightCount > 0 || !subscriptions.isEmpty(),
         largestInFlightBytes,
         subscriptions.isEmpty()
             ? maxPingDelayNanos

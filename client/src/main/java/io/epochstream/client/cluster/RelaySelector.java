@@ -5,9 +5,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the <em>relay</em>: one node that forwards attempts to the leaders beyond a channel's
- * connection limit. In a large cluster, a worker would otherwise connect to a new leader for almost
- * every attempt. See journal/worker-connections.md.
+ * Chooses the <em>relay</em>: one node that forwards attempts while a channel's {@link ConnectionPool} has no room for their leaders. See journal/worker-connections.md.
  *
  * <p>The relay is only an optimization. Whatever it does not acknowledge is resent to the leader.
  */

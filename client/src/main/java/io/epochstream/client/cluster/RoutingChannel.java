@@ -176,8 +176,8 @@ public final class RoutingChannel implements ClusterChannel {
     topology.checkConnections(stalled, !subscriptions.isEmpty());
     if (!requests.isEmpty() || !subscriptions.isEmpty()) {
       scheduleTick();
-    } else if (tickTimer == null && topology.hasSurplusConnections()) {
-      idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, topology::closeSurplusConnections);
+    } else if (tickTimer == null && topology.getConnections().exceedsIdleLimit()) {
+      idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, topology.getConnections()::shrinkToIdleLimit);
     }
   }
 

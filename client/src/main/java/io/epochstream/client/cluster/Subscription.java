@@ -64,7 +64,7 @@ final class Subscription implements Cancellable {
   /** Subscribes at the current leader, unless already subscribed there. Runs no callback. */
   void updateRoute() {
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
-    tracker.topology.watchShard(hash);
+    tracker.topology.watchShard(hash, getReader() != null);
     if (leader != connection) {
       leaveConnection(/* releasesLease= */ false);
       if (leader != null) {

@@ -85,7 +85,7 @@ final class SubscriptionTracker {
   void checkProgress(long nowNanos) {
     if (nowNanos - lastLagCheckNanos >= LAG_CHECK_INTERVAL_NANOS) {
       lastLagCheckNanos = nowNanos;
-      if (!subscriptions.isEmpty() && topology.hasLaggingConnection()) {
+      if (!subscriptions.isEmpty() && topology.getConnections().hasLaggingConnection()) {
         subscriptions.forEach(subscription -> subscription.renewLeaseIfLagging(nowNanos));
       }
     }

@@ -15,8 +15,10 @@ import io.epochstream.runtime.Network;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Every replica pushes leader changes to all its clients. A channel therefore learns of a new
  * leader from the replicas that elected it, and never has to decide that the old one is dead. It
  * connects to a shard's other replicas as soon as a request is late, and stays connected to them
- * while it has subscriptions.
+ * while it has subscriptions. If the cluster has more nodes than the {@link ConnectionPool} holds,
+ * it makes those connections later, and keeps them only for readers.
  *
  * <p>If only this channel cannot reach a leader, no election follows. A follower that still has
  * that leader then relays the shard's requests and serves its subscriptions.
@@ -49,15 +52,18 @@ final class Topology {
 
   private static final long RELAY_PING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  // In a large cluster, the leader's silence from which work connects to one follower if the pool
+  // has ample capacity, to one in any case, and to all.
+  private static final long OPTIONAL_FOLLOWER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long ONE_FOLLOWER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long ALL_FOLLOWERS_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int DISCOVERY_INTERVAL_TICKS = 10;
 
   /** Connecting to all seeds at once would flood a large cluster whenever its clients are late. */
   private static final int SEEDS_PER_INTERVAL = 3;
 
   private static final int ROUTE_CHECK_INTERVAL_TICKS = 20;
-
-  /** An idle channel keeps this many connections, which cover the replicas of a small cluster. */
-  private static final int MAX_IDLE_CONNECTIONS = 5;
 
   /** This many rejections represent a list of nodes of any length. */
   private static final int MAX_REQUIRED_REJECTIONS = 3;
@@ -77,8 +83,10 @@ final class Topology {
   private final ChannelRole role;
   private final Listener listener;
   private final RouteCache routes = new RouteCache();
-  private final List<NodeConnection> connections = new ArrayList<>();
-  private final Set<CachedShard> subscribedShards = new LinkedHashSet<>();
+  private final ConnectionPool connections;
+
+  /** The shards with subscriptions, and whether any of those belongs to a reader. */
+  private final Map<CachedShard, Boolean> subscribedShards = new LinkedHashMap<>();
 
   /** The replicas of the shards that had late work since the last tick. */
   private final Set<Endpoint> awaitedEndpoints = new LinkedHashSet<>();
@@ -111,6 +119,11 @@ final class Topology {
     this.seeds = seeds;
     this.options = options;
     this.listener = listener;
+    connections = new ConnectionPool(loop, options.softConnectionLimit());
+  }
+
+  ConnectionPool getConnections() {
+    return connections;
   }
 
   /**
@@ -139,7 +152,7 @@ final class Topology {
       return openConnection(shard.relayingFollower);
     }
     if (connection == null) {
-      shard.replicas.forEach(this::openConnection);
+      connectReplicas(shard, shard.leader == null ? 0 : ALL_FOLLOWERS_NANOS);
       return null;
     }
     return connection.isReady() ? connection : null;
@@ -271,7 +284,7 @@ final class Topology {
   void searchLeader(long hash, long waitNanos) {
     CachedShard shard = routes.findShardByHash(hash);
     if (shard != null) {
-      shard.replicas.forEach(this::openConnection);
+      connectReplicas(shard, measureSilence(shard, waitNanos));
       awaitedEndpoints.addAll(shard.replicas);
       updateFollower(shard);
     }
@@ -291,9 +304,58 @@ final class Topology {
       shard.nextRouteCheckTick = tickCount + ROUTE_CHECK_INTERVAL_TICKS;
       requestRoutes(hash);
     }
-    if (outageNanos > SEED_FALLBACK_NANOS || (shard == null && drawReadyConnection() == null)) {
+    if ((outageNanos > SEED_FALLBACK_NANOS && !isLeaderOnlySlow(shard)) || (shard == null && connections.drawReadyConnection() == null)) {
       discoveryNeeded = true;
     }
+  }
+
+  /**
+   * Connects to the replicas of {@code shard}. In a large cluster each would displace another
+   * connection, so their number grows with {@code silenceNanos}. The first replica is the preferred
+   * leader, and any replica reports the result of an election.
+   */
+  private void connectReplicas(CachedShard shard, long silenceNanos) {
+    if (!isClusterLarge() || silenceNanos >= ALL_FOLLOWERS_NANOS) {
+      shard.replicas.forEach(this::openConnection);
+      return;
+    }
+    int missingCount = (shard.leader == null ? 1 : 0) + (silenceNanos >= ONE_FOLLOWER_NANOS ? 1 : 0);
+    for (Endpoint replica : shard.replicas) {
+      if (replica == shard.leader) {
+        continue;
+      }
+      if (missingCount > 0) {
+        missingCount -= openConnection(replica) == null ? 0 : 1;
+      } else {
+        if (silenceNanos >= OPTIONAL_FOLLOWER_NANOS
+            && silenceNanos < ONE_FOLLOWER_NANOS
+            && replica.getConnection() == null
+            && connections.hasAmpleCapacity()) {
+          openConnection(replica);
+        }
+        return;
+      }
+    }
+  }
+
+  /** A leader that answers other requests may only be slow, so half of the wait counts then. */
+  private static long measureSilence(CachedShard shard, long waitNanos) {
+    NodeConnection leader = shard.leader == null ? null : shard.leader.getConnection();
+    return leader == null || shard.leaderRefused
+        ? waitNanos
+        : Math.max(waitNanos / 2, Math.min(waitNanos, leader.getSilenceNanos()));
+  }
+
+  /** In a large cluster, connecting to the seeds would then only displace useful connections. */
+  private boolean isLeaderOnlySlow(@Nullable CachedShard shard) {
+    return isClusterLarge()
+        && shard != null
+        && shard.hasUsableLeader()
+        && requireNonNull(shard.leader).isResponsive();
+  }
+
+  private boolean isClusterLarge() {
+    return routes.getNodes().size() > options.softConnectionLimit();
   }
 
   /** Returns {@code waitNanos}, or the longer time for which work has found no usable leader. */
@@ -305,11 +367,11 @@ final class Topology {
     return timer.recordWait(waitNanos, loop.nanoTime());
   }
 
-  /** Keeps all replicas for {@code hash} connected. Must be repeated after each route change. */
-  void watchShard(long hash) {
+  /** Follows the elections for {@code hash}. Must be repeated after each route change. */
+  void watchShard(long hash, boolean hasReader) {
     CachedShard shard = routes.findShardByHash(hash);
     if (shard != null) {
-      subscribedShards.add(shard);
+      subscribedShards.merge(shard, hasReader, Boolean::logicalOr);
     }
   }
 
@@ -317,7 +379,8 @@ final class Topology {
     CachedShard shard = routes.findShardByHash(hash);
     if (shard != null) {
       shard.leaderRefused |= shard.leader == source.getEndpoint();
-      shard.replicas.forEach(this::openConnection);
+      // A replica reports the new leader by itself, usually before it refuses a request.
+      connectReplicas(shard, shard.leaderRefused ? ALL_FOLLOWERS_NANOS : 0);
     }
     onUnavailable(hash, source);
     requestRoutes(hash);
@@ -329,7 +392,7 @@ final class Topology {
     requestedRegions.clear();
     // Any node may be asked for routes after a long wait. Before that, probing all connections
     // would multiply the packets of a large cluster just when its network is slow.
-    boolean probesAll = hasSubscriptions || (requestStalled && discoveryNeeded);
+    boolean probesAll = requestStalled && discoveryNeeded;
     if (discoveryNeeded) {
       discoveryNeeded = false;
       connectSeeds();
@@ -340,11 +403,9 @@ final class Topology {
       }
     }
     if (hasSubscriptions) {
-      for (CachedShard shard : subscribedShards) {
-        shard.replicas.forEach(this::openConnection);
-        updateFollower(shard);
-      }
+      subscribedShards.forEach(this::watchReplicas);
     }
+    connections.closeSurplusConnection();
     for (NodeConnection connection : connections) {
       connection.checkLiveness(
           probesAll || awaitedEndpoints.contains(connection.getEndpoint()),
@@ -357,6 +418,15 @@ final class Topology {
       subscribedShards.clear();
       listener.onRoutesChanged();
     }
+  }
+
+  /** Without a reader, a subscription in a large cluster first waits for an overdue ping. */
+  private void watchReplicas(CachedShard shard, boolean hasReader) {
+    if (hasReader || !isClusterLarge() || shard.leader == null || !shard.leader.isResponsive()) {
+      shard.replicas.forEach(this::openConnection);
+      awaitedEndpoints.addAll(shard.replicas);
+    }
+    updateFollower(shard);
   }
 
   /** Returns whether the leader for {@code hash} is connected and has recently sent a frame. */
@@ -488,7 +558,7 @@ final class Topology {
   }
 
   void onConnectionClosed(NodeConnection connection) {
-    connections.remove(connection);
+    connections.removeConnection(connection);
     if (clusterId == null) {
       connectSeeds();
     }
@@ -499,25 +569,9 @@ final class Topology {
    * Returns whether reaching the leader for {@code hash} takes a connection beyond the soft limit.
    */
   boolean exceedsConnectionLimit(long hash) {
-    if (connections.size() < options.softConnectionLimit()) {
-      return false;
-    }
     CachedShard shard = routes.findShardByHash(hash);
-    return shard == null || shard.leader == null || shard.leader.getConnection() == null;
-  }
-
-  boolean hasLaggingConnection() {
-    return connections.stream().anyMatch(NodeConnection::isLagging);
-  }
-
-  boolean hasSurplusConnections() {
-    return connections.size() > MAX_IDLE_CONNECTIONS;
-  }
-
-  void closeSurplusConnections() {
-    connections.stream()
-        .skip(MAX_IDLE_CONNECTIONS)
-        .forEach(connection -> connection.closeWithoutBackoff("unused"));
+    return (shard == null || shard.leader == null || shard.leader.getConnection() == null)
+        && !connections.hasSpareCapacity();
   }
 
   void flushRequests() {
@@ -541,22 +595,11 @@ final class Topology {
    */
   private void requestRoutes(long hash) {
     int region = RoutingTable.getRegion(hash);
-    NodeConnection connection = requestedRegions.get(region) ? null : drawReadyConnection();
+    NodeConnection connection = requestedRegions.get(region) ? null : connections.drawReadyConnection();
     if (connection != null) {
       requestedRegions.set(region);
       connection.requestRoutes(region);
     }
-  }
-
-  private @Nullable NodeConnection drawReadyConnection() {
-    int firstIndex = loop.getRandom().nextInt(Math.max(1, connections.size()));
-    for (int i = 0; i < connections.size(); i++) {
-      NodeConnection connection = connections.get((firstIndex + i) % connections.size());
-      if (connection.isReady()) {
-        return connection;
-      }
-    }
-    return null;
   }
 
   private void connectSeeds() {
@@ -574,10 +617,11 @@ final class Topology {
     if (current != null) {
       current.markUsed();
     } else if (!closed && endpoint.mayConnect(loop.nanoTime())) {
+      connections.evictConnection();
       Hello hello = new Hello(options.token().get(), (int) options.linger().toMillis());
       NodeConnection connection = new NodeConnection(loop, network, this, endpoint, hello);
       endpoint.setConnection(connection, loop.nanoTime());
-      connections.add(connection);
+      connections.addConnection(connection);
     }
     return endpoint.getConnection();
   }
