@@ -103,7 +103,7 @@ that a later one has replaced in whole or in part.
 | [request-order](request-order.md) | Let each command name its predecessor and a deadline, so that the leader orders a caller's commands |
 | [client-batching](client-batching.md) | Let each node advise the clients' linger from its load. **Partly replaced** by [event-loops](event-loops.md), which changes how the linger is computed |
 | [merge-window](merge-window.md) | Merge an attempt's appends for up to 200 ms at high rates |
-| [worker-connections](worker-connections.md) | Connect to leaders directly, and use a relay only beyond 16 connections |
+| [worker-connections](worker-connections.md) | Connect to leaders directly, replace the least recently used of 16 connections, and relay only as a fallback |
 | [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read. **Partly replaced** by [reader-failover](reader-failover.md), which has the reader's timeouts |
 | [ai-sdk-withdrawals](ai-sdk-withdrawals.md) | Show uncommitted output in one step, which `reset-step` removes |
 | [chat-decisions](chat-decisions.md) | Let the answer's workflow decide every Stop, approval and page tool, and let pages only render its stream |
@@ -191,6 +191,7 @@ that a later one has replaced in whole or in part.
 | [peer-targets](peer-targets.md) | Drive Valkey and Kafka with the same engine, schedule and checker |
 | [baseline](baseline.md) | Compare later versions with the tag `baseline` |
 | [separate-machines](separate-machines.md) | Test power losses on separate machines, and time elections apart from reader failover |
+| [where-the-time-goes](where-the-time-goes.md) | The time of the full load on 64 machines, by stage, phase and resource, beside its limit |
 | [full-scale-runs](full-scale-runs.md) | Run the full load on separate machines, and probe only the replicas of shards with late work |
 | [scale-out](scale-out.md) | Remove the costs that grew faster than the cluster, up to 1,000 machines |
 | [unusual-loads](unusual-loads.md) | Skip the outcomes of parallel tasks, and let a reader's pages grow with its backlog |

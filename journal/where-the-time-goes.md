@@ -3,4 +3,90 @@
 ## Question
 
 On 64 separate four-core servers, which stage of a commit and which machines take the time in `saltgrove-faults.toml` at scale 1? One host cannot
-answer it: it carries half the load at most, has no network, and has too few nodes to show what grows with the cluster. A run at a tenth of the size rehearses the method.
+answer it: it carries half the load at most, has no network, and has too few nodes to show what grows with the cluster. A run at a tenth of the size rehearsed the method.
+
+The rehearsal showed that every worker pings all its connections. A second run on the same machines therefore asked whether a client that keeps
+16 connections, and reconnects instead of relaying, saves more packets and time than its connects cost on a real network.
+
+## The first table
+
+Run A is `76d6eb91` with the new measurements. Run B followed on the same VMs with new data, and has the first version of the [connection pool](worker-connections.md#replace-the-least-recently-used-connection).
+Each ran once, with all five faults and no machine left out. Both carried 387,000 appends/s, committed every scheduled record and read 3.05 million streams back without a violation.
+**Both missed the limits, and both are invalid**: the generators' lag p99 was 9 and 14 ms, because 41 and 43 of their 96 VMs were over 5 ms behind.
+
+| | Limit | A | B | Why the last were last, in A |
+| --- | --- | --- | --- | --- |
+| **Commit visibility, ms** | | | | |
+| Steady p99; worst window | 11 | 3,572; 6,750 | 1,499; 3,228 | Slower machines, and those that inherited their shards |
+| **One request in steady time: median / p99, ms** | | | | |
+| `open`, until acknowledged | 5.6 | 54 / 1,810 | 41 / 918 | |
+| Append, with up to 35 ms of linger | 5.6 | 90 / 2,089 | 68 / 868 | |
+| `prepare`, from the scheduled completion | 5.6 | 55 / 2,376 | 34 / 827 | |
+| `commit`, until acknowledged | 5.6 | 52 / 1,245 | 32 / 635 | |
+| Delivery, from sending `commit` to the reader | 5.6 | 66 / 1,516 | 37 / 766 | |
+| **Inside the leader: median / p99, ms** | | | | |
+| A commit, from its arrival until it is readable | 3.6 | 30 / 887 | 18 / 363 | The rows below count entries, of which a slow leader has few |
+| A log entry: queue for the next round | 0 | 3.9 / 47 | 3.6 / 22 | |
+| Replication, with the follower's log | 3.6 | 20 / 237 | 13 / 142 | The mean was 28 ms on the median server, and 3,964 on the worst |
+| Of that, the log's write and two fsyncs | 1.6 | 2.3 / 32 | 2.1 / 24 | The mean was 47 ms on the same server |
+| Apply | 0 | under 0.25 / 0.9 | under 0.25 / 0.7 | |
+| **Phases: half / 90% / all machines, s** | | | | |
+| Start, until a node is ready | Not counted | 22 / 24 / 25 | 15 / 16 / 17 | Waiting for others: the founding needs all 64 |
+| Preload of 3 million streams | 9.4 | 34 / 35 / 36 | 41 / 42 / 43 | Every generator waits for the slowest server, which later lost 1.9 cores to steal. In B one such server refused opens for 30 s |
+| Warm-up | 0 | Never | Never | Nearly every window of the run missed 500 ms, with or without a fault |
+| Recovery from the loss of workers, their pause and the three server faults | 0 | Never | Never | The same. The worst window of the retry storm had 6,750 and 1,974 ms, of the power loss 3,228 and 795, of the pause 4,014 and 1,761, and of the partition 3,441 and 770 |
+| Readers' failover after the power loss | 2.75 | 5.2 / 7.9 / 12.8 | 3.2 / 3.5 / 3.8 | The fault, then the same slow servers |
+| After the pause | 2.75 | 7.1 / 8.3 / 9.4 | 3.0 / 3.4 / 4.5 | The same |
+| After the partition | 2.2 | 9.0 / 9.4 / 9.8 | 4.0 / 4.1 / 4.4 | The same, and the partition was complete only 3.6 and 1.6 s after its time |
+| Drain and read-back | 4.0 | 35 / 35 / 36 | 18 / 18 / 22 | Waiting for others: in A the drain waited for late commits. The last generator of B lost 2.0 cores to steal |
+| **The servers' 256 cores up to the 90%: preload / load / read-back, %** | | | | |
+| Computing: the nodes' user time | 4 under load | 21 / 10 / 10 | 21 / 11 / 16 | |
+| Sending: the kernel time of their event loops | Included above | 4 / 6 / 5 | 5 / 6 / 5 | |
+| Sending: the tunnel and the kernel's workers | 0 | 26 / 39 / 30 | 29 / 38 / 25 | |
+| Disk: the other threads' kernel time, and I/O wait | | 4 / 5 / 4 | 4 / 6 / 8 | |
+| Waiting for the hypervisor (steal) | 0 | 11 / 14 / 13 | 15 / 14 / 13 | 0.4 cores on the median server, 1.2 at p90 and 2.6 on the worst |
+| Idle, waiting for input | | 33 / 25 / 37 | 27 / 28 / 35 | |
+| **Under load** | | | | |
+| A shard loop: running; runnable without a CPU, % | | 17; 31 | 19; 28 | The tunnel has a higher priority |
+| An I/O loop, % | | 18; 26 | 17; 23 | |
+| The generators' 384 cores: computing, sending, steal, idle, % | | 8, 32, 14, 48 | 8, 29, 15, 50 | |
+| Data packets per append to workers, readers, nodes | 0.33, 0.58, 0 | 1.76, 0.70, 0.18 | 1.00, 0.72, 0.26 | Pings of unused connections were about 0.8 |
+| All packets per append, in and out | | 7.8 | 5.9 | |
+| Connections per worker | 16 | 60 | 19 | |
+
+### How the limits were counted
+
+- **A request** needs a round trip to the leader, one to a follower, and a log sync. The idle network has 2 ms, and the fastest server synced in 1.6 ms. A visible commit is two such requests.
+  The load has a fixed schedule, so its 390 s cannot shrink.
+- **Preload and read-back** divide the nodes' own CPU time in that phase, 2,412 and 1,029 core-seconds, by 256 cores. The load's 4% is the [roofline](../docs/performance.md#roofline) of 26 µs per append.
+- **A reader's failover** is bounded by its keep-alive timeout, and in a partition by the time after which the isolated node ends its tails.
+
+### What it says
+
+**The machines mostly waited, and the tail is a few machines.** The median commit takes 11 times the limit, and the p99 takes 300 times. The disk and the state machine hardly count.
+
+1. **Packets.** The nodes' own work was 18% of the cores, and the tunnel that carries their packets took 39%. A loop waited for a CPU for longer than it ran, and a round trip between nodes took about 17 ms
+   instead of 2. A quarter fewer packets in B halved the median and the p99. Bare TCP acknowledgements and handshakes are now 44% of all packets.
+2. **Slow machines keep their readers, and their shards overload the next machine.** Seven of the 64 servers lost over 1.2 cores to steal. They did shed their shards, but the three servers that the late request
+   lines named most, in 41% of them, had little steal. They led 2.7 to 4.5 shards instead of 2, at up to 70,000 packets/s, while their loops were under 50% busy. So utilization showed neither
+   who was slow nor who had room.
+3. **Shedding flapped.** Nodes resigned 563 times in A and 339 times in B because their shard loop waited for a CPU, which on these VMs is normal.
+
+## Method
+
+The VMs had AMD EPYC processors, Temurin 25, 16 GiB and a tunnelled network, whose processes use the VM's own cores. 64 ran one node each, with tokens and
+`JAVA_OPTS="-Xms4g -Xmx4g -XX:+AlwaysPreTouch"`, founded with `cluster init --nodes 64`. 96 ran one generator thread each, with `GENERATOR_JAVA_OPTS="-Xms1g -XX:SoftMaxHeapSize=1g"`. 15 s into the
+warm-up, `chrt -f -p 10` gave that thread real-time priority. [Workloads](../docs/workloads.md#several-generator-machines) has the commands, with `--steer-readers --threads 1`.
+`--start-at` needs 90 s from the launch. A run holds the machines for 11 minutes.
+
+The faults hit three servers that were chosen beforehand, not the busiest. A timer on the machine sent SIGSTOP, within 50 ms of the schedule. The power loss then dropped the unsynced writes and
+restarted the node after 20 s. The partition cut one server off from the other 63.
+
+| Rows | Source |
+| --- | --- |
+| Requests and phases | `latencies`, `windows` and `phases` of the merged report. The machines of a phase are the generators, except for the start |
+| Inside the leader | The nodes' histograms, over all 330 s, interpolated in buckets that are 2 to 2.5 times apart |
+| Shares, packets and connections | `bench/summarize-machines` for each phase's time range. Shares come from two kernel counters, so they sum to 98 to 102%. The sampler itself took 2 to 4% of a server |
+| Why | Its machine with the highest value of each figure, and the [late request](../docs/monitoring.md#late-requests) lines by the node that they name |
+
+The sampler reads each connection every 5 s, so it misses the last packets of one that closes. The interface counted 0.09 more sent packets per append than the connections in A, and 0.20 in B, handshakes included.

@@ -212,7 +212,8 @@ public final class EpochStreamClient implements AutoCloseable {
     }
 
     /**
-     * Sets the number of connections from which a new one replaces an unused one, or attempts go through a relay node. The default is 16.
+     * Sets the number of connections from which a new one replaces an unused one, or attempts go
+     * through a relay node. The default is 16.
      */
     public Builder softConnectionLimit(int connectionCount) {
       options = options.withSoftConnectionLimit(connectionCount);

@@ -172,7 +172,8 @@ final class Proposer {
   /** Adds an entry that the replica handles itself. No operation may follow it. */
   void addFinalEntry(byte[] encoded) {
     sealOpenEntry();
-    sealedProposals.add(new Proposal(new ShardEntry(timeMs), encoded, state.context.loop.nanoTime()));
+    sealedProposals.add(
+        new Proposal(new ShardEntry(timeMs), encoded, state.context.loop.nanoTime()));
     openedCount++;
     queueFlush();
   }

@@ -71,7 +71,8 @@ public record Report(
   }
 
   /** When half, 90% and all of the generator machines had finished a phase. */
-  public record PhaseSummary(double p50Seconds, double p90Seconds, double maxSeconds, int lastPart) {
+  public record PhaseSummary(
+      double p50Seconds, double p90Seconds, double maxSeconds, int lastPart) {
     static PhaseSummary of(List<RunSamples.PhaseTime> times) {
       List<RunSamples.PhaseTime> sorted =
           times.stream().sorted(Comparator.comparingDouble(RunSamples.PhaseTime::seconds)).toList();

@@ -206,7 +206,8 @@ public final class WorkloadRun {
     return startNanos;
   }
 
-  private GeneratorResult awaitResult(GeneratorProcesses generators, Timeline timeline, PhaseTimer phaseTimer)
+  private GeneratorResult awaitResult(
+      GeneratorProcesses generators, Timeline timeline, PhaseTimer phaseTimer)
       throws IOException, InterruptedException {
     ProgressPrinter printer = new ProgressPrinter(timeline, progress);
     while (true) {

@@ -24,7 +24,8 @@ class PhaseTimerTest {
   @Test
   void aPhaseEndsWithItsLastLateCommitInAWindowThatMissesTheLimit() throws IOException {
     Workload workload =
-        WorkloadParser.parseFile(Path.of("workloads/saltgrove-faults.toml"), WorkloadOverrides.NONE);
+        WorkloadParser.parseFile(
+            Path.of("workloads/saltgrove-faults.toml"), WorkloadOverrides.NONE);
     Timeline timeline = new Timeline(workload, -60 * SECOND);
     PhaseTimer timer = new PhaseTimer(workload, timeline, 3);
     // At 90 s, one late commit is under 1% of its window. At 143 s, it follows ten others.

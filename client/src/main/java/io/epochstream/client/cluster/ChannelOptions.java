@@ -16,7 +16,8 @@ import java.util.function.Supplier;
  * @param overloadTimeout how long a request is resent after {@code OVERLOADED}
  * @param subscriptionTimeout how long a subscription may be without a responsive leader
  * @param token supplies the credential for each handshake, or ""
- * @param softConnectionLimit the number of connections from which a new one replaces an unused one. If none is unused, attempts go through a relay
+ * @param softConnectionLimit the number of connections from which a new one replaces an unused one.
+ *     If none is unused, attempts go through a relay
  */
 public record ChannelOptions(
     Duration linger,

@@ -32,7 +32,8 @@ final class ConnectionPool implements Iterable<NodeConnection> {
   private static final long NANOS_PER_REPLACEMENT = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int MAX_REPLACEMENT_BURST = 32;
 
-  // The tokens that must remain for a connect whose work could use a relay, and for a speculative one.
+  // The tokens that must remain for a connect whose work could use a relay, and for a speculative
+  // one.
   private static final int MIN_SPARE_TOKENS = 12;
   private static final int MIN_AMPLE_TOKENS = 24;
 

@@ -5,7 +5,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the <em>relay</em>: one node that forwards attempts while a channel's {@link ConnectionPool} has no room for their leaders. See journal/worker-connections.md.
+ * Chooses the <em>relay</em>: one node that forwards attempts while a channel's {@link
+ * ConnectionPool} has no room for their leaders. See journal/worker-connections.md.
  *
  * <p>The relay is only an optimization. Whatever it does not acknowledge is resent to the leader.
  */

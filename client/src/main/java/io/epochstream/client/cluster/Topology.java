@@ -304,7 +304,8 @@ final class Topology {
       shard.nextRouteCheckTick = tickCount + ROUTE_CHECK_INTERVAL_TICKS;
       requestRoutes(hash);
     }
-    if ((outageNanos > SEED_FALLBACK_NANOS && !isLeaderOnlySlow(shard)) || (shard == null && connections.drawReadyConnection() == null)) {
+    if ((outageNanos > SEED_FALLBACK_NANOS && !isLeaderOnlySlow(shard))
+        || (shard == null && connections.drawReadyConnection() == null)) {
       discoveryNeeded = true;
     }
   }
@@ -319,7 +320,8 @@ final class Topology {
       shard.replicas.forEach(this::openConnection);
       return;
     }
-    int missingCount = (shard.leader == null ? 1 : 0) + (silenceNanos >= ONE_FOLLOWER_NANOS ? 1 : 0);
+    int missingCount =
+        (shard.leader == null ? 1 : 0) + (silenceNanos >= ONE_FOLLOWER_NANOS ? 1 : 0);
     for (Endpoint replica : shard.replicas) {
       if (replica == shard.leader) {
         continue;
@@ -595,7 +597,8 @@ final class Topology {
    */
   private void requestRoutes(long hash) {
     int region = RoutingTable.getRegion(hash);
-    NodeConnection connection = requestedRegions.get(region) ? null : connections.drawReadyConnection();
+    NodeConnection connection =
+        requestedRegions.get(region) ? null : connections.drawReadyConnection();
     if (connection != null) {
       requestedRegions.set(region);
       connection.requestRoutes(region);

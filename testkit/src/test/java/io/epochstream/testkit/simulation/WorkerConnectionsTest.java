@@ -90,7 +90,8 @@ class WorkerConnectionsTest {
           writer
               .prepare(/* close= */ false)
               .thenCompose(prepared -> writer.commit())
-              .whenComplete((committed, error) -> recordCommit(loop.nanoTime() - startNanos, error));
+              .whenComplete(
+                  (committed, error) -> recordCommit(loop.nanoTime() - startNanos, error));
       startAttempt();
     }
 
@@ -128,7 +129,9 @@ class WorkerConnectionsTest {
     runForSeconds(10);
 
     long frameCount =
-        workers.stream().mapToLong(worker -> cluster.network.getTraffic(worker.host).frameCount()).sum();
+        workers.stream()
+            .mapToLong(worker -> cluster.network.getTraffic(worker.host).frameCount())
+            .sum();
     assertThat(failures).isEmpty();
     assertThat(commitCount).isGreaterThan(100);
     assertThat((double) frameCount / appendCount).isLessThan(1.25);
@@ -155,7 +158,10 @@ class WorkerConnectionsTest {
   void limitHoldsWhileEveryRequestIsLate() {
     for (Worker worker : workers) {
       for (SimulatedNode node : cluster.nodes) {
-        cluster.network.getLink(node.getHost(), worker.host).setConditions(0, MILLISECONDS.toNanos(400));
+        cluster
+            .network
+            .getLink(node.getHost(), worker.host)
+            .setConditions(0, MILLISECONDS.toNanos(400));
       }
     }
     runForSeconds(20);
