@@ -21,3 +21,17 @@ requests, because they are seeds too.
 
 A join request carries the cluster id that the survey found, so at most one cluster registers the node. A `--join` list that
 names no member of the running cluster still cannot reveal it.
+
+## On Kubernetes
+
+All pods share one template, so the permission to found must be stored outside the volumes that it protects.
+
+| Permission | Verdict |
+| --- | --- |
+| The first pod initializes an empty volume | Founds a second cluster when all volumes are lost |
+| The same, until a date in the values | Does so until that date |
+| A `pre-install` hook creates the first claim and initializes it | Helm deletes a hook's resource before it creates it, and tools that rerun hooks would delete the data |
+| A `post-install` hook sends a request to a waiting node | Needs a new authenticated request, and those tools rerun it too |
+| An ordinary job that Helm keeps writes to the first pod's volume | Chosen. A completed job never runs again, and the chart looks it up |
+
+The first pod waits in an init container until the job has renamed the prepared directory, or a node of an existing cluster answers.

@@ -42,6 +42,12 @@ class ProjectVersionTest {
         .containsOnly(readProjectVersion());
   }
 
+  @Test
+  void helmChartHasTheProjectVersion() throws IOException {
+    assertThat(findMatches("packaging/helm/Chart.yaml", "(?m)^(?:version|appVersion): (.*)"))
+        .containsOnly(readProjectVersion());
+  }
+
   private static String readProjectVersion() throws IOException {
     return findMatches("pom.xml", "<version>(.*)</version>").get(0);
   }
