@@ -73,6 +73,6 @@ The load stays below C2's thresholds, so that C2 still sees the profile of the r
 | Version | Commit p99 of the window with a restarted node's first handover, ms | Longest stall of its shard loop, ms |
 | --- | --- | --- |
 | Before | 283; 277 on six nodes with one CPU | 128; 87 |
-| After | 37, 38 and 54 | 32 |
+| After | 37, 38 and 27 | 32 |
 
 The scratch shard has no Raft group, so about 50 classes and lambdas of elections and replication still load at the first handover, in 10 to 30 ms.
