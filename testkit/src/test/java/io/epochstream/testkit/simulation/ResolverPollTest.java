@@ -6,6 +6,7 @@ import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Query.AwaitResolverRequests;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.CpuTimes;
 import io.epochstream.replication.GroupStatus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,12 +47,24 @@ class ResolverPollTest {
               channel.send(
                   new AwaitResolverRequests(0, page.queueId(), page.sequence()), responses::add));
       cluster.runFor(starvationTime);
-      leaders.forEach(node -> node.getProcess().setCpuDelayNanos(400_000_000));
+      leaders.forEach(node -> starveNode(cluster, node));
       cluster.runFor(RESET_DELAY);
       cluster.network.resetConnections("client", 1);
       cluster.runFor(WAIT_LIMIT.minus(starvationTime).minus(RESET_DELAY));
 
       assertThat(responses).singleElement().isInstanceOf(Response.ResolverRequests.class);
     }
+  }
+
+  /** Delays the loops of {@code node}, and reports that wait as Linux's scheduler does. */
+  private static void starveNode(SimulatedCluster cluster, SimulatedNode node) {
+    node.runOnReplication(
+        replication ->
+            replication.setCpuTimesSource(
+                () -> {
+                  long nowNanos = cluster.scheduler.getNowNanos();
+                  return new CpuTimes(nowNanos, /* cpuNanos= */ 0, /* runQueueNanos= */ nowNanos);
+                }));
+    node.getProcess().setCpuDelayNanos(400_000_000);
   }
 }
