@@ -39,7 +39,7 @@ final class JsonSyntax {
   }
 
   /** Skips a value and the whitespace around it. */
-  private static int skipElement(byte[] bytes, int start, int end, int depth) {
+  static int skipElement(byte[] bytes, int start, int end, int depth) {
     int index = skipWhitespace(bytes, start, end);
     index =
         switch (peekByte(bytes, index, end)) {

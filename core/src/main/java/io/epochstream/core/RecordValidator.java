@@ -109,6 +109,14 @@ public final class RecordValidator {
             JsonSyntax.findError(array, offset, offset + length) == JsonSyntax.VALID);
   }
 
+  /**
+   * Returns the index after the JSON value at {@code start} and its whitespace, or a negative number
+   * if {@code [start, end)} begins with none.
+   */
+  public static int findJsonValueEnd(byte[] bytes, int start, int end) {
+    return JsonSyntax.skipElement(bytes, start, end, 0);
+  }
+
   /** Describes the first invalid record. */
   private static final class JsonVisitor implements RecordBatch.RecordVisitor {
     private int recordIndex;

@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,10 +68,11 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
       EventLoop loop,
       MemoryAccount account,
       Function<Connection, ConnectionHandler> sessionFactory,
+      LongPredicate leadsHash,
       RefusalCounts refusalCounts) {
     this.loop = loop;
     this.account = account;
-    transcoder = new OperationTranscoder(loop, this, account, sessionFactory, refusalCounts);
+    transcoder = new OperationTranscoder(loop, this, account, sessionFactory, leadsHash, refusalCounts);
   }
 
   WebSocketFrameDecoder createDecoder() {

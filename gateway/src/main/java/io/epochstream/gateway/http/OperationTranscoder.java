@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /**
  * Converts lines of JSON operations to the relayed requests of a binary session, and that session's
@@ -38,6 +40,11 @@ final class OperationTranscoder implements Connection {
 
   private static final List<String> GREETING_FIELD_NAMES = List.of("token");
   private static final long TIMEOUT_MS = HttpGateway.CHANNEL_OPTIONS.requestTimeout().toMillis();
+  private static final RequestOptions DIRECT =
+      RequestOptions.of(/* relayed= */ false, RequestOptions.NO_TIME, RequestOptions.NO_TIME, null);
+  private static final Response LEADER_CHANGED =
+      new Response.Refused(
+          ErrorCode.UNAVAILABLE, "the shard's leader has changed; the append may have taken effect");
   private static final Response DONE = new Response.Done();
   private static final byte[] WELCOME = "{\"status\":200}\n".getBytes(UTF_8);
   private static final byte[] INTERVAL = "{\"intervalMs\":".getBytes(UTF_8);
@@ -55,6 +62,8 @@ final class OperationTranscoder implements Connection {
   private final Transport transport;
   private final MemoryAccount account;
   private final RefusalCounts refusalCounts;
+  private final LongPredicate leadsHash;
+  private final AppendTemplates templates;
   private final ConnectionHandler session;
   private final ClientMessageEncoder encoder;
 
@@ -71,12 +80,15 @@ final class OperationTranscoder implements Connection {
       Transport transport,
       MemoryAccount account,
       Function<Connection, ConnectionHandler> sessionFactory,
+      LongPredicate leadsHash,
       RefusalCounts refusalCounts) {
     this.loop = loop;
     this.transport = transport;
     this.account = account;
     this.refusalCounts = refusalCounts;
     startNanos = loop.nanoTime();
+    templates = new AppendTemplates(account, startNanos);
+    this.leadsHash = leadsHash;
     session = sessionFactory.apply(this);
     encoder = new ClientMessageEncoder(new FrameWriter(this::allocateFrame, session::onFrame));
   }
@@ -111,6 +123,7 @@ final class OperationTranscoder implements Connection {
   private void encodeOperations(byte[] message, ResultWriter refusals) {
     long nowNanos = loop.nanoTime();
     encoder.setTime(nowNanos);
+    templates.removeIfExpired(nowNanos);
     long deadlineMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) + TIMEOUT_MS;
     RequestOptions options =
         RequestOptions.of(/* relayed= */ true, RequestOptions.NO_TIME, deadlineMs, null);
@@ -124,15 +137,27 @@ final class OperationTranscoder implements Connection {
       long index = nextIndex++;
       unansweredCount++;
       try {
-        Command command = parseCommand(Arrays.copyOfRange(message, start, end));
-        // The encoder has no size limit here, so it writes every request.
-        boolean unused =
-            encoder.writeRequest(
-                index, command, command.getRoutingHash(), WireProtocol.NO_PREDECESSOR, options);
+        encodeOperation(index, message, start, end, options);
       } catch (RefusalException e) {
         refusals.onResponse(index, e.getRefusal());
       }
     }
+  }
+
+  /** An append for this node's own shard skips the relay, which costs about 4 µs. */
+  private void encodeOperation(
+      long index, byte[] message, int start, int end, RequestOptions relayOptions) {
+    AppendTemplates.Template template = templates.findTemplate(message, start, end);
+    Command command = template == null ? null : template.parseAppend(message, start, end);
+    if (command == null) {
+      command = parseCommand(Arrays.copyOfRange(message, start, end));
+    }
+    long hash = template == null ? command.getRoutingHash() : template.routingHash();
+    boolean isLocal = command instanceof Command.Append && leadsHash.test(hash);
+    // The encoder has no size limit here, so it writes every request.
+    boolean unused =
+        encoder.writeRequest(
+            index, command, hash, WireProtocol.NO_PREDECESSOR, isLocal ? DIRECT : relayOptions);
   }
 
   private static int findLineEnd(byte[] message, int start) {
@@ -144,7 +169,7 @@ final class OperationTranscoder implements Connection {
   }
 
   /** An append names its content type, which spares the query that a request needs for it. */
-  private static Command parseCommand(byte[] line) {
+  static Command parseCommand(byte[] line) {
     JsonFields fields = JsonBody.parseObject(line, AttemptCommandParser.FIELD_NAMES);
     Command command = AttemptCommandParser.parseCommand(fields.getString("op"), fields);
     return command instanceof Command.Append append
@@ -222,9 +247,10 @@ final class OperationTranscoder implements Connection {
     @Override
     public void onResponse(long requestId, Response response) {
       unansweredCount--;
-      refusalCounts.recordResponse(response);
+      Response result = response instanceof Response.NotLeader ? LEADER_CHANGED : response;
+      refusalCounts.recordResponse(result);
       AttemptReplies.writeResultLine(
-          output, requestId, response instanceof Response.Appended ? DONE : response);
+          output, requestId, result instanceof Response.Appended ? DONE : result);
     }
 
     @Override

@@ -13,15 +13,18 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.function.BiFunction;
+import java.util.function.LongPredicate;
 
 /** Serves {@code GET /v1/attempts/socket}, which turns its connection into a WebSocket. */
 public final class SocketEndpoint {
   public static final String PATH = "/v1/attempts/socket";
 
   private final BiFunction<Channel, Connection, ConnectionHandler> sessionFactory;
+  private final LongPredicate leadsHash;
 
   /** {@code sessionFactory} returns a session of the binary protocol, which checks the token. */
-  public SocketEndpoint(BiFunction<Channel, Connection, ConnectionHandler> sessionFactory) {
+  public SocketEndpoint(BiFunction<Channel, Connection, ConnectionHandler> sessionFactory, LongPredicate leadsHash) {
+    this.leadsHash = leadsHash;
     this.sessionFactory = sessionFactory;
   }
 
@@ -37,6 +40,7 @@ public final class SocketEndpoint {
             exchange.getLoop(),
             exchange.getAccount(),
             connection -> sessionFactory.apply(channel, connection),
+            leadsHash,
             exchange.getRefusalCounts());
     channel.pipeline().replace(HttpConnection.class, null, socket);
     new WebSocketServerHandshaker13(PATH, null, OperationSocket.DECODER_CONFIG) {

@@ -9,6 +9,7 @@ import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -63,6 +64,8 @@ public final class SessionGroup {
   final Executor toIoLoop;
   final InputClock inputClock;
 
+  private volatile @Nullable HostAndPort ownAddress;
+
   // Owned by the I/O loop.
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
@@ -70,6 +73,7 @@ public final class SessionGroup {
   private final CpuPressure pressure;
   private final AttemptRateLimiter rateLimiter;
   private @Nullable RoutingTable table;
+  private ShardRoute[] ledRoutes = {};
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
@@ -105,6 +109,29 @@ public final class SessionGroup {
    */
   public ClusterChannel createTailChannel(ClusterChannel leaderChannel) {
     return new LocalReplicaChannel(this, leaderChannel);
+  }
+
+  /** Returns whether this node last knew itself to lead the shard of {@code hash}. */
+  public boolean leadsHash(long hash) {
+    for (ShardRoute route : ledRoutes) {
+      if (route.containsHash(hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void updateLedRoutes(RoutingTable routes) {
+    ledRoutes =
+        routes.listRoutes().stream()
+            .filter(route -> isOwnNode(routes, leaders.get(route.id())))
+            .toArray(ShardRoute[]::new);
+  }
+
+  private boolean isOwnNode(RoutingTable routes, @Nullable ShardLeader leader) {
+    return leader != null
+        && routes.nodes().stream()
+            .anyMatch(node -> node.id() == leader.nodeId() && node.address().equals(ownAddress));
   }
 
   /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
@@ -200,6 +227,7 @@ public final class SessionGroup {
    * accepted.
    */
   public void enableRelay(Network network, HostAndPort ownAddress) {
+    this.ownAddress = ownAddress;
     relayChannel = RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
   }
 
@@ -229,6 +257,7 @@ public final class SessionGroup {
             table = update;
             leaders.clear();
             currentLeaders.forEach(leader -> leaders.put(leader.shardId(), leader));
+            updateLedRoutes(update);
             sessions.forEach(session -> session.pushRoutes(update, currentLeaders));
           });
     }
@@ -239,6 +268,9 @@ public final class SessionGroup {
           () -> {
             ShardLeader previous = leaders.put(leader.shardId(), leader);
             RoutingTable current = table;
+            if (current != null) {
+              updateLedRoutes(current);
+            }
             if (current != null && leader.nodeId() != 0) {
               // The interruption of a term tells clients that a partition may have ended.
               List<ShardLeader> update =

@@ -44,6 +44,10 @@ final class AttemptHandles {
     int handle = hints[hintIndex];
     if (attempts[handle] != attempt) {
       handle = handlesByAttempt.getOrDefault(attempt, WireProtocol.NO_HANDLE);
+      if (handle != WireProtocol.NO_HANDLE) {
+        // The caller may continue with an equal instance.
+        attempts[handle] = attempt;
+      }
     }
     if (handle != WireProtocol.NO_HANDLE) {
       hints[hintIndex] = (char) handle;
