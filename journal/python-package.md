@@ -28,9 +28,10 @@ A workflow interceptor sees an activity's end only when its task has run, which 
 the same activation. That one would then list a completed activity as concurrent. The plugin instead wraps the workflow runner, where it reads
 activations and edits commands, as the TypeScript plugin does. None of its code runs in the sandbox.
 
-It installs that wrapper and its activity interceptor through private attributes of the worker, in `_install_hooks`. With the public
+It first installed that wrapper and its activity interceptor through three private attributes of the worker. With the public
 configuration, a later plugin that looks for the sandboxed runner by type would miss it, and a client's interceptors would be outside the
-plugin's, which would then complete with a result that they had not yet seen. A renamed attribute fails the worker's start.
+plugin's, which would then complete with a result that they had not yet seen. Any SDK release could rename them, so the wrapper is now a subclass of the sandboxed runner, and the interceptor is
+also the client's first. The worker's start refuses the two configurations that remain: the plugin on the worker beside a client's interceptor, and a later plugin that replaces the runner.
 
 ## What failed
 

@@ -52,3 +52,9 @@ stream. `createRetryTransform` turns it into `reset-step`, but the application m
 
 An abort rejects the results, so without the transform a Stop kept the failed tries of every step. The SDK's tracing channel reports each request to the model, but neither in order with
 the stream nor with a reference to its result. It therefore only selects the steps that may have been retried. A retry ends all open parts, so in those steps an open part and its successors are certain, and the rest is withdrawn.
+
+## The size of checkpoints
+
+Nine parallel checkpoints of 1 MiB made Temporal terminate their workflow. No activity knows of later ones, but its header lists the earlier ones that were pending. A share of 512 KiB / (that count + 1)
+bounds the sum by the harmonic series: 5.5 MiB in base64 for Temporal's limit of 2,000 activities. The records are now compressed, which makes up for much of the smaller share.
+Keeping them in the cluster instead would remove the limit, but needs an asynchronous save and a stream per activity. That was not built.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 import threading
 import time
 from datetime import timedelta
@@ -95,7 +96,30 @@ async def resume_from_checkpoint(row_count: int) -> None:
         save_checkpoint(index + 1)
 
 
+@activity.defn
+async def save_large_checkpoint() -> str:
+    restore_checkpoint()
+    await write(secrets.token_urlsafe(300_000))
+    try:
+        save_checkpoint(0)
+    except ValueError as error:
+        return str(error)
+    return "saved"
+
+
+@workflow.defn
+class CheckpointWorkflow:
+    @workflow.run
+    async def run(self, activity_count: int) -> list[str]:
+        activities = [
+            workflow.execute_activity(save_large_checkpoint, start_to_close_timeout=TIMEOUT)
+            for _ in range(activity_count)
+        ]
+        return await asyncio.gather(*activities)
+
+
 ACTIVITIES = [
+    save_large_checkpoint,
     resume_from_checkpoint,
     write_threaded_until_canceled,
     write_async,

@@ -18,7 +18,7 @@ from epochstream.temporal._position import (
     encode_position,
 )
 from epochstream.temporal._scope import Run, compute_activity_scope
-from epochstream.temporal._workflow_runner import HeaderRunner
+from epochstream.temporal._workflow_runner import HeaderHooks, HeaderRunner
 
 
 def create_position(number, concurrent_numbers):
@@ -60,7 +60,7 @@ def test_detaches_abandoned_activities_beyond_limit():
     completion = WorkflowActivationCompletion()
     sdk_instance = types.SimpleNamespace(activate=lambda _activation: completion)
     runner = HeaderRunner(
-        types.SimpleNamespace(create_instance=lambda _: sdk_instance), False, None
+        types.SimpleNamespace(create_instance=lambda _: sdk_instance), HeaderHooks(False)
     )
     info = types.SimpleNamespace(
         workflow_id="workflow",

@@ -7,11 +7,19 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import temporalio.client
 from attempts import read_state, read_until
-from step_workflows import ACTIVITIES, StepWorkflow
+from step_workflows import ACTIVITIES, CheckpointWorkflow, StepWorkflow
 from temporalio.api.common.v1 import Payload
 from temporalio.common import HeaderCodecBehavior
 from temporalio.converter import DataConverter, PayloadCodec
-from temporalio.worker import ActivityInboundInterceptor, Interceptor, Replayer, Worker
+from temporalio.plugin import SimplePlugin
+from temporalio.worker import (
+    ActivityInboundInterceptor,
+    Interceptor,
+    Replayer,
+    UnsandboxedWorkflowRunner,
+    Worker,
+)
+from temporalio.worker.workflow_sandbox import SandboxedWorkflowRunner
 
 from epochstream import Client, TemporalSource, events, get_temporal_source
 from epochstream.temporal import EpochStreamPlugin, InMemoryOutput, get_stream_name
@@ -48,7 +56,7 @@ def run_system(temporal_address, temporal_cluster):
             worker = Worker(
                 temporal_client,
                 task_queue=task_queue,
-                workflows=[StepWorkflow],
+                workflows=[StepWorkflow, CheckpointWorkflow],
                 activities=ACTIVITIES,
                 activity_executor=executor,
                 **(worker_options or {}),
@@ -196,6 +204,51 @@ async def test_result_passes_interceptors_and_codec(run_system):
         handle = await system.start_steps(["write_async", "a"])
         assert await handle.result() == ["A"]
         assert await system.read_output(handle) == ([["a", 2]], "completed")
+
+
+async def test_works_on_the_worker_before_a_plugin_that_changes_the_sandbox(
+    run_system, temporal_cluster
+):
+    def change_sandbox(runner):
+        assert isinstance(runner, SandboxedWorkflowRunner)
+        return dataclasses.replace(runner, restrictions=runner.restrictions)
+
+    plugin = EpochStreamPlugin(temporal_cluster.urls)
+    plugins = [plugin, SimplePlugin("later", workflow_runner=change_sandbox)]
+    options = {"plugins": plugins, "interceptors": [UppercaseInterceptor()]}
+    async with run_system(options, plugins=[]) as system:
+        handle = await system.start_steps(["write_async", "a"])
+        assert await handle.result() == ["A"]
+        state = await read_state(
+            system.client, await plugin.get_stream_name(system.temporal_client, handle)
+        )
+        assert state.get_committed_records() == [["a", 2]]
+
+
+@pytest.mark.parametrize(
+    ("client_options", "later_plugin", "message"),
+    [
+        ({"interceptors": [UppercaseInterceptor()]}, {}, "UppercaseInterceptor would run outside"),
+        ({}, {"workflow_runner": UnsandboxedWorkflowRunner()}, "replaced the workflow runner"),
+    ],
+)
+async def test_refuses_to_run_within_other_hooks(
+    temporal_address, temporal_cluster, client_options, later_plugin, message
+):
+    client = await temporalio.client.Client.connect(temporal_address, **client_options)
+    plugins = [EpochStreamPlugin(temporal_cluster.urls), SimplePlugin("later", **later_plugin)]
+    worker = Worker(client, task_queue=str(uuid.uuid4()), workflows=[StepWorkflow], plugins=plugins)
+    with pytest.raises(ValueError, match=message):
+        await worker.run()
+
+
+async def test_parallel_checkpoints_fail_before_temporal_terminates_the_workflow(system):
+    """Together they would exceed Temporal's limit of 8 MiB."""
+    results = await system.temporal_client.execute_workflow(
+        CheckpointWorkflow.run, 30, id=str(uuid.uuid4()), task_queue=system.task_queue
+    )
+    assert results[0] == "saved"
+    assert all("split the work" in result for result in results[1:])
 
 
 async def test_worker_reads_namespace_before_first_write(run_system, monkeypatch):

@@ -1,3 +1,4 @@
+import { randomBytes } from "node:crypto";
 import { MockActivityEnvironment } from "@temporalio/testing";
 import { describe, expect, inject, test } from "vitest";
 import {
@@ -140,6 +141,10 @@ describe("an activity's savepoint", () => {
       });
       saveCheckpoint({ row: 1 });
       await block;
+      await write(randomBytes(600_000).toString("base64"));
+      expect(() => saveCheckpoint(0)).toThrow(
+        "beside 0 concurrent activities a checkpoint holds at most 524288",
+      );
       await write("x".repeat(2 ** 20));
       expect(() => saveCheckpoint(0)).toThrow("at most 1048576");
     });

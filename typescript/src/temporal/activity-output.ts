@@ -83,7 +83,11 @@ export class ActivityOutput implements SavepointTarget {
   #attempt: Attempt | undefined;
   #hasReturned = false;
 
-  constructor(context: Context, startAttempt: () => Attempt) {
+  constructor(
+    context: Context,
+    readonly headers: ActivityExecuteInput["headers"],
+    startAttempt: () => Attempt,
+  ) {
     this.#context = context;
     this.#startAttempt = startAttempt;
   }
@@ -162,7 +166,7 @@ export function createOutputInterceptor(
   return (context) => ({
     inbound: {
       execute(input, next) {
-        const output = new ActivityOutput(context, () => startAttempt(context, input.headers));
+        const output = new ActivityOutput(context, input.headers, () => startAttempt(context, input.headers));
         outputs.set(context, output);
         return output.runActivity(() => next(input));
       },

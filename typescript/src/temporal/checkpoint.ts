@@ -1,16 +1,22 @@
 // Resumes from heartbeat details. A retry starts without records, so the details hold them too.
+import { constants, deflateSync, inflateSync } from "node:zlib";
 import { Context } from "@temporalio/activity";
 import { serializeRecord } from "../json.js";
 import { iterateSequences } from "../savepoint.js";
 import { getOutput } from "./activity-output.js";
+import { decodePosition, POSITION_HEADER } from "./position.js";
 
-/** In base64, this stays below Temporal's default payload limit of 2 MiB. */
 const MAX_CHECKPOINT_BYTES = 1 << 20;
+/**
+ * Temporal terminates a workflow whose state exceeds 8 MiB. The n-th oldest of its pending activities had at least
+ * n - 1 concurrent ones, so 2,000 shares of this size add up to under 6 MiB in base64.
+ */
+const COMPRESSED_BUDGET_BYTES = 1 << 19;
 
 interface Checkpoint<Progress> {
   epochstreamCheckpoint: 1;
   progress: Progress;
-  /** The base64 of one JSON text per line. */
+  /** One JSON text per line, in the zlib format and then in base64. */
   records: string;
 }
 
@@ -29,7 +35,10 @@ export function restoreCheckpoint<Progress = unknown>(): Progress | undefined {
   if (details?.epochstreamCheckpoint !== 1) {
     return undefined;
   }
-  for (const json of Buffer.from(details.records, "base64").toString().split("\n").filter(Boolean)) {
+  for (const json of inflateSync(Buffer.from(details.records, "base64"))
+    .toString()
+    .split("\n")
+    .filter(Boolean)) {
     // A refused write fails the attempt.
     output.appendJson(json).catch(() => {});
   }
@@ -60,12 +69,21 @@ export function saveCheckpoint(progress: unknown): void {
       `the attempt's records have ${lines.length} bytes, but a checkpoint holds at most ${MAX_CHECKPOINT_BYTES}; split the work into several activities`,
     );
   }
+  const compressed = deflateSync(lines, { level: constants.Z_BEST_SPEED });
+  const header = output.headers[POSITION_HEADER];
+  const concurrentCount = header ? decodePosition(header).concurrentTasks.length : 0;
+  const maxBytes = Math.floor(COMPRESSED_BUDGET_BYTES / (concurrentCount + 1));
+  if (compressed.length > maxBytes) {
+    throw new RangeError(
+      `the attempt's records have ${compressed.length} bytes compressed, but beside ${concurrentCount} concurrent activities a checkpoint holds at most ${maxBytes}; split the work into several activities, or run fewer at a time`,
+    );
+  }
   // The SDK encodes the details later, when the caller may have changed `progress`.
   const copy: unknown = JSON.parse(serializeRecord(progress));
   const checkpoint: Checkpoint<unknown> = {
     epochstreamCheckpoint: 1,
     progress: copy,
-    records: lines.toString("base64"),
+    records: compressed.toString("base64"),
   };
   Context.current().heartbeat(checkpoint);
 }

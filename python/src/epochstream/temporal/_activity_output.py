@@ -106,7 +106,10 @@ class ActivityOutput(Generic[AttemptType]):
     The first write starts the attempt, so an activity without output needs no cluster.
     """
 
-    def __init__(self, start_attempt: Callable[[activity.Info], AttemptType]) -> None:
+    def __init__(
+        self, start_attempt: Callable[[activity.Info], AttemptType], headers: Mapping[str, Payload]
+    ) -> None:
+        self.headers = headers
         self.attempt: AttemptType | None = None
         self._start_attempt = start_attempt
         self._info = activity.info()
@@ -278,15 +281,23 @@ class _InboundInterceptor(ActivityInboundInterceptor):
 
     async def execute_activity(self, input: ExecuteActivityInput) -> Any:
         headers = input.headers
-        output = ActivityOutput(lambda info: self._start_attempt(info, headers))
+        output = ActivityOutput(lambda info: self._start_attempt(info, headers), headers)
         return await output.run_activity(lambda: self.next.execute_activity(input))
 
 
 def convert_activity_error(error: BaseException) -> BaseException:
     """Returns the error of an activity that has written, and then raised `error`."""
-    if isinstance(error, activity._CompleteAsyncError):
+    if isinstance(error, _get_async_completion_type()):
         return _create_usage_error("an activity that writes cannot complete asynchronously")
     return error
+
+
+def _get_async_completion_type() -> type[BaseException]:
+    """The SDK does not export it."""
+    try:
+        activity.raise_complete_async()
+    except BaseException as error:  # noqa: BLE001
+        return type(error)
 
 
 def _create_usage_error(message: str) -> ApplicationError:

@@ -72,7 +72,7 @@ class InMemoryOutput(SimplePlugin):
         """Returns the function to pass to `ActivityEnvironment.run`. Each call is an attempt."""
 
         def create_output() -> ActivityOutput[_InMemoryAttempt]:
-            return ActivityOutput(lambda _info: _InMemoryAttempt(self._attempts))
+            return ActivityOutput(lambda _info: _InMemoryAttempt(self._attempts), {})
 
         @functools.wraps(function)
         async def run_async_activity(*args: Any, **kwargs: Any) -> object:

@@ -1,12 +1,13 @@
 import functools
 import weakref
 from collections.abc import Awaitable, Callable, Sequence
-from typing import Any
+from contextvars import ContextVar
+from typing import Any, Final
 
 import temporalio.client
 from temporalio.common import HeaderCodecBehavior
 from temporalio.plugin import SimplePlugin
-from temporalio.worker import Worker, WorkerConfig
+from temporalio.worker import ActivityInboundInterceptor, Interceptor, Worker, WorkerConfig
 from typing_extensions import Unpack
 
 from .._client import Client
@@ -20,12 +21,23 @@ from ._scope import Run, RunStart, compute_run_scope
 from ._stream_address import NamingOptions, compute_address
 from ._temporal_calls import TemporalCalls
 from ._worker_session import WorkerSession
-from ._workflow_runner import HeaderRunner
+from ._workflow_runner import HeaderHooks, add_header_hooks
 
 # Exceeds the size of the plugin's largest header.
 _MIN_EXTERNAL_STORAGE_THRESHOLD_BYTES = 16 * 1024
 
 Execution = str | temporalio.client.WorkflowHandle[Any, Any]
+
+_RUNNER_NAMES: Final = ("workflow_runner", "unsandboxed_workflow_runner")
+_current_session: ContextVar[WorkerSession] = ContextVar("epochstream_session")
+
+
+class _SessionInterceptor(temporalio.client.Interceptor, Interceptor):
+    """It is also a client's interceptor, because the SDK puts those outside a worker's."""
+
+    def intercept_activity(self, next: ActivityInboundInterceptor) -> ActivityInboundInterceptor:
+        start_attempt = functools.partial(ClusterAttempt, _current_session.get())
+        return OutputInterceptor(start_attempt).intercept_activity(next)
 
 
 class EpochStreamPlugin(SimplePlugin):
@@ -82,19 +94,34 @@ class EpochStreamPlugin(SimplePlugin):
                 address.stream, seed=address.seed, reference=address.reference
             )
 
+    def configure_client(
+        self, config: temporalio.client.ClientConfig
+    ) -> temporalio.client.ClientConfig:
+        config["interceptors"] = [_SessionInterceptor(), *config.get("interceptors", ())]
+        return super().configure_client(config)
+
     def configure_worker(self, config: WorkerConfig) -> WorkerConfig:
         _check_client(config["client"])
         plugins = [*config["client"].config()["plugins"], *config.get("plugins", ())]
         if sum(isinstance(plugin, EpochStreamPlugin) for plugin in plugins) > 1:
             raise ValueError("pass EpochStreamPlugin once, to the client or to the worker")
-        return super().configure_worker(config)
+        config = super().configure_worker(config)
+        if self not in config["client"].config()["plugins"]:
+            config["interceptors"] = [_SessionInterceptor(), *config["interceptors"]]
+        hooks = HeaderHooks(self._naming.separate_child_streams)
+        for name in _RUNNER_NAMES:
+            config[name] = add_header_hooks(config[name], hooks)
+        return config
 
     async def run_worker(self, worker: Worker, next: Callable[[Worker], Awaitable[None]]) -> None:
+        hooks = _check_final_config(worker.config(active_config=True))
         session = WorkerSession(worker, self._create_client(), self._naming)
-        _install_hooks(worker, session)
+        hooks.on_run_end = session.handle_run_end
+        context_token = _current_session.set(session)
         try:
             await next(worker)
         finally:
+            _current_session.reset(context_token)
             await session.close()
 
 
@@ -112,23 +139,24 @@ async def get_stream_name(
     raise ValueError("client has no EpochStreamPlugin; pass one in the plugins of Client.connect")
 
 
-def _install_hooks(worker: Worker, session: WorkerSession) -> None:
-    """Wraps the worker's final configuration, which the SDK offers no public hook for.
-
-    The interceptor must be outside all others, to complete with their final result. Other plugins
-    recognize the sandboxed runner by its type, so they must not see the wrapper.
-    """
-    if (activity_worker := worker._activity_worker) is not None:
-        interceptor = OutputInterceptor(functools.partial(ClusterAttempt, session))
-        activity_worker._interceptors = [interceptor, *activity_worker._interceptors]
-    if (workflow_worker := worker._workflow_worker) is not None:
-        for name in ("_workflow_runner", "_unsandboxed_workflow_runner"):
-            runner = HeaderRunner(
-                getattr(workflow_worker, name),
-                session.naming.separate_child_streams,
-                session.handle_run_end,
-            )
-            setattr(workflow_worker, name, runner)
+def _check_final_config(config: WorkerConfig) -> HeaderHooks:
+    """The interceptor must be outside all others, to complete with their final result."""
+    interceptors = [
+        *config["client"].config(active_config=True)["interceptors"],
+        *config["interceptors"],
+    ]
+    outermost = next((item for item in interceptors if isinstance(item, Interceptor)), None)
+    if type(outermost) is not _SessionInterceptor:
+        raise ValueError(
+            f"the interceptor {type(outermost).__name__} would run outside EpochStreamPlugin; "
+            "pass the plugin to Client.connect, as the last of its plugins"
+        )
+    hooks, unsandboxed_hooks = [getattr(config[name], "hooks", None) for name in _RUNNER_NAMES]
+    if not isinstance(hooks, HeaderHooks) or hooks is not unsandboxed_hooks:
+        raise ValueError(
+            "a later plugin has replaced the workflow runner; pass EpochStreamPlugin after it"
+        )
+    return hooks
 
 
 def _check_client(client: temporalio.client.Client) -> None:

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import zlib
 from typing import Any
 
 from temporalio import activity
@@ -10,10 +11,14 @@ from typing_extensions import Self
 from .._encoding import encode_record
 from .._savepoint_tree import SavepointNode
 from ._activity_output import current_savepoint, get_output
+from ._headers import POSITION_HEADER
+from ._position import decode_position
 
 _VERSION_FIELD = "epochstreamCheckpoint"
-# In base64, this stays below Temporal's default payload limit of 2 MiB.
 _MAX_CHECKPOINT_BYTES = 1 << 20
+# Temporal terminates a workflow whose state exceeds 8 MiB. The n-th oldest of its pending activities
+# had at least n - 1 concurrent ones, so 2,000 shares of this size add up to under 6 MiB in base64.
+_COMPRESSED_BUDGET_BYTES = 1 << 19
 
 
 class SavepointBlock:
@@ -73,7 +78,7 @@ def restore_checkpoint() -> Any:
     details = next(iter(activity.info().heartbeat_details), None)
     if not isinstance(details, dict) or details.get(_VERSION_FIELD) != 1:
         return None
-    for record in base64.b64decode(details["records"]).splitlines():
+    for record in zlib.decompress(base64.b64decode(details["records"])).splitlines():
         output.append_record(record, None)
     output.checkpoint_tags |= {tag: SavepointNode() for tag in details.get("tags", ())}
     return details["progress"]
@@ -102,11 +107,20 @@ def save_checkpoint(progress: object) -> None:
             f"the attempt's records have {len(lines)} bytes, but a checkpoint holds at most "
             f"{_MAX_CHECKPOINT_BYTES}; split the work into several activities"
         )
+    compressed = zlib.compress(lines, zlib.Z_BEST_SPEED)
+    header = output.headers.get(POSITION_HEADER)
+    concurrent_count = len(decode_position(header).concurrent_tasks) if header else 0
+    if len(compressed) > (max_bytes := _COMPRESSED_BUDGET_BYTES // (concurrent_count + 1)):
+        raise ValueError(
+            f"the attempt's records have {len(compressed)} bytes compressed, but beside "
+            f"{concurrent_count} concurrent activities a checkpoint holds at most {max_bytes}; "
+            "split the work into several activities, or run fewer at a time"
+        )
     activity.heartbeat(
         {
             _VERSION_FIELD: 1,
             "progress": progress,
-            "records": base64.b64encode(lines).decode(),
+            "records": base64.b64encode(compressed).decode(),
             "tags": tags,
         }
     )

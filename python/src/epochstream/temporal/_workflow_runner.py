@@ -5,7 +5,7 @@ workflow code, and histories from before the plugin still replay.
 """
 
 from collections.abc import Callable
-from dataclasses import replace
+from dataclasses import dataclass, fields, replace
 from typing import Any
 
 from temporalio import workflow
@@ -16,6 +16,7 @@ from temporalio.bridge.proto.workflow_commands import (
 )
 from temporalio.bridge.proto.workflow_completion import WorkflowActivationCompletion
 from temporalio.worker import WorkflowInstance, WorkflowInstanceDetails, WorkflowRunner
+from temporalio.worker.workflow_sandbox import SandboxedWorkflowRunner
 
 from .._types import DEFAULT_PRODUCER
 from ._headers import POSITION_HEADER, SCOPE_HEADER
@@ -39,40 +40,51 @@ _CLOSING_COMMANDS = (
 )
 _SHARING_POLICIES = (workflow.ParentClosePolicy.UNSPECIFIED, workflow.ParentClosePolicy.TERMINATE)
 
-RunEndHandler = Callable[[Run, Scope], None]
+
+@dataclass
+class HeaderHooks:
+    """What the runners of one worker share."""
+
+    separate_child_streams: bool
+    on_run_end: Callable[[Run, Scope], None] = lambda _run, _scope: None
+    """Set when the worker starts."""
 
 
 class HeaderRunner:
     """Wraps a `WorkflowRunner`, and delegates the methods that it does not change."""
 
-    def __init__(
-        self, runner: WorkflowRunner, separate_child_streams: bool, on_run_end: RunEndHandler
-    ) -> None:
+    def __init__(self, runner: WorkflowRunner, hooks: HeaderHooks) -> None:
         self._runner = runner
-        self._separate_child_streams = separate_child_streams
-        self._on_run_end = on_run_end
+        self.hooks = hooks
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._runner, name)
 
     def create_instance(self, details: WorkflowInstanceDetails) -> "_HeaderInstance":
-        instance = self._runner.create_instance(details)
-        return _HeaderInstance(
-            instance, details.info, self._separate_child_streams, self._on_run_end
-        )
+        return _HeaderInstance(self._runner.create_instance(details), details.info, self.hooks)
+
+
+@dataclass(frozen=True, kw_only=True)
+class SandboxedHeaderRunner(SandboxedWorkflowRunner):
+    """Other plugins recognize the sandboxed runner by its type, and change it with `replace`."""
+
+    hooks: HeaderHooks
+
+    def create_instance(self, det: WorkflowInstanceDetails) -> Any:
+        return _HeaderInstance(super().create_instance(det), det.info, self.hooks)
+
+
+def add_header_hooks(runner: WorkflowRunner, hooks: HeaderHooks) -> Any:
+    if type(runner) is not SandboxedWorkflowRunner:
+        return HeaderRunner(runner, hooks)
+    values = {field.name: getattr(runner, field.name) for field in fields(runner) if field.init}
+    return SandboxedHeaderRunner(**values, hooks=hooks)
 
 
 class _HeaderInstance:
-    def __init__(
-        self,
-        instance: WorkflowInstance,
-        info: workflow.Info,
-        separate_child_streams: bool,
-        on_run_end: RunEndHandler,
-    ) -> None:
+    def __init__(self, instance: WorkflowInstance, info: workflow.Info, hooks: HeaderHooks) -> None:
         self._instance = instance
-        self._separate_child_streams = separate_child_streams
-        self._on_run_end = on_run_end
+        self._hooks = hooks
         self._run = Run(info.workflow_id, info.run_id)
         start = RunStart(
             self._run,
@@ -82,7 +94,7 @@ class _HeaderInstance:
             started_at_ms=convert_to_unix_ms(info.workflow_start_time),
             header=info.headers.get(SCOPE_HEADER),
         )
-        self._scope = compute_run_scope(start, separate_child_streams)
+        self._scope = compute_run_scope(start, hooks.separate_child_streams)
         self._activity_count = 0
         # The numbers of the activities that may still write, by the SDK's sequence number.
         self._pending_activities: dict[int, int] = {}
@@ -109,7 +121,7 @@ class _HeaderInstance:
                 command.continue_as_new_workflow_execution.headers[SCOPE_HEADER].CopyFrom(header)
             is_closing |= variant in _CLOSING_COMMANDS
         if is_closing and not activation.is_replaying and self._scope.producer == DEFAULT_PRODUCER:
-            self._on_run_end(self._run, self._scope)
+            self._hooks.on_run_end(self._run, self._scope)
         return completion
 
     def _resolve_activity(self, job: ResolveActivity) -> None:
@@ -135,7 +147,7 @@ class _HeaderInstance:
             int(command.parent_close_policy) in _SHARING_POLICIES
             and not command.HasField("retry_policy")
             and not command.cron_schedule
-            and not self._separate_child_streams
+            and not self._hooks.separate_child_streams
         )
         scope = create_child_scope(self._scope) if shares_stream else Scope(self._run.run_id)
         command.headers[SCOPE_HEADER].CopyFrom(encode_scope(scope))

@@ -40,9 +40,9 @@ final class ActivityRecords {
   /** Null until a checkpoint needs the records. */
   private @Nullable List<RetainedRecord> retainedRecords;
 
-  ActivityRecords(Sink sink, Function<Object, byte[]> serializer, ObjectMapper objectMapper) {
+  ActivityRecords(Sink sink, Function<Object, byte[]> serializer, HeartbeatCheckpoints checkpoints) {
     this.sink = sink;
-    this.checkpoints = new HeartbeatCheckpoints(objectMapper);
+    this.checkpoints = checkpoints;
     this.serializer = serializer;
   }
 

@@ -6,22 +6,39 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.activity.Activity;
+import io.temporal.api.common.v1.Payload;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Base64;
 import java.util.Map;
 import java.util.Optional;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 
 /** Keeps an attempt's records in its heartbeat details, because a retry starts without records. */
 final class HeartbeatCheckpoints {
   private static final String VERSION_FIELD = "epochstreamCheckpoint";
 
-  /** In base64, this stays below Temporal's default payload limit of 2 MiB. */
   private static final int MAX_BYTES = 1 << 20;
 
-  private final ObjectMapper objectMapper;
+  /**
+   * Temporal terminates a workflow whose state exceeds 8 MiB. The n-th oldest of its pending
+   * activities had at least n - 1 concurrent ones, so 2,000 shares of this size add up to under 6
+   * MiB in base64.
+   */
+  private static final int COMPRESSED_BUDGET_BYTES = 1 << 19;
 
-  HeartbeatCheckpoints(ObjectMapper objectMapper) {
+  private final ObjectMapper objectMapper;
+  private final Map<String, Payload> header;
+
+  HeartbeatCheckpoints(ObjectMapper objectMapper, Map<String, Payload> header) {
     this.objectMapper = objectMapper;
+    this.header = header;
   }
 
   <T> Optional<T> restoreCheckpoint(ActivityRecords.Scope scope, Class<T> progressType) {
@@ -31,7 +48,7 @@ final class HeartbeatCheckpoints {
       return Optional.empty();
     }
     T progress = objectMapper.convertValue(fields.get("progress"), progressType);
-    byte[] lines = Base64.getDecoder().decode((String) requireNonNull(fields.get("records")));
+    byte[] lines = decompress(Base64.getDecoder().decode((String) requireNonNull(fields.get("records"))));
     new String(lines, UTF_8).lines().forEach(line -> scope.writeJson(line.getBytes(UTF_8)));
     return Optional.of(progress);
   }
@@ -49,6 +66,18 @@ final class HeartbeatCheckpoints {
             + " split the work into several activities",
         lines.length,
         MAX_BYTES);
+    byte[] compressed = compress(lines);
+    int concurrentCount =
+        TaskPosition.fromHeader(header).map(task -> task.listConcurrentTasks().size()).orElse(0);
+    int maxBytes = COMPRESSED_BUDGET_BYTES / (concurrentCount + 1);
+    checkState(
+        compressed.length <= maxBytes,
+        "the attempt's records have %s bytes compressed, but beside %s concurrent activities a"
+            + " checkpoint holds at most %s; split the work into several activities, or run fewer"
+            + " at a time",
+        compressed.length,
+        concurrentCount,
+        maxBytes);
     Activity.getExecutionContext()
         .heartbeat(
             Map.of(
@@ -57,6 +86,25 @@ final class HeartbeatCheckpoints {
                 "progress",
                 objectMapper.convertValue(requireNonNull(progress, "progress"), Object.class),
                 "records",
-                Base64.getEncoder().encodeToString(lines)));
+                Base64.getEncoder().encodeToString(compressed)));
+  }
+
+  private static byte[] compress(byte[] bytes) {
+    Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+    try (InputStream input = new DeflaterInputStream(new ByteArrayInputStream(bytes), deflater)) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      deflater.end();
+    }
+  }
+
+  private static byte[] decompress(byte[] bytes) {
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException("the checkpoint in the heartbeat details is damaged", e);
+    }
   }
 }

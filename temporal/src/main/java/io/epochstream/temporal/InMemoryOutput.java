@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
@@ -70,7 +71,7 @@ public final class InMemoryOutput extends WorkerInterceptorBase {
     try {
       T result =
           new ActivityRecords(
-                  buffer, record -> EpochStream.serializeRecord(objectMapper, record), objectMapper)
+                  buffer, record -> EpochStream.serializeRecord(objectMapper, record), new HeartbeatCheckpoints(objectMapper, Map.of()))
               .callActivity(body);
       destination = committedRecords;
       return result;
