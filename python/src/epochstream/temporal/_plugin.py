@@ -151,7 +151,7 @@ def _check_final_config(config: WorkerConfig) -> HeaderHooks:
             f"the interceptor {type(outermost).__name__} would run outside EpochStreamPlugin; "
             "pass the plugin to Client.connect, as the last of its plugins"
         )
-    hooks, unsandboxed_hooks = [getattr(config[name], "hooks", None) for name in _RUNNER_NAMES]
+    hooks, unsandboxed_hooks = [getattr(config[name], "hooks", object()) for name in _RUNNER_NAMES]
     if not isinstance(hooks, HeaderHooks) or hooks is not unsandboxed_hooks:
         raise ValueError(
             "a later plugin has replaced the workflow runner; pass EpochStreamPlugin after it"

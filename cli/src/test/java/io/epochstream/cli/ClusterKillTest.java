@@ -9,6 +9,7 @@ import io.epochstream.testkit.cluster.NodeProcess;
 import io.epochstream.testkit.cluster.ShardLeaders;
 import io.epochstream.testkit.engine.EngineCounter;
 import io.epochstream.testkit.history.History;
+import io.epochstream.testkit.history.HistoryEvent;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
 import io.epochstream.testkit.scenario.ScenarioThread;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,6 +90,40 @@ class ClusterKillTest {
           .filteredOn(counter -> counter != EngineCounter.UNSCHEDULED_RETRIES)
           .allMatch(counter -> result.counters().get(counter) > 0);
       assertThat(cluster.getNodes()).allMatch(NodeProcess::isAlive);
+    }
+  }
+
+  @Test
+  void revivesNoRolledBackRecordThroughALeaderKill(@TempDir Path directory) throws Exception {
+    LocalClusterSettings settings =
+        LocalClusterSettings.of(directory)
+            .withOptions(List.of("-Xmx384m", "-XX:TieredStopAtLevel=1"), List.of());
+    try (LocalCluster cluster = LocalCluster.start(settings);
+        ScenarioThread thread = new ScenarioThread(cluster.getAddresses())) {
+      History history = History.create(System::nanoTime);
+      AtomicInteger rollbackCount = new AtomicInteger();
+      history.setListener(
+          event -> rollbackCount.addAndGet(event instanceof HistoryEvent.RollbackSent ? 1 : 0));
+      AgentScenario scenario =
+          thread.awaitResult(
+              TIMEOUT,
+              result ->
+                  result.accept(
+                      AgentScenario.startWithRollbacks(
+                          thread.getLoop(), thread::createChannel, history, 1, AGENT_COUNT)));
+      awaitProgress(thread, scenario, PROGRESS_RECORDS);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> ShardLeaders.findLeader(cluster, "agents/1/0"), Optional::isPresent)
+          .orElseThrow()
+          .kill();
+      awaitProgress(thread, scenario, PROGRESS_RECORDS);
+
+      ScenarioResult result =
+          thread.awaitResult(
+              TIMEOUT.multipliedBy(3), callback -> scenario.stop(TIMEOUT.toNanos(), callback));
+      assertThat(result.isPassed()).as(result.toString()).isTrue();
+      assertThat(rollbackCount).hasValueGreaterThan(100);
     }
   }
 

@@ -110,8 +110,8 @@ public final class RecordValidator {
   }
 
   /**
-   * Returns the index after the JSON value at {@code start} and its whitespace, or a negative number
-   * if {@code [start, end)} begins with none.
+   * Returns the index after the JSON value at {@code start} and its whitespace, or a negative
+   * number if {@code [start, end)} begins with none.
    */
   public static int findJsonValueEnd(byte[] bytes, int start, int end) {
     return JsonSyntax.skipElement(bytes, start, end, 0);

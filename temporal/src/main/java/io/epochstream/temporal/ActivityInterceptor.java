@@ -96,7 +96,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   private ActivityOutput executeWithSink(ActivityInput input, ActivityRecords.Sink sink) {
     try {
-      return new ActivityRecords(sink, serializer, new HeartbeatCheckpoints(objectMapper, input.getHeader().getValues()))
+      return new ActivityRecords(
+              sink,
+              serializer,
+              new HeartbeatCheckpoints(objectMapper, input.getHeader().getValues()))
           .callActivity(() -> super.execute(input));
     } finally {
       synchronized (this) {

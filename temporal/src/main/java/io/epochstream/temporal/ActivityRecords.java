@@ -2,7 +2,6 @@ package io.epochstream.temporal;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.client.Savepoint;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.SequenceRanges;
@@ -40,7 +39,8 @@ final class ActivityRecords {
   /** Null until a checkpoint needs the records. */
   private @Nullable List<RetainedRecord> retainedRecords;
 
-  ActivityRecords(Sink sink, Function<Object, byte[]> serializer, HeartbeatCheckpoints checkpoints) {
+  ActivityRecords(
+      Sink sink, Function<Object, byte[]> serializer, HeartbeatCheckpoints checkpoints) {
     this.sink = sink;
     this.checkpoints = checkpoints;
     this.serializer = serializer;

@@ -48,7 +48,8 @@ final class HeartbeatCheckpoints {
       return Optional.empty();
     }
     T progress = objectMapper.convertValue(fields.get("progress"), progressType);
-    byte[] lines = decompress(Base64.getDecoder().decode((String) requireNonNull(fields.get("records"))));
+    byte[] lines =
+        decompress(Base64.getDecoder().decode((String) requireNonNull(fields.get("records"))));
     new String(lines, UTF_8).lines().forEach(line -> scope.writeJson(line.getBytes(UTF_8)));
     return Optional.of(progress);
   }

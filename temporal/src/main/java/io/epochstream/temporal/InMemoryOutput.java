@@ -71,7 +71,9 @@ public final class InMemoryOutput extends WorkerInterceptorBase {
     try {
       T result =
           new ActivityRecords(
-                  buffer, record -> EpochStream.serializeRecord(objectMapper, record), new HeartbeatCheckpoints(objectMapper, Map.of()))
+                  buffer,
+                  record -> EpochStream.serializeRecord(objectMapper, record),
+                  new HeartbeatCheckpoints(objectMapper, Map.of()))
               .callActivity(body);
       destination = committedRecords;
       return result;

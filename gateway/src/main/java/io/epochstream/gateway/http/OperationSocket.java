@@ -72,7 +72,8 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
       RefusalCounts refusalCounts) {
     this.loop = loop;
     this.account = account;
-    transcoder = new OperationTranscoder(loop, this, account, sessionFactory, leadsHash, refusalCounts);
+    transcoder =
+        new OperationTranscoder(loop, this, account, sessionFactory, leadsHash, refusalCounts);
   }
 
   WebSocketFrameDecoder createDecoder() {
@@ -157,7 +158,7 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
   }
 
   private void writeFrame(WebSocketFrame frame) {
-    long sizeBytes = PENDING_WRITE_OVERHEAD_BYTES + frame.content().readableBytes();
+    long sizeBytes = (long) PENDING_WRITE_OVERHEAD_BYTES + frame.content().readableBytes();
     ChannelFuture write = getContext().writeAndFlush(frame);
     if (write.isDone()) {
       return;

@@ -44,7 +44,8 @@ final class OperationTranscoder implements Connection {
       RequestOptions.of(/* relayed= */ false, RequestOptions.NO_TIME, RequestOptions.NO_TIME, null);
   private static final Response LEADER_CHANGED =
       new Response.Refused(
-          ErrorCode.UNAVAILABLE, "the shard's leader has changed; the append may have taken effect");
+          ErrorCode.UNAVAILABLE,
+          "the shard's leader has changed; the append may have taken effect");
   private static final Response DONE = new Response.Done();
   private static final byte[] WELCOME = "{\"status\":200}\n".getBytes(UTF_8);
   private static final byte[] INTERVAL = "{\"intervalMs\":".getBytes(UTF_8);

@@ -23,7 +23,8 @@ public final class SocketEndpoint {
   private final LongPredicate leadsHash;
 
   /** {@code sessionFactory} returns a session of the binary protocol, which checks the token. */
-  public SocketEndpoint(BiFunction<Channel, Connection, ConnectionHandler> sessionFactory, LongPredicate leadsHash) {
+  public SocketEndpoint(
+      BiFunction<Channel, Connection, ConnectionHandler> sessionFactory, LongPredicate leadsHash) {
     this.leadsHash = leadsHash;
     this.sessionFactory = sessionFactory;
   }

@@ -40,7 +40,8 @@ class OperationSocketTest {
   @BeforeEach
   void sendGreeting() {
     OperationSocket socket =
-        new OperationSocket(loop, this::tryCharge, this::createSession, hash -> false, new RefusalCounts());
+        new OperationSocket(
+            loop, this::tryCharge, this::createSession, hash -> false, new RefusalCounts());
     channel.pipeline().addLast(socket.createDecoder(), socket);
     sendFrame(new TextWebSocketFrame("{}"));
   }

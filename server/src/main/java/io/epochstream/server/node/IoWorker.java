@@ -99,7 +99,8 @@ final class IoWorker implements AutoCloseable {
     SocketEndpoint sockets =
         new SocketEndpoint(
             (socket, connection) ->
-                sessions.acceptConnection(connection, security.getAuthenticator(socket)), sessions::leadsHash);
+                sessions.acceptConnection(connection, security.getAuthenticator(socket)),
+            sessions::leadsHash);
     gateway.addRoute(
         HttpMethod.GET, SocketEndpoint.PATH, Access.Action.NONE, sockets::upgradeConnection);
     new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  * @param secondWriterRate a second worker executes the same epoch
  * @param rescheduleRate per retry: it gets a new task number, and its attempt number restarts
  * @param lateWriteRate per close: an orphaned child workflow then writes to the stream
+ * @param rollbackRate per record: a savepoint that is rolled back has written the record before it
  */
 public record FaultRates(
     double attemptFailureRate,
@@ -23,7 +24,8 @@ public record FaultRates(
     double replayRate,
     double secondWriterRate,
     double rescheduleRate,
-    double lateWriteRate) {
+    double lateWriteRate,
+    double rollbackRate) {
   public static final FaultRates NONE = new FaultRates(0, 0, 0, Sampler.ofConstant(0), 0, 0, 0);
 
   /** Creates the rates that a workload file can set. */
@@ -45,7 +47,23 @@ public record FaultRates(
         replayRate,
         0,
         0,
+        0,
         0);
+  }
+
+  public FaultRates withRollbackRate(double value) {
+    return new FaultRates(
+        attemptFailureRate,
+        lostOutcomeRate,
+        zombieRate,
+        zombiePauseMs,
+        terminateRate,
+        duplicateAppendRate,
+        replayRate,
+        secondWriterRate,
+        rescheduleRate,
+        lateWriteRate,
+        value);
   }
 
   /** Draws an attempt's fault, with {@code failureRate} instead of {@link #attemptFailureRate}. */

@@ -17,15 +17,17 @@ import java.util.function.ObjLongConsumer;
  * Adds a client's attempt commands and their responses to the history, including the outcomes that
  * the client and the resolver deliver for other writers.
  *
- * <p>Appends pass through unrecorded, because the channel merges appends only if they share a
- * callback. Their writers record them.
+ * <p>Appends and rollbacks pass through unrecorded, because the channel merges appends only if they
+ * share a callback. Their writers record them.
  */
 record RecordingChannel(
     ClusterChannel delegate, History history, ObjLongConsumer<AttemptId> commitListener)
     implements ClusterChannel {
   @Override
   public void send(Request request, Consumer<Response> callback) {
-    if (request instanceof Command.Append || !(request instanceof Command.AttemptCommand command)) {
+    if (request instanceof Command.Append
+        || request instanceof Command.Rollback
+        || !(request instanceof Command.AttemptCommand command)) {
       delegate.send(request, callback);
       return;
     }

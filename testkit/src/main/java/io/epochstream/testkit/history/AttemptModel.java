@@ -5,7 +5,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the checker knows about one attempt execution. Its size is independent of the record count.
+ * What the checker knows about one attempt execution. Without rollbacks, its size is independent of
+ * the record count.
  *
  * <p>The attempt's writes are numbered: {@code open} is 1, the record with sequence {@code s} is
  * {@code s + 2}, and {@code prepare} is the maximum. A fence stores the number of the last write
@@ -18,6 +19,7 @@ final class AttemptModel {
 
   final HistoryEvent.AttemptStarted start;
   final StreamModel stream;
+  Rollbacks rollbacks = Rollbacks.NONE;
   long lastSentWrite;
   long lastAllowedWrite = PREPARE_WRITE;
 
@@ -64,7 +66,8 @@ final class AttemptModel {
     return openAcknowledged
         && fencePromise == Promise.FENCING
         && lastAllowedWrite == PREPARE_WRITE
-        && !closesStream;
+        && !closesStream
+        && rollbacks.getLastVersion() == 0;
   }
 
   void markAppendSent(long nextSequence) {

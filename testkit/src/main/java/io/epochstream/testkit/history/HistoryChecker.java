@@ -69,6 +69,9 @@ final class HistoryChecker {
       attempt.markAppendSent(sent.nextSequence());
     } else if (event instanceof HistoryEvent.AppendAcknowledged appended) {
       attempt.checkAppendAcknowledged(appended.nextSequence(), violations);
+    } else if (event instanceof HistoryEvent.RollbackSent rollback) {
+      attempt.markAppendSent(rollback.sequence() + 1L);
+      attempt.rollbacks = attempt.rollbacks.withRollback(rollback);
     } else if (event instanceof HistoryEvent.OpenSent) {
       attempt.lastSentWrite = Math.max(attempt.lastSentWrite, AttemptModel.OPEN_WRITE);
     } else if (event instanceof HistoryEvent.OpenAcknowledged) {

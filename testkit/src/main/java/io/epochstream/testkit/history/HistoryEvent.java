@@ -61,6 +61,10 @@ public sealed interface HistoryEvent {
 
   record AppendAcknowledged(long writer, long nextSequence) implements WriterEvent {}
 
+  /** The rollback takes {@code sequence}, and is acknowledged like an append. */
+  record RollbackSent(long writer, int sequence, List<Integer> withdrawnSequences)
+      implements WriterEvent {}
+
   record PrepareSent(long writer) implements WriterEvent {}
 
   record PrepareAcknowledged(long writer) implements WriterEvent {}

@@ -3,7 +3,9 @@ package io.epochstream.testkit.history;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.testkit.history.RecordRanges.Range;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ final class ReaderChecker {
   private final VisibilityCheck visibility;
   private final List<ProvisionalCopy> copies = new ArrayList<>(0);
 
+  /** By writer, the last version above 0 that the reader has shown. Null until there is one. */
+  private @Nullable Map<Long, Integer> shownVersions;
+
   /** The next committed offset. A lower bound until {@link #offsetKnown}. */
   private long nextOffset;
 
@@ -29,6 +34,10 @@ final class ReaderChecker {
   private static final class ProvisionalCopy {
     final AttemptModel attempt;
     long recordCount;
+    long endSequence;
+
+    /** The lowest version of the attempt's {@link Rollbacks} that has these records. */
+    int version;
 
     ProvisionalCopy(AttemptModel attempt) {
       this.attempt = attempt;
@@ -85,13 +94,23 @@ final class ReaderChecker {
     advanceOffset(event.offset(), range.recordCount());
     copies.remove(findCopy(event.producer(), event.epoch()));
     AttemptModel attempt = findAuthor(event.producer(), event.epoch(), range, event.offset());
-    if (attempt != null) {
-      checkCommitted(
-          timeNanos,
-          attempt,
-          event.offset() - range.firstSequence(),
-          (long) range.firstSequence() + range.recordCount());
+    if (attempt == null) {
+      return;
     }
+    Rollbacks rollbacks = attempt.rollbacks;
+    int version = rollbacks.getLastVersion();
+    long firstSequence = range.firstSequence();
+    if (rollbacks.hasSequences(version, firstSequence, firstSequence + range.recordCount())) {
+      long index = rollbacks.getIndex(version, firstSequence);
+      checkCommitted(timeNanos, attempt, event.offset() - index, index + range.recordCount());
+    } else {
+      reportRolledBackRecord(attempt);
+    }
+  }
+
+  private void reportRolledBackRecord(AttemptModel attempt) {
+    violations.report(
+        Promise.COMMITTED_ONLY, stream, "%s got a record that %s has rolled back", this, attempt);
   }
 
   private void checkCommit(long timeNanos, HistoryEvent.CommitReceived event) {
@@ -111,7 +130,12 @@ final class ReaderChecker {
     }
     if (copy != null) {
       copies.remove(copy);
-      checkCommitted(timeNanos, copy.attempt, event.offset(), heldCount);
+      Rollbacks rollbacks = copy.attempt.rollbacks;
+      if (rollbacks.getIndex(rollbacks.getLastVersion(), copy.endSequence) == heldCount) {
+        checkCommitted(timeNanos, copy.attempt, event.offset(), heldCount);
+      } else {
+        reportRolledBackRecord(copy.attempt);
+      }
     }
   }
 
@@ -171,7 +195,11 @@ final class ReaderChecker {
       violations.report(
           Promise.FENCING, stream, "%s got records of both %s and %s", this, copy.attempt, attempt);
     }
-    if (event.sequence() != copy.recordCount || range.firstSequence() != copy.recordCount) {
+    int version = attempt.rollbacks.findVersion(copy.version, copy.endSequence, range);
+    long endSequence = (long) range.firstSequence() + range.recordCount();
+    if (!attempt.rollbacks.hasSequences(copy.version, range.firstSequence(), endSequence)) {
+      reportRolledBackRecord(attempt);
+    } else if (event.sequence() != copy.recordCount || version == Rollbacks.NO_VERSION) {
       violations.report(
           Promise.SINGLE_ORDER,
           stream,
@@ -182,9 +210,15 @@ final class ReaderChecker {
           range.firstSequence(),
           event.sequence());
     }
-    copy.recordCount = (long) range.firstSequence() + range.recordCount();
+    if (version > copy.version) {
+      copy.version = version;
+      shownVersions = shownVersions == null ? new HashMap<>() : shownVersions;
+      shownVersions.put(range.writer(), version);
+    }
+    copy.endSequence = endSequence;
+    copy.recordCount = attempt.rollbacks.getIndex(copy.version, endSequence);
     attempt.checkWriteAllowed(
-        AttemptModel.getAppendWrite(copy.recordCount),
+        AttemptModel.getAppendWrite(endSequence),
         "a record reached a provisional reader",
         violations);
   }
@@ -196,6 +230,9 @@ final class ReaderChecker {
       }
     }
     ProvisionalCopy copy = new ProvisionalCopy(attempt);
+    if (shownVersions != null) {
+      copy.version = shownVersions.getOrDefault(attempt.start.writer(), 0);
+    }
     copies.add(copy);
     return copy;
   }

@@ -65,7 +65,8 @@ public final class AgentScenario {
           /* replayRate= */ 0.15,
           /* secondWriterRate= */ 0.05,
           /* rescheduleRate= */ 0.3,
-          /* lateWriteRate= */ 1);
+          /* lateWriteRate= */ 1,
+          /* rollbackRate= */ 0);
 
   private static final ResolverOptions RESOLVER =
       ResolverOptions.DEFAULT
@@ -95,7 +96,8 @@ public final class AgentScenario {
       ClusterChannel readerChannel,
       History history,
       long seed,
-      int maxRecordBytes) {
+      int maxRecordBytes,
+      FaultRates faults) {
     profile =
         new StepProfile(
             /* recordCount= */ Sampler.ofUniform(0, 10),
@@ -117,7 +119,7 @@ public final class AgentScenario {
             TASK_TIMEOUT_MS,
             RETRY_BACKOFF_MS,
             Long.MAX_VALUE,
-            FAULTS,
+            faults,
             RESOLVER);
     engine = new WorkflowEngine(loop, channelFactory, options, history, EngineListener.NONE);
     this.readerChannel = readerChannel;
@@ -156,17 +158,40 @@ public final class AgentScenario {
       long seed,
       int agentCount,
       int maxRecordBytes) {
+    return new AgentScenario(
+            loop, channelFactory, readerChannel, history, seed, maxRecordBytes, FAULTS)
+        .startAgents(agentCount);
+  }
+
+  /** Like {@link #start}, but attempts also write records in savepoints and roll those back. */
+  public static AgentScenario startWithRollbacks(
+      EventLoop loop,
+      Supplier<? extends ClusterChannel> channelFactory,
+      History history,
+      long seed,
+      int agentCount) {
+    FaultRates faults = FAULTS.withRollbackRate(0.3);
+    return new AgentScenario(
+            loop,
+            channelFactory,
+            channelFactory.get(),
+            history,
+            seed,
+            DEFAULT_MAX_RECORD_BYTES,
+            faults)
+        .startAgents(agentCount);
+  }
+
+  private AgentScenario startAgents(int agentCount) {
     checkArgument(agentCount > 0, "agentCount must be positive: %s", agentCount);
-    AgentScenario scenario =
-        new AgentScenario(loop, channelFactory, readerChannel, history, seed, maxRecordBytes);
     long nowNanos = loop.nanoTime();
     for (int i = 0; i < agentCount; i++) {
-      Agent agent = scenario.new Agent();
-      scenario.agents.add(agent);
+      Agent agent = new Agent();
+      agents.add(agent);
       agent.scheduleStep(nowNanos);
     }
-    scenario.scheduleReconnect();
-    return scenario;
+    scheduleReconnect();
+    return this;
   }
 
   public EngineCounters getCounters() {

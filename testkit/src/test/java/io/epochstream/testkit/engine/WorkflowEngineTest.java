@@ -302,7 +302,8 @@ class WorkflowEngineTest {
   private static List<String> recordSchedule(long latencyNanos) {
     Fixture fixture =
         new Fixture(
-            new FaultRates(0.2, 0.1, 0.1, Sampler.ofConstant(2000), 0.03, 0.1, 0.1, 0.1, 0.3, 1));
+            new FaultRates(
+                0.2, 0.1, 0.1, Sampler.ofConstant(2000), 0.03, 0.1, 0.1, 0.1, 0.3, 1, 0));
     fixture.latencyNanos = latencyNanos;
     StepProfile profile =
         new StepProfile(

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.testkit.engine.RecordSource;
+import io.epochstream.testkit.engine.Sampler;
 import io.epochstream.testkit.history.HistoryBuilder.Writer;
 import java.util.ArrayList;
 import java.util.List;
@@ -99,6 +101,76 @@ class HistoryCheckerTest {
               history
                   .getWriter(STREAM, writer)
                   .add(new HistoryEvent.CommitAcknowledged(writer, 38, 2)));
+    }
+  }
+
+  /** The attempt writes 0 to 2, rolls back 1 with the sequence 3, and writes 4. */
+  @Nested
+  class Savepoints {
+    private final Writer attempt = builder.startAttempt(2, 1).open().sendRecords(3);
+
+    Savepoints() {
+      history.add(new HistoryEvent.RollbackSent(attempt.id, 3, List.of(1)));
+      history.add(new HistoryEvent.AppendSent(attempt.id, 5));
+    }
+
+    private void deliverProvisional(long index, int... sequences) {
+      RecordRanges records = new RecordRanges();
+      for (int sequence : sequences) {
+        byte[] record =
+            RecordSource.ofRandomText(Sampler.ofConstant(60), 0).createRecord(attempt.id, sequence);
+        records.visitRecord(record, 0, record.length);
+      }
+      provisionalReader.onProvisional(PRODUCER, attempt.epoch, index, records);
+    }
+
+    private void completeAttempt() {
+      attempt.prepare();
+      history.add(new HistoryEvent.AttemptCompleted(attempt.id, 3, false, false));
+    }
+
+    @Test
+    void acceptsWithdrawalAndRemainingRecords() {
+      deliverProvisional(0, 0, 1);
+      provisionalReader.onWithdraw(PRODUCER, attempt.epoch);
+      deliverProvisional(0, 0, 2, 4);
+      completeAttempt();
+      attempt.deliverSequences(provisionalReader, 0, 0, 2, 4);
+      attempt.deliverSequences(history.startReader(STREAM, false, 2), 2, 4);
+      provisionalReader.onFinalTail();
+      assertThat(history.finish().isPassed()).as(history.finish().formatReport()).isTrue();
+    }
+
+    @Test
+    void findsCommittedRecordThatWasRolledBack() {
+      completeAttempt();
+      assertBreaks(
+          Promise.COMMITTED_ONLY,
+          "has rolled back",
+          () -> attempt.deliverSequences(reader, 0, 0, 1));
+    }
+
+    @Test
+    void findsCommitOfAHeldRecordThatWasRolledBack() {
+      deliverProvisional(0, 0, 1, 2);
+      completeAttempt();
+      assertBreaks(
+          Promise.COMMITTED_ONLY,
+          "has rolled back",
+          () -> provisionalReader.onCommit(PRODUCER, attempt.epoch, 0, 3));
+    }
+
+    @Test
+    void findsRecordAfterTheRollbackWithoutAWithdrawal() {
+      deliverProvisional(0, 0, 1, 2);
+      assertBreaks(Promise.SINGLE_ORDER, "got sequence 4", () -> deliverProvisional(3, 4));
+    }
+
+    @Test
+    void findsRevivedRecord() {
+      deliverProvisional(0, 0, 2);
+      provisionalReader.onReset();
+      assertBreaks(Promise.COMMITTED_ONLY, "has rolled back", () -> deliverProvisional(0, 0, 1));
     }
   }
 
