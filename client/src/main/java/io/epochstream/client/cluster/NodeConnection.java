@@ -132,6 +132,11 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     return liveness.getSilenceNanos();
   }
 
+  /** Returns whether both directions have worked within the last {@code durationNanos}. */
+  boolean isVerifiedWithin(long durationNanos) {
+    return isReady() && liveness.isVerifiedWithin(durationNanos);
+  }
+
   /** Returns whether no transfer of a large request explains a silence of {@code durationNanos}. */
   boolean isSilentFor(long durationNanos) {
     return liveness.isSilentFor(durationNanos, largestPayloadBytes);

@@ -44,6 +44,9 @@ final class RouteCache {
     /** All replicas whose latest report names no leader. */
     final Set<Endpoint> leaderlessReplicas = new ObjectArraySet<>();
 
+    /** The replicas whose latest report names the leader of {@link #term}. */
+    final Set<Endpoint> currentReplicas = new ObjectArraySet<>();
+
     /** The follower that serves the shard's work while {@link #leader} is unreachable. */
     @Nullable Endpoint relayingFollower;
 

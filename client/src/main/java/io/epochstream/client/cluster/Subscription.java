@@ -65,7 +65,9 @@ final class Subscription implements Cancellable {
   void updateRoute() {
     NodeConnection leader = tracker.topology.findLeaderConnection(hash);
     tracker.topology.watchShard(hash, getReader() != null);
-    if (leader != connection) {
+    if (leader == connection) {
+      tracker.mover.removeSubscription(this);
+    } else if (!established || !tracker.mover.tryPostponeMove(this, requireNonNull(connection))) {
       leaveConnection(/* releasesLease= */ false);
       if (leader != null) {
         connection = leader;
@@ -80,6 +82,7 @@ final class Subscription implements Cancellable {
       return;
     }
     connection = null;
+    tracker.mover.removeSubscription(this);
     previous.removeSubscription(id, releasesLease);
     if (established) {
       established = false;

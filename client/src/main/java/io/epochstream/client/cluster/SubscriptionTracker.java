@@ -25,6 +25,7 @@ final class SubscriptionTracker {
 
   final EventLoop loop;
   final Topology topology;
+  final SubscriptionMover mover;
   final DelayLog delayLog = new DelayLog();
   final long timeoutNanos;
 
@@ -39,6 +40,7 @@ final class SubscriptionTracker {
     this.loop = loop;
     this.lastLagCheckNanos = loop.nanoTime();
     this.topology = topology;
+    this.mover = new SubscriptionMover(topology);
     this.timeoutNanos = options.subscriptionTimeout().toNanos();
     this.snapshotTimeoutNanos = Math.max(timeoutNanos, MIN_SNAPSHOT_TIMEOUT_NANOS);
   }
@@ -83,6 +85,7 @@ final class SubscriptionTracker {
   }
 
   void checkProgress(long nowNanos) {
+    mover.runTick();
     if (nowNanos - lastLagCheckNanos >= LAG_CHECK_INTERVAL_NANOS) {
       lastLagCheckNanos = nowNanos;
       if (!subscriptions.isEmpty() && topology.getConnections().hasLaggingConnection()) {

@@ -214,6 +214,14 @@ final class Topology {
     return shard == null ? null : shard.servingTerm;
   }
 
+  /**
+   * Returns whether the node of {@code connection} has reported the known term for {@code hash}.
+   */
+  boolean isCurrentReplica(long hash, NodeConnection connection) {
+    CachedShard shard = routes.findShardByHash(hash);
+    return shard != null && shard.currentReplicas.contains(connection.getEndpoint());
+  }
+
   boolean isKnownLeader(long hash, NodeConnection connection) {
     CachedShard shard = routes.findShardByHash(hash);
     return shard != null && shard.leader == connection.getEndpoint();
@@ -523,9 +531,16 @@ final class Topology {
       // The known leader stays: an isolated replica's high term must not hide it.
       shard.leaderlessReplica = source;
       shard.leaderlessReplicas.add(source);
+      shard.currentReplicas.remove(source);
       return;
     }
     shard.leaderlessReplicas.remove(source);
+    if (report.term() > shard.term) {
+      shard.currentReplicas.clear();
+    }
+    if (report.term() >= shard.term) {
+      shard.currentReplicas.add(source);
+    }
     // A gateway's own node finds the unchanged leader again when its partition ends.
     boolean regained = source == shard.leaderlessReplica;
     if (regained) {

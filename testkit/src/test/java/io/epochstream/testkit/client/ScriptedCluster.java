@@ -225,6 +225,9 @@ final class ScriptedCluster {
     final SessionGroup sessions;
     final List<Subscriber> subscribers = new ArrayList<>();
 
+    /** Whether subscriptions continue after a change of leader, as on a current follower. */
+    boolean keepsSubscribers;
+
     /** Overrides the cluster's {@code authenticator}. */
     @Nullable Function<String, Permissions> nodeAuthenticator;
 
@@ -264,8 +267,10 @@ final class ScriptedCluster {
 
     void setLeader(ShardLeader update) {
       leader = update;
-      subscribers.forEach(Subscriber::onNotLeader);
-      subscribers.clear();
+      if (!keepsSubscribers) {
+        subscribers.forEach(Subscriber::onNotLeader);
+        subscribers.clear();
+      }
       listeners.forEach(listener -> getLeaders().forEach(listener::onLeaderChanged));
     }
 
