@@ -69,6 +69,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private long snapshotCount;
   private long readCount;
   private long nextOffset;
+
+  /** The size of the content type and the end reason, which a live event then need not read. */
+  private long textBytes;
+
   private long estimatedBytes;
   private long chargedBytes;
   private TailEvent.@Nullable End end;
@@ -277,6 +281,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     } else if (change instanceof StreamChange.Ended ended) {
       stagedCounts.clear();
       end = new TailEvent.End(stream, ended.offset(), ended.reason(), ended.next());
+      updateTextBytes();
       updateCharge();
       getCursors().forEach(TailCursor::advance);
     } else {
@@ -352,6 +357,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             : new TailEvent.End(stream, nextOffset, endReason, info.getNextToRead());
     stagedCounts.clear();
     change.attempts().forEach(this::setStagedCounts);
+    updateTextBytes();
     updateCharge();
     getCursors().forEach(TailCursor::onSnapshot);
   }
@@ -375,14 +381,17 @@ final class StreamFeed implements ClusterChannel.Subscriber {
             /* redirection= */ null);
   }
 
+  private void updateTextBytes() {
+    textBytes =
+        (snapshotInfo == null ? 0 : 2L * snapshotInfo.contentType().length())
+            + (end == null ? 0 : 2L * end.reason().length());
+  }
+
   /**
    * Charges the attempts and strings through the first cursor that can, and fails those before it.
    */
   private void updateCharge() {
-    long sizeBytes =
-        stagedCounts.estimateBytes(ATTEMPT_BYTES)
-            + (snapshotInfo == null ? 0 : 2L * snapshotInfo.contentType().length())
-            + (end == null ? 0 : 2L * end.reason().length());
+    long sizeBytes = stagedCounts.estimateBytes(ATTEMPT_BYTES) + textBytes;
     if (sizeBytes == estimatedBytes) {
       return;
     }

@@ -55,7 +55,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private MemoryAccount account = MemoryAccount.UNLIMITED;
   private long chargedBytes;
 
-  private Cancellable timeoutTimer = () -> {};
+  /** Null during a tail, so that thousands of them do not slow the loop's other timers. */
+  private @Nullable Cancellable timeoutTimer;
+
   private long idleSinceNanos;
   private boolean dispatching;
   private boolean closing;
@@ -87,19 +89,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     account = ConnectionBudget.getAccount(context.channel());
     assembler.setAccount(account);
     restartTimeout();
-    checkTimeout();
     gateway.addConnection(this);
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     closing = true;
-    timeoutTimer.cancel();
     gateway.removeConnection(this);
     releaseReservation();
     if (exchange != null) {
       exchange.abandon();
     }
+    suspendTimeout();
   }
 
   @Override
@@ -335,6 +336,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   void restartTimeout() {
     idleSinceNanos = gateway.getLoop().nanoTime();
+    if (timeoutTimer == null && !getContext().isRemoved()) {
+      checkTimeout();
+    }
+  }
+
+  /** Cancels the timer until {@link #restartTimeout}. */
+  void suspendTimeout() {
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel();
+      timeoutTimer = null;
+    }
   }
 
   private void checkTimeout() {

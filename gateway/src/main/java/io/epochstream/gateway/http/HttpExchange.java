@@ -225,6 +225,9 @@ public final class HttpExchange {
                 HttpVersion.HTTP_1_1, HttpResponseStatus.OK, getResponseHeaders()));
     responseHeaders = null;
     request.discardHead();
+    if (!finished) {
+      connection.suspendTimeout();
+    }
     boolean unused = connection.tryUpdateCharge();
     return chunked;
   }
