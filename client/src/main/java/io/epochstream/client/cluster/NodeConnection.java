@@ -37,6 +37,8 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
   /** Exceeds the ping interval, so that an idle connection needs no heartbeat. */
   private static final int HEARTBEAT_AFTER_TICKS = 30;
 
+  private static final int EARLY_HEARTBEAT_AFTER_TICKS = 20;
+
   /** With this many TTL renewals in flight, further ones overtake no other request. */
   private static final int RENEWAL_WINDOW_REQUESTS = WireProtocol.WINDOW_REQUESTS / 4;
 
@@ -317,6 +319,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
         writeRequest(request, nowNanos);
       }
     }
+    // An early heartbeat shares this frame, where a due one would need its own.
+    if (ticksSinceHeartbeat >= EARLY_HEARTBEAT_AFTER_TICKS && isReady()) {
+      writeHeartbeat();
+    }
     encoder.flush();
   }
 
@@ -404,10 +410,14 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     // The node renews leases only for a live client. Unlike a ping, a heartbeat awaits no response
     // that a backlog could delay. It also draws a TCP reset from a node that has stopped.
     if (!subscriptions.isEmpty() && isReady() && ++ticksSinceHeartbeat >= HEARTBEAT_AFTER_TICKS) {
-      ticksSinceHeartbeat = 0;
-      encoder.writeHeartbeat();
+      writeHeartbeat();
       flushTimer.scheduleImmediateFlush();
     }
+  }
+
+  private void writeHeartbeat() {
+    ticksSinceHeartbeat = 0;
+    encoder.writeHeartbeat();
   }
 
   void requestRoutes(int region) {
