@@ -31,10 +31,10 @@ public final class DelayBudget {
   public static final long PEER_ENTRY_WAIT_NANOS = LOG_ROUND_NANOS / 10;
 
   /** How long a client's append waits for later messages. */
-  public static final int LINGER_MS = ACK_LIMIT_MS * 7 / 10;
+  public static final int LINGER_MS = ACK_LIMIT_MS * 2 / 3;
 
   /** How long a provisional event waits for later events of its reader. */
-  public static final long EVENT_HOLD_NANOS = PROVISIONAL_LIMIT_MS * NANOS_PER_MS / 2;
+  public static final long EVENT_HOLD_NANOS = PROVISIONAL_LIMIT_MS * NANOS_PER_MS / 5;
 
   /** How long a client's append waits for later records of its attempt, including the linger. */
   public static final int MERGE_WINDOW_MS = DEGRADED_LIMIT_MS * 2 / 5;

@@ -29,7 +29,7 @@ class BatchingAdvisorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "0.4, 14", "1, 35"})
+  @CsvSource({"0, 0", "0.4, 13", "1, 33"})
   void lingerFollowsTheDelayShare(double delayShare, int expectedLingerMs) {
     var advisor = new BatchingAdvisor(new CpuPressure(0), 0);
     advisor.setDelayShareSource(() -> delayShare);
