@@ -1,8 +1,12 @@
 package io.epochstream.runtime;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 
-/** An ordered, bidirectional sequence of frames. All methods may be called from any thread. */
+/**
+ * An ordered, bidirectional sequence of frames. Methods may be called from any thread, except where
+ * noted.
+ */
 public interface Connection {
   /** Returns an empty buffer, whose indexes need not be 0. {@link #send} accepts no other. */
   ByteBuf allocateFrame();
@@ -27,4 +31,14 @@ public interface Connection {
 
   /** Closes the connection. {@link ConnectionHandler#onClose} follows in a later task. */
   void close();
+
+  /**
+   * Names what the handler reads for a typical frame, for a {@link WorkingSet}. Call on the loop.
+   */
+  default void setHandlerWorkingSet(List<Object> objects) {}
+
+  /**
+   * Adds what {@link #send} reads to {@code objects}, for a {@link WorkingSet}. Call on the loop.
+   */
+  default void listSendWorkingSet(List<Object> objects) {}
 }

@@ -5,6 +5,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.WorkingSet;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,5 +90,10 @@ public interface ClusterChannel {
      * timeout.
      */
     void onFailure(Response.Refused refusal);
+
+    /** Returns the set that lists what {@link #onChange} reads, for as long as this subscribes. */
+    default WorkingSet getWorkingSet() {
+      return new WorkingSet();
+    }
   }
 }

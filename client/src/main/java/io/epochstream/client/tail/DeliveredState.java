@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import io.epochstream.protocol.Epoch;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,10 @@ final class DeliveredState {
 
   long estimateAttemptBytes(int bytesPerAttempt) {
     return provisionalCounts.estimateBytes(bytesPerAttempt);
+  }
+
+  void listWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, provisionalCounts);
   }
 
   boolean hasProvisionalRecords() {

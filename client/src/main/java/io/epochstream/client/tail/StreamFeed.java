@@ -1,5 +1,6 @@
 package io.epochstream.client.tail;
 
+import com.google.common.collect.Lists;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.TailReader;
@@ -14,6 +15,7 @@ import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.runtime.WorkingSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +60,7 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private final Cancellable subscription;
   private final Set<TailCursor> cursors = new LinkedHashSet<>(2);
   private final AttemptCounts stagedCounts = new AttemptCounts();
+  private final WorkingSet workingSet = new WorkingSet();
   private final Map<Query, List<Consumer<Page>>> pendingReads = new HashMap<>(2);
 
   /** A copy of {@link #cursors} to iterate over, since listeners open and cancel cursors. */
@@ -153,11 +156,13 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   void addCursor(TailCursor cursor) {
     cursors.add(cursor);
     cursorList = null;
+    workingSet.clear();
   }
 
   void removeCursor(TailCursor cursor) {
     cursors.remove(cursor);
     cursorList = null;
+    workingSet.clear();
     if (cursors.isEmpty()) {
       if (chargedBytes > 0) {
         boolean unused = cursor.getListener().tryAddFeedBytes(-chargedBytes);
@@ -269,6 +274,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
       } else {
         offerLargeEvent(event);
       }
+      // A commit has replaced some objects since the previous attempt.
+      if (staged.sequence() == 0 || workingSet.isEmpty()) {
+        updateWorkingSet();
+      }
     } else if (change instanceof StreamChange.Committed committed) {
       applyCommit(committed);
     } else if (change instanceof StreamChange.Withdrawn withdrawn) {
@@ -287,6 +296,20 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     } else {
       applySnapshot((StreamChange.Snapshot) change);
     }
+  }
+
+  private void updateWorkingSet() {
+    List<TailCursor> readers = getCursors();
+    List<Object> objects = Lists.newArrayList(this, stagedCounts, readers);
+    if (!readers.isEmpty()) {
+      readers.get(0).listWorkingSet(objects);
+    }
+    workingSet.setObjects(objects.toArray());
+  }
+
+  @Override
+  public WorkingSet getWorkingSet() {
+    return workingSet;
   }
 
   /** A cursor for which the output memory has no room reads the records later. */

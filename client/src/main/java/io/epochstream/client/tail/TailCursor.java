@@ -171,6 +171,12 @@ public final class TailCursor implements Cancellable {
     return delivered.estimateAttemptBytes(bytesPerAttempt);
   }
 
+  void listWorkingSet(List<Object> objects) {
+    objects.add(this);
+    delivered.listWorkingSet(objects);
+    listener.listWorkingSet(objects);
+  }
+
   TailListener getListener() {
     return listener;
   }

@@ -3,6 +3,8 @@ package io.epochstream.client.tail;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.WorkingSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ public interface TailListener {
   default void onCreated(StreamInfo stream) {}
 
   void onEvent(TailEvent event);
+
+  /** Adds what a provisional event reads to {@code objects}, for a {@link WorkingSet}. */
+  default void listWorkingSet(List<Object> objects) {}
 
   /**
    * Returns the size up to which a feed's attempts and strings need no {@link #tryAddFeedBytes}.

@@ -99,6 +99,14 @@ final class EventId {
     return encodedField;
   }
 
+  /** Omits the id of several streams, which can be large and is replaced by any stream's commit. */
+  void listWorkingSet(List<Object> objects) {
+    objects.add(this);
+    if (encodedField != null && parts.length == 2) {
+      objects.add(encodedField);
+    }
+  }
+
   String getText() {
     return String.join("~", parts);
   }

@@ -16,6 +16,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -403,6 +404,13 @@ final class EventsResponse implements ReaderMover.MovableReader {
       if (ended) {
         onStreamEnded();
       }
+    }
+
+    @Override
+    public void listWorkingSet(List<Object> objects) {
+      Collections.addAll(objects, this, EventsResponse.this, quotedName);
+      eventId.listWorkingSet(objects);
+      writer.listWorkingSet(objects);
     }
 
     /** Its id is that of the previous event, because the cursor has passed the one that follows. */

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -148,6 +149,13 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
       if (firstContext != null) {
         loop.execute(firstContext::close);
       }
+    }
+  }
+
+  void listWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, output);
+    if (socket != null) {
+      objects.add(socket);
     }
   }
 

@@ -187,6 +187,14 @@ final class TailRegistry {
     }
 
     @Override
+    public void listWorkingSet(List<Object> objects) {
+      if (delegate != null) {
+        objects.add(this);
+        delegate.listWorkingSet(objects);
+      }
+    }
+
+    @Override
     public void onFailure(Response.Refused refusal) {
       if (delegate != null) {
         delegate.onFailure(refusal);

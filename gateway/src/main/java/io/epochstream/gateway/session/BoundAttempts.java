@@ -5,6 +5,8 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.shard.AttemptHandle;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,10 @@ final class BoundAttempts {
     if (refusedHandles != null) {
       refusedHandles.set(handle, !acceptsAppends);
     }
+  }
+
+  void listWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, routingHashes, shardHandles);
   }
 
   long getRoutingHash(int handle) {

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.session;
 
+import com.google.common.collect.Lists;
 import io.epochstream.client.cluster.TailReader;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
@@ -26,11 +27,13 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -64,6 +67,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private static final Permissions UNAUTHENTICATED =
       request -> new Response.Refused(ErrorCode.UNAUTHENTICATED, "the handshake has not succeeded");
+
+  /** A connection with many changes stays in the CPU cache. */
+  private static final WorkingSet NO_WORKING_SET = new WorkingSet();
 
   static final Response NOT_LEADER = new Response.NotLeader(false);
 
@@ -212,7 +218,8 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onBind(int handle, AttemptId attempt) {
-    if (handle >= bindingBytes.length) {
+    boolean growsArrays = handle >= bindingBytes.length;
+    if (growsArrays) {
       bindingBytes = Arrays.copyOf(bindingBytes, Math.max(16, 2 * handle));
     }
     int sizeBytes = BINDING_BYTES + (int) RequestSize.estimateNameBytes(attempt);
@@ -224,6 +231,17 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     }
     bindingBytes[handle] = sizeBytes;
     requests.bindAttempt(handle, attempt);
+    if (growsArrays) {
+      updateWorkingSets();
+    }
+  }
+
+  private void updateWorkingSets() {
+    List<Object> objects = Lists.newArrayList(this);
+    decoder.listWorkingSet(objects);
+    requests.listWorkingSet(objects);
+    connection.setHandlerWorkingSet(objects);
+    output.updateWorkingSet(this);
   }
 
   @Override
@@ -231,6 +249,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     account.releaseBytes(Arrays.stream(bindingBytes).asLongStream().sum());
     bindingBytes = new int[0];
     requests.unbindAttempts();
+    updateWorkingSets();
   }
 
   @Override
@@ -277,7 +296,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     TailLease lease =
         reader == null ? null : new TailLease(group, stream, reader, this::measureSilenceNanos);
     ReplicaSubscription subscription =
-        new ReplicaSubscription(group) {
+        new ReplicaSubscription(group, NO_WORKING_SET) {
           @Override
           void deliverChange(StreamChange change) {
             if (lease != null) {

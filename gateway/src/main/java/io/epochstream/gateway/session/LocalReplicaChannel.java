@@ -88,7 +88,7 @@ final class LocalReplicaChannel implements ClusterChannel {
     TailReader reader = subscriber.getReader();
     TailLease lease = reader == null ? null : new TailLease(group, stream, reader, () -> 0);
     ReplicaSubscription subscription =
-        new ReplicaSubscription(group) {
+        new ReplicaSubscription(group, subscriber.getWorkingSet()) {
           private Cancellable leaderSubscription = () -> {};
           private boolean started;
 

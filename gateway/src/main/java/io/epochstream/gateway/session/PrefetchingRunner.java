@@ -1,5 +1,6 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.runtime.WorkingSet;
 import io.epochstream.shard.CachePrefetcher;
 import java.util.List;
 
@@ -8,6 +9,7 @@ import java.util.List;
  */
 final class PrefetchingRunner {
   private final CachePrefetcher prefetcher = new CachePrefetcher();
+  private final WorkingSet.Loader loader = new WorkingSet.Loader();
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
   private long checksum;
@@ -23,7 +25,21 @@ final class PrefetchingRunner {
       }
     }
     checksum = sum;
-    tasks.forEach(Runnable::run);
+    for (int start = 0; start < tasks.size(); start += WorkingSet.Loader.MAX_SET_COUNT) {
+      int end = Math.min(tasks.size(), start + WorkingSet.Loader.MAX_SET_COUNT);
+      for (int i = start; i < end; i++) {
+        Runnable task = tasks.get(i);
+        if (task instanceof SessionCall call) {
+          loader.addSet(call.getResponseWorkingSet());
+        } else if (task instanceof ReplicaSubscription.Delivery delivery) {
+          loader.addSet(delivery.getWorkingSet());
+        }
+      }
+      loader.loadObjects();
+      for (int i = start; i < end; i++) {
+        tasks.get(i).run();
+      }
+    }
   }
 
   void runOnShardLoop(List<Runnable> tasks) {

@@ -5,6 +5,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.runtime.WorkingSet;
 import io.epochstream.shard.RequestContext;
 import io.epochstream.shard.ShardService;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   private static final int OVERHEAD_BYTES = 512;
 
   private final SessionGroup group;
+  private final WorkingSet workingSet;
 
   /** Owned by the I/O loop. */
   private boolean cancelled;
@@ -22,7 +24,9 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   /** Owned by the shard loop. */
   private @Nullable Cancellable registration;
 
-  ReplicaSubscription(SessionGroup group) {
+  /** {@code workingSet} lists what {@link #deliverChange} reads. */
+  ReplicaSubscription(SessionGroup group, WorkingSet workingSet) {
+    this.workingSet = workingSet;
     this.group = group;
   }
 
@@ -93,6 +97,10 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
               + staged.epoch().task()
               + staged.records().getArray()[staged.records().getArrayOffset()]
           : sum;
+    }
+
+    WorkingSet getWorkingSet() {
+      return workingSet;
     }
 
     @Override

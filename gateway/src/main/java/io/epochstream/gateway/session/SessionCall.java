@@ -14,6 +14,7 @@ import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.runtime.WorkingSet;
 import io.epochstream.shard.AttemptHandle;
 import io.epochstream.shard.CachePrefetcher;
 import io.epochstream.shard.RequestContext;
@@ -121,6 +122,10 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
   /** Reads the first object that {@link #finish} needs; see {@link PrefetchingRunner}. */
   long loadState() {
     return owner.loadState();
+  }
+
+  WorkingSet getResponseWorkingSet() {
+    return owner.getResponseWorkingSet();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.session;
 
+import com.google.common.collect.Lists;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushTarget;
 import io.epochstream.protocol.Response;
@@ -9,6 +10,8 @@ import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.protocol.wire.ServerMessageEncoder;
 import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.WorkingSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The messages that a session has yet to send, and their deadline. Owned by the I/O loop. */
@@ -16,8 +19,12 @@ final class SessionOutput extends FlushTarget {
   /** Below the interval of the pings, so that each pong has a reading. */
   private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
+  /** What writing and sending a message reads. */
+  final WorkingSet workingSet = new WorkingSet();
+
   private final SessionGroup group;
   private final Connection connection;
+  private final FrameWriter frames;
   private final ServerMessageEncoder encoder;
   private final long startNanos;
   private long clockSentNanos;
@@ -29,7 +36,15 @@ final class SessionOutput extends FlushTarget {
     this.group = group;
     this.startNanos = group.ioLoop.nanoTime();
     this.clockSentNanos = startNanos;
+    this.frames = frames;
     this.encoder = new ServerMessageEncoder(frames);
+  }
+
+  void updateWorkingSet(ClientSession session) {
+    List<Object> objects = Lists.newArrayList(this, encoder, session);
+    frames.listWorkingSet(objects);
+    connection.listSendWorkingSet(objects);
+    workingSet.setObjects(objects.toArray());
   }
 
   /** Sets the longest delay that the client accepts for its requests and their responses. */

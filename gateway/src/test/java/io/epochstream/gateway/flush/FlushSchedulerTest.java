@@ -83,6 +83,17 @@ class FlushSchedulerTest {
   }
 
   @Test
+  void deadlineChangesAfterItsTimerHasStarted() {
+    Target target = new Target();
+    scheduler.scheduleFlushAt(target, FlushPriority.PROVISIONAL, 20_000_000);
+    loop.runUntilIdle();
+    scheduler.scheduleFlushAt(target, FlushPriority.PROVISIONAL, 10_000_000);
+    loop.runAllTimers();
+
+    assertThat(target.flushNanos).containsExactly(10_000_000L);
+  }
+
+  @Test
   void earliestDeadlineApplies() {
     Target target = new Target();
     for (long deadlineNanos : List.of(20_000_000L, 10_000_000L, 30_000_000L)) {

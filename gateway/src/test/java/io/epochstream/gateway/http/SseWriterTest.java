@@ -36,6 +36,30 @@ class SseWriterTest extends HttpConnectionFixture {
   }
 
   @Test
+  void idleTimeoutResumesAtTheEndOfATail() {
+    ClusterChannel.Subscriber subscriber = openTail();
+    cluster.advanceTime(SETTINGS.requestTimeout().multipliedBy(2));
+    subscriber.onChange(new StreamChange.Ended(0, "completed", null));
+    assertThat(readText()).contains("event: end");
+
+    cluster.advanceTime(SETTINGS.requestTimeout().minusMillis(1));
+    assertThat(socket.isOpen()).isTrue();
+    cluster.advanceTime(Duration.ofMillis(1));
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  @Test
+  void workingSetRetainsNoDisconnectedReader() {
+    ClusterChannel.Subscriber subscriber = openTail();
+    stageRecords(subscriber, 1);
+    assertThat(subscriber.getWorkingSet().isEmpty()).isFalse();
+
+    socket.close();
+
+    assertThat(subscriber.getWorkingSet().isEmpty()).isTrue();
+  }
+
+  @Test
   void activeKeepAliveAppliesOnlyDirectlyAfterAProvisionalEvent() {
     ClusterChannel.Subscriber subscriber = openTail("&keepAliveMs=2000&activeKeepAliveMs=500");
     advancePolls(20);

@@ -16,6 +16,8 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.VersionRange;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /** Decodes what a client sends on one connection. Not thread-safe. */
 public final class ClientMessageDecoder {
@@ -88,6 +90,11 @@ public final class ClientMessageDecoder {
   /** Returns the highest version that both sides speak, once the HELLO has arrived. */
   public int getVersion() {
     return version;
+  }
+
+  /** Adds the objects that decoding an append reads to {@code objects}, for prefetching. */
+  public void listWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, attemptReader, boundAttempts);
   }
 
   /**

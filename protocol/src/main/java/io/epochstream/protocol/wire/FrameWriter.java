@@ -1,6 +1,8 @@
 package io.epochstream.protocol.wire;
 
 import io.netty.buffer.ByteBuf;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,11 @@ public final class FrameWriter {
   public FrameWriter(Supplier<ByteBuf> allocator, Consumer<ByteBuf> sink) {
     this.allocator = allocator;
     this.sink = sink;
+  }
+
+  /** Adds the objects that each frame passes through to {@code objects}, for prefetching. */
+  public void listWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, allocator, sink);
   }
 
   /** Writes the message type, and returns the buffer for the message's fields. */

@@ -2,6 +2,7 @@ package io.epochstream.runtime.netty;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -44,6 +45,7 @@ final class DirectReadHandler implements IoHandler {
   /** Collected before any is read, so that the cache misses for their objects overlap. */
   private final List<Handle> readableHandles = new ArrayList<>();
 
+  private final WorkingSet.Loader loader = new WorkingSet.Loader();
   private final ByteBuffer socketBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private final long socketBufferAddress =
       Epoll.isAvailable() ? Buffer.memoryAddress(socketBuffer) : 0;
@@ -64,13 +66,16 @@ final class DirectReadHandler implements IoHandler {
   /**
    * Passes the input of later polls to {@code reader}, which must also accept input from the
    * pipeline. No handler before it may transform or retain input.
+   *
+   * @param workingSet what {@code reader} reads
    */
-  void setReader(Channel channel, Socket socket, Reader reader) {
+  void setReader(Channel channel, Socket socket, Reader reader, WorkingSet workingSet) {
     Handle handle = handlesByChannelHandle.get(channel.unsafe());
     if (handle != null) {
       handle.channel = channel;
       handle.socket = socket;
       handle.reader = reader;
+      handle.workingSet = workingSet;
     }
   }
 
@@ -112,6 +117,9 @@ final class DirectReadHandler implements IoHandler {
     socketBuffer.get(0, input.array(), 0, byteCount);
     int offset = 0;
     for (int index = startIndex; index < endIndex; index++) {
+      if ((index - startIndex) % WorkingSet.Loader.MAX_SET_COUNT == 0) {
+        loadWorkingSets(index, Math.min(endIndex, index + WorkingSet.Loader.MAX_SET_COUNT));
+      }
       offset += readableHandles.get(index).deliverBytes(offset);
     }
     // A full read ends the batch. The poll is level-triggered, so it reports any remaining input.
@@ -121,6 +129,16 @@ final class DirectReadHandler implements IoHandler {
       last.deliverBytes(0);
     }
     return endIndex;
+  }
+
+  private void loadWorkingSets(int startIndex, int endIndex) {
+    for (int index = startIndex; index < endIndex; index++) {
+      WorkingSet workingSet = readableHandles.get(index).workingSet;
+      if (workingSet != null) {
+        loader.addSet(workingSet);
+      }
+    }
+    loader.loadObjects();
   }
 
   @Override
@@ -148,6 +166,7 @@ final class DirectReadHandler implements IoHandler {
     private @Nullable Channel channel;
     private @Nullable Socket socket;
     private @Nullable Reader reader;
+    private @Nullable WorkingSet workingSet;
     private int receivedBytes;
 
     Handle(EpollIoHandle channelHandle) {
@@ -212,6 +231,7 @@ final class DirectReadHandler implements IoHandler {
     public void unregistered() {
       handlesByChannelHandle.remove(channelHandle, this);
       reader = null;
+      workingSet = null;
       channelHandle.unregistered();
     }
 

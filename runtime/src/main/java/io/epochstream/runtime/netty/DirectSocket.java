@@ -1,5 +1,6 @@
 package io.epochstream.runtime.netty;
 
+import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.unix.Socket;
@@ -33,7 +34,7 @@ public final class DirectSocket {
   public static void setReader(NettyEventLoop loop, Channel channel, Consumer<ByteBuf> reader) {
     Socket socket = findSocket(channel);
     if (socket != null) {
-      loop.setDirectReader(channel, socket, reader::accept);
+      loop.setDirectReader(channel, socket, reader::accept, new WorkingSet());
     }
   }
 

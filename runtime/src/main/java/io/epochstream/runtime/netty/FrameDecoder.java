@@ -8,6 +8,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +53,10 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter implements DirectR
     this.progressListener = progressListener;
     this.budget = budget;
     this.frameConsumer = frameConsumer;
+  }
+
+  void listWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, frameConsumer);
   }
 
   void setMaxFrameBytes(int byteCount) {

@@ -7,6 +7,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.IncompatibleFrameException;
 import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -15,6 +16,9 @@ import io.netty.channel.unix.Socket;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ public final class FramedConnection implements Connection {
   private final NettyEventLoop loop;
   private final FrameDecoder decoder;
   private final MemoryAccount memoryAccount;
+  private final WorkingSet inputWorkingSet = new WorkingSet();
   private final AtomicLong pendingBytes = new AtomicLong();
   private final ArrayDeque<ByteBuf> framesBeforeConnect = new ArrayDeque<>(1);
   private @Nullable ConnectionHandler handler;
@@ -83,7 +88,7 @@ public final class FramedConnection implements Connection {
     socket = DirectSocket.findSocket(connectedChannel);
     connectedChannel.pipeline().addLast(decoder, new FailureHandler());
     if (socket != null) {
-      loop.setDirectReader(connectedChannel, socket, decoder);
+      loop.setDirectReader(connectedChannel, socket, decoder, inputWorkingSet);
     }
     connectedChannel.closeFuture().addListener(future -> close());
     while (!framesBeforeConnect.isEmpty()) {
@@ -162,6 +167,22 @@ public final class FramedConnection implements Connection {
   @Override
   public void setMaxFrameBytes(int byteCount) {
     decoder.setMaxFrameBytes(byteCount);
+  }
+
+  @Override
+  public void setHandlerWorkingSet(List<Object> handlerObjects) {
+    List<Object> objects = new ArrayList<>(handlerObjects);
+    objects.add(this);
+    decoder.listWorkingSet(objects);
+    inputWorkingSet.setObjects(objects.toArray());
+  }
+
+  @Override
+  public void listSendWorkingSet(List<Object> objects) {
+    Collections.addAll(objects, this, pendingBytes);
+    if (socket != null) {
+      objects.add(socket);
+    }
   }
 
   @Override

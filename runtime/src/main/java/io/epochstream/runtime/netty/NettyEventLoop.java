@@ -2,6 +2,7 @@ package io.epochstream.runtime.netty;
 
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -62,9 +63,10 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   /** See {@link DirectReadHandler#setReader}. Otherwise the input passes through the pipeline. */
-  void setDirectReader(Channel channel, Socket socket, DirectReadHandler.Reader reader) {
+  void setDirectReader(
+      Channel channel, Socket socket, DirectReadHandler.Reader reader, WorkingSet workingSet) {
     if (pacedLoop != null) {
-      pacedLoop.getDirectReadHandler().setReader(channel, socket, reader);
+      pacedLoop.getDirectReadHandler().setReader(channel, socket, reader, workingSet);
     }
   }
 
