@@ -67,6 +67,9 @@ final class Checkpointer {
   private long lastStartPosition;
   private long lastOutageNanos;
 
+  /** No entry before this log position is retained for a peer that is not catching up. */
+  private long expiredPosition;
+
   /** The log position at which the next rewrite may start, so that rewrites cannot fill the log. */
   private long nextRewritePosition;
 
@@ -105,6 +108,17 @@ final class Checkpointer {
       lastStartPosition = wal.getAppendedPosition();
       writeCheckpoint(/* reusesWrites= */ !membershipChanged, () -> running = false);
     }
+  }
+
+  /** Checkpoints the entries before {@code position}, which then leave the retained log. */
+  void expireLog(long position) {
+    writeCheckpoint(() -> expiredPosition = Math.max(expiredPosition, position));
+  }
+
+  boolean areVotersAlive() {
+    return replicas.values().stream()
+        .flatMap(replica -> replica.getLog().getMembership().without(nodeId).voters().stream())
+        .allMatch(transport::isAlive);
   }
 
   /** An almost full node shortens its log, so that deletes have space to commit. */
@@ -204,12 +218,8 @@ final class Checkpointer {
 
   /** A voter that misses more than the retained log must copy all its shards, however large. */
   private long updateRetainedBytes() {
-    boolean votersAlive =
-        replicas.values().stream()
-            .flatMap(replica -> replica.getLog().getMembership().without(nodeId).voters().stream())
-            .allMatch(transport::isAlive);
     // Peers are also unreachable while a cluster starts, but its log is small then.
-    if (!votersAlive && wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
+    if (!areVotersAlive() && wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
       lastOutageNanos = loop.nanoTime();
     }
     if (loop.nanoTime() - lastOutageNanos >= CATCH_UP_NANOS) {
@@ -224,6 +234,7 @@ final class Checkpointer {
   private void releaseEntries() {
     long retainedBytes = limitToFreeSpace(updateRetainedBytes());
     boolean honorPins = mayHonorPins(retainedBytes);
+    retainedBytes = Math.min(retainedBytes, wal.getAppendedPosition() - expiredPosition);
     boolean pinned = false;
     for (int groupId : wal.getPinningGroups(retainedBytes)) {
       long index =

@@ -154,6 +154,19 @@ public final class ReplicationService {
     node.transport().setFeatureLevels(levels);
   }
 
+  /**
+   * Releases the log before {@code position}, the start of a segment, except for what a live peer
+   * or a {@link CommittedLog} still reads.
+   */
+  public void expireLog(long position) {
+    checkpointer.expireLog(position);
+  }
+
+  /** Returns whether all voters of this node's groups are reachable. */
+  public boolean areVotersAlive() {
+    return checkpointer.areVotersAlive();
+  }
+
   /** Sets the source of the disk space that a longer log could use. The default is unlimited. */
   public void setSpareDiskSource(LongSupplier spareBytes) {
     checkpointer.setSpareDiskSource(spareBytes);

@@ -378,6 +378,9 @@ final class ChangeRecorder implements StreamEffects {
     } else if (writer.openChanges(getStream()).addCommit(writer.getFragments(), row, buffer)) {
       writer.addUnwrittenBytes(COMMIT_ROW_BYTES);
     }
+    if (row.recordCount() > 0 && !row.withdrawn().isEmpty()) {
+      writer.addGarbage(new Garbage(getStream().getId(), Garbage.Type.ROLLBACKS, row.offset(), 0));
+    }
   }
 
   /**

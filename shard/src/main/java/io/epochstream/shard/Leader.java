@@ -185,6 +185,14 @@ final class Leader {
     return true;
   }
 
+  /** Returns false if this leader does not serve. */
+  boolean proposeEmptyEntry() {
+    if (machine != null) {
+      proposer.addWallClockEntry(ShardEntry.NO_WALL_CLOCK);
+    }
+    return machine != null;
+  }
+
   void discardProposals(int count) {
     proposer.discardProposals(count);
   }

@@ -146,20 +146,25 @@ final class QueryHandler {
   /** Blocks, on a thread of the read executor. */
   private Optional<Response.StagedRecords> readStoredRecords(Query.ReadStaged query) {
     StreamId id = new StreamId(query.getRoutingHash(), query.incarnation());
-    RecordReader reader = new RecordReader(store, id, Math.min(query.maxBytes(), MAX_READ_BYTES));
-    return Optional.ofNullable(
-            StoredStream.readAttempt(store, query.stream(), id, query.producer(), query.epoch()))
-        .map(
-            attempt ->
-                new Response.StagedRecords(
-                    reader.readAttempt(
-                        attempt.getNumber(),
-                        query.sequence(),
-                        attempt.getRecordCount(),
-                        attempt.getWithdrawnSequences(),
-                        BufferedRecords.NONE),
-                    attempt.getRollbackCount()))
-        .filter(page -> page.records().getRecordCount() > 0);
+    // Without a snapshot, the read could meet the erased records of a later rollback.
+    try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      RecordReader reader =
+          new RecordReader(snapshot, id, Math.min(query.maxBytes(), MAX_READ_BYTES));
+      return Optional.ofNullable(
+              StoredStream.readAttempt(
+                  snapshot, query.stream(), id, query.producer(), query.epoch()))
+          .map(
+              attempt ->
+                  new Response.StagedRecords(
+                      reader.readAttempt(
+                          attempt.getNumber(),
+                          query.sequence(),
+                          attempt.getRecordCount(),
+                          attempt.getWithdrawnSequences(),
+                          BufferedRecords.NONE),
+                      attempt.getRollbackCount()))
+          .filter(page -> page.records().getRecordCount() > 0);
+    }
   }
 
   private double getDeferralShare() {
@@ -579,8 +584,12 @@ final class QueryHandler {
             return;
           }
           boolean isReclaimed = records.getRecordCount() == 0 && query.sequence() < recordCount;
+          // After the commit, the records that a later rollback has withdrawn become empty.
+          boolean mayBeErased =
+              attempt.getRollbackCount() != rollbackCount
+                  && state.cache.findAttempt(attemptNumber) == null;
           callback.accept(
-              isReclaimed
+              isReclaimed || mayBeErased
                   ? refuseDecided(query)
                   : new Response.StagedRecords(records, rollbackCount));
         });

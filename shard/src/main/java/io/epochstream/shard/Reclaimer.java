@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.ReclaimPass;
+import io.epochstream.shard.store.RowEraser;
 import io.epochstream.storage.KeyValueStore;
 
 /** Runs a shard's {@link ReclaimPass}es on the write executor, one step at a time. */
@@ -13,6 +14,7 @@ final class Reclaimer {
   private final Runnable deadlineListener;
   private boolean running;
   private boolean passRequested;
+  private boolean erasing;
 
   /** {@code deadlineListener} runs after a pass that added rows to the deadline index. */
   Reclaimer(
@@ -33,6 +35,25 @@ final class Reclaimer {
       running = true;
       runStep(new ReclaimPass(store, route));
     }
+  }
+
+  /** Rewrites the stored rows that contain a trim point, unless an earlier call still does. */
+  void eraseTrimmedRecords() {
+    if (!erasing) {
+      runErasureStep(new RowEraser.TrimPass(store, route));
+    }
+  }
+
+  private void runErasureStep(RowEraser.TrimPass pass) {
+    erasing = true;
+    writeExecutor.submit(
+        pass::runStep,
+        hasMoreSteps -> {
+          erasing = false;
+          if (hasMoreSteps) {
+            runErasureStep(pass);
+          }
+        });
   }
 
   private void runStep(ReclaimPass pass) {

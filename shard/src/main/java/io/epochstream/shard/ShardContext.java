@@ -223,6 +223,16 @@ public final class ShardContext {
             });
   }
 
+  /** Starts to rewrite the rows that have both trimmed and live records. */
+  public void eraseTrimmedRecords() {
+    List.copyOf(replicas).forEach(ShardReplica::eraseTrimmedRecords);
+  }
+
+  /** Lets the backup of each shard that this node leads follow {@link #eraseTrimmedRecords}. */
+  public void logErasure() {
+    List.copyOf(replicas).forEach(ShardReplica::logErasure);
+  }
+
   public ShardCounters getCounters() {
     return counters;
   }

@@ -277,6 +277,11 @@ final class StoreWriter {
     }
   }
 
+  /** Erases the trimmed records that share a row with live ones, as of the applied state. */
+  void eraseTrimmedRecords() {
+    writeAppliedState(reclaimer::eraseTrimmedRecords);
+  }
+
   /** Runs {@code callback} once the store has everything applied so far. */
   void writeAppliedState(Runnable callback) {
     openBatch.callbacks.add(callback);

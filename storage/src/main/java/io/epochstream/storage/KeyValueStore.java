@@ -56,6 +56,14 @@ public interface KeyValueStore extends KeyValueReader, AutoCloseable {
     return null;
   }
 
+  /** Makes {@link #reclaimSpace} remove all bytes of the chunk rows that are deleted so far. */
+  default void eraseDeletedRows() {}
+
+  /** Returns whether {@link #eraseDeletedRows} has work left. */
+  default boolean isErasing() {
+    return false;
+  }
+
   /** Returns the free space of the store's file system, or {@link Long#MAX_VALUE} if unknown. */
   default long getFreeBytes() {
     return Long.MAX_VALUE;

@@ -5,6 +5,7 @@ import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
+import com.google.common.collect.ImmutableList;
 import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.rebuild.BackupSource;
@@ -15,7 +16,9 @@ import io.epochstream.testkit.cluster.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +114,7 @@ final class DevCommand implements Callable<Integer> {
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)
             .withFirstPort(port)
-            .withOptions(List.of(), serverOptions);
+            .withOptions(List.of(), addEmbeddedStore(serverOptions));
     try (LocalCluster cluster = LocalCluster.start(settings, sources)) {
       for (NodeProcess node : cluster.getNodes()) {
         System.out.printf(
@@ -126,6 +129,20 @@ final class DevCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Supplies a directory as the object store if {@code options} need one and name none. */
+  private List<String> addEmbeddedStore(List<String> options) {
+    Set<String> names =
+        options.stream().map(option -> option.replaceFirst("=.*", "")).collect(Collectors.toSet());
+    if (names.contains("--object-store")
+        || System.getenv("EPOCHSTREAM_OBJECT_STORE") != null
+        || Collections.disjoint(names, Set.of("--offload-after-ms", "--backup-retention-ms"))) {
+      return options;
+    }
+    String url = dataDirectory.toAbsolutePath().normalize().resolve("objects").toUri().toString();
+    System.out.println("object store  " + url);
+    return ImmutableList.<String>builder().addAll(options).add("--object-store=" + url).build();
   }
 
   private void runResolver(LocalCluster cluster) throws IOException, InterruptedException {

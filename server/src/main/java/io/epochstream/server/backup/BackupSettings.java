@@ -39,8 +39,15 @@ public record BackupSettings(
     return Comparators.min(maxInterval, Comparators.max(uploadInterval, retention.dividedBy(4)));
   }
 
-  /** Returns the longest wait of each step that a deleted record takes out of the object store. */
-  Duration getErasureStep() {
+  /** Returns the time between two rewrites of the rows or the objects that have deleted records. */
+  public Duration getErasureStep() {
     return erasureDeadline.dividedBy(4);
+  }
+
+  /**
+   * Returns the age at which a later entry causes a new base, which lets the earlier ones expire.
+   */
+  Duration getMaxBaseAge() {
+    return Comparators.min(retention, erasureDeadline.dividedBy(2));
   }
 }

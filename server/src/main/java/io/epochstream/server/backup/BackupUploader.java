@@ -185,7 +185,7 @@ public final class BackupUploader {
         || head.logBytes() >= Math.max(settings.minBaseLogBytes(), head.baseBytes())
         || (head.lastIndex() > base.index()
             && uploader.log.getMajorityWallClockMs() - base.timeMs()
-                >= settings.retention().toMillis());
+                >= settings.getMaxBaseAge().toMillis());
   }
 
   private boolean leadsController() {

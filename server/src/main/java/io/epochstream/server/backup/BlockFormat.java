@@ -104,7 +104,12 @@ final class BlockFormat {
     checkRange(key, offset, input, BLOCK_HEADER_BYTES + Integer.toUnsignedLong(bodyBytes));
     byte[] block = new byte[input.getInt(start + 2 * Integer.BYTES)];
     Zstd.decompressByteArray(
-        block, 0, block.length, input.array(), start + BLOCK_HEADER_BYTES, bodyBytes);
+        block,
+        0,
+        block.length,
+        input.array(),
+        input.arrayOffset() + start + BLOCK_HEADER_BYTES,
+        bodyBytes);
     input.position(start + BLOCK_HEADER_BYTES + bodyBytes);
     return block;
   }

@@ -20,7 +20,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The settings of the continuous backup. All nodes of a cluster need the same values. */
+/**
+ * The settings of the continuous backup, of tiering and of erasure. All nodes of a cluster need the
+ * same values.
+ */
 final class BackupOptions {
   private static final int STREAM_MEMORY_BYTES_PER_OBJECT_BYTE = 128;
   private static final int MIN_OBJECT_BYTES = 1 << 20;
@@ -51,6 +54,12 @@ final class BackupOptions {
           "An earlier --object-store that has offloaded records. They are read there until they are copied. Repeatable.")
   List<String> previousUrls = new ArrayList<>();
 
+  @Option(
+      names = "--erasure-deadline-ms",
+      description =
+          "Time within which deleted, trimmed and withdrawn records leave all files. The object store adds --backup-retention-ms.")
+  long erasureDeadlineMs = BackupSettings.DEFAULTS.erasureDeadline().toMillis();
+
   void checkValues() {
     if (url != null) {
       var unused = ObjectStoreUrl.parse(url);
@@ -62,6 +71,8 @@ final class BackupOptions {
       checkArgument(url != null, "--offload-after-ms needs --object-store");
       checkBetween("--offload-after-ms", offloadAfterMs, 0, Duration.ofDays(36_500).toMillis());
     }
+    checkBetween(
+        "--erasure-deadline-ms", erasureDeadlineMs, 1000, Duration.ofDays(36_500).toMillis());
     checkBetween("--backup-retention-ms", retentionMs, 1000, Duration.ofDays(36_500).toMillis());
   }
 
@@ -80,7 +91,8 @@ final class BackupOptions {
             defaults.uploadInterval(),
             (int) objectBytes,
             defaults.minBaseLogBytes(),
-            Duration.ofMillis(retentionMs)),
+            Duration.ofMillis(retentionMs),
+            Duration.ofMillis(erasureDeadlineMs)),
         offloadAfterMs == null ? null : Duration.ofMillis(offloadAfterMs),
         List.copyOf(previousUrls));
   }

@@ -24,6 +24,7 @@ import io.epochstream.storage.wal.WriteAheadLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,7 @@ public final class Node {
   private final LocalShardDirectory directory;
   private final ControlPlane controlPlane;
   private final NodeBackup backup;
+  private final ErasureScheduler erasure;
   private final RefusalCounts httpRefusalCounts = new RefusalCounts();
   private final ClockMonitor clockMonitor;
 
@@ -141,6 +143,14 @@ public final class Node {
     backup =
         new NodeBackup(salvage, backupEnvironment, restoreFiles, identity.clusterId(), replicas);
     shardContext.setObjectTier(backup.tier);
+    erasure =
+        new ErasureScheduler(
+            environment,
+            log,
+            replication,
+            shardContext,
+            backupEnvironment.settings().getErasureStep());
+    Optional.ofNullable(backupEnvironment.offloadAfter()).ifPresent(erasure::releaseIdleLog);
     controlPlane =
         new ControlPlane(
             context,
@@ -297,6 +307,7 @@ public final class Node {
    */
   public void shutDown(Runnable callback) {
     controlPlane.stopReconciling();
+    erasure.close();
     backup.shutDown(
         () ->
             replication.shutdown(

@@ -31,7 +31,9 @@ public record Garbage(StreamId stream, Type type, long from, long to) {
     /** Like {@link #OFFSETS}, but the extents stay. */
     OFFLOADED_OFFSETS(8),
     /** All commit rows and chunks of an ended stream, whose extents stay. */
-    OFFLOADED_RECORDS(9);
+    OFFLOADED_RECORDS(9),
+    /** The withdrawn records of the commit at offset {@code from}. */
+    ROLLBACKS(10);
 
     private final int id;
 

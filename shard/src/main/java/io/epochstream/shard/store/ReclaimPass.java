@@ -66,6 +66,12 @@ public final class ReclaimPass {
       }
       case OFFLOADED_OFFSETS -> deleteOffsets(garbage);
       case OFFLOADED_RECORDS -> deleteLocalRecords(stream);
+      case ROLLBACKS -> {
+        scanCount += COMMIT_ROWS_PER_STEP;
+        if (!RowEraser.tryEraseRollbacks(store, stream, garbage.from())) {
+          mutations.add(garbage.toMutation());
+        }
+      }
       case PRODUCERS -> deleteRange(RowKind.IDLE_PRODUCER.getStreamRange(stream));
       case FOREIGN_DEADLINES -> startDeadlineStep().deleteForeignRows(garbage);
       case MISSING_DEADLINES -> {

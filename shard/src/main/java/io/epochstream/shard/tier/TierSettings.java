@@ -21,6 +21,6 @@ public record TierSettings(
   /** Returns the time between two passes over a shard's names. */
   public long getSweepIntervalMs() {
     return Math.min(
-        MAX_SWEEP_INTERVAL_MS, Math.min(offloadAfterMs, erasureStepMs) / SWEEPS_PER_PERIOD);
+        MAX_SWEEP_INTERVAL_MS, Math.min(offloadAfterMs, erasureStepMs / 2) / SWEEPS_PER_PERIOD);
   }
 }

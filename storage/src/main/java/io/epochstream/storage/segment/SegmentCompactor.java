@@ -6,9 +6,11 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,9 @@ final class SegmentCompactor {
 
   private @Nullable SegmentUsage source;
 
+  /** The segments that are compacted whatever their deleted share. Guarded by {@link #writer}. */
+  private final Set<Integer> markedIds = new HashSet<>();
+
   SegmentCompactor(
       Disk disk,
       KeyValueStore index,
@@ -69,6 +74,22 @@ final class SegmentCompactor {
     stepBytes = BLOCKS_PER_STEP * settings.blockBytes();
     minActiveBytes = settings.segmentBytes() / 64;
     reservedBytes = settings.segmentBytes();
+  }
+
+  /** May be called on any thread. */
+  void markSegmentsForErasure() {
+    synchronized (writer) {
+      writer.getSegments().stream()
+          .filter(usage -> usage.deletedBytes() > 0 || usage.movedBytes() > 0)
+          .forEach(usage -> markedIds.add(usage.segmentId()));
+    }
+  }
+
+  /** May be called on any thread. */
+  boolean hasMarkedSegments() {
+    synchronized (writer) {
+      return !markedIds.isEmpty();
+    }
   }
 
   /** Returns whether more work remains. */
@@ -118,12 +139,18 @@ final class SegmentCompactor {
     synchronized (writer) {
       SegmentUsage segment =
           writer.getSegments().stream()
-              .filter(usage -> usage.getDeletedShare() >= minShare || isMostlyPadding(usage))
+              .filter(
+                  usage ->
+                      usage.getDeletedShare() >= minShare
+                          || isMostlyPadding(usage)
+                          || markedIds.contains(usage.segmentId()))
               .filter(usage -> !files.damage.hasSegment(usage.segmentId()))
               .filter(usage -> usage.estimateUnmovedBytes() <= maxCopiedBytes)
               .filter(
                   usage ->
-                      !writer.isActive(usage.segmentId()) || usage.fileBytes() >= minActiveBytes)
+                      !writer.isActive(usage.segmentId())
+                          || usage.fileBytes() >= minActiveBytes
+                          || markedIds.contains(usage.segmentId()))
               .max(Comparator.comparingDouble(SegmentUsage::getDeletedShare))
               .orElse(null);
 
@@ -158,6 +185,7 @@ final class SegmentCompactor {
 
   private void removeSegment(int segmentId, List<Mutation> indexChanges) {
     writer.removeSegment(segmentId, indexChanges);
+    markedIds.remove(segmentId);
     indexChanges.add(
         IndexSpace.DELETIONS.createDeleteRange(
             RowLocation.encodePrefix(segmentId, 0),

@@ -1,7 +1,5 @@
 package io.epochstream.storage.segment;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import io.epochstream.storage.BulkScan;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.DamagedBlockException;
@@ -30,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * After a crash the index therefore decides what exists, and bytes that it does not know are
  * removed.
  *
- * <p>Chunk rows are immutable. A key must be deleted before it is put again, and in an earlier
- * write.
+ * <p>Chunk rows are immutable. A key must be deleted before it is put again. The deletions of one
+ * write precede its puts.
  */
 public final class SegmentedStore implements KeyValueStore {
   private final KeyValueStore index;
@@ -99,15 +97,13 @@ public final class SegmentedStore implements KeyValueStore {
         deletions.add(range);
       }
     }
-    checkArgument(
-        rows.isEmpty() || deletions.isEmpty(), "one write must not both put and delete chunk rows");
     writer.runChange(
         () -> {
           removeUnindexedBytes();
-          writer.appendRows(rows, indexChanges);
           RowDeletion.deleteRanges(index, deletions, indexChanges)
               .forEach(
                   (segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
+          writer.appendRows(rows, indexChanges);
           index.write(indexChanges);
         });
   }
@@ -215,6 +211,16 @@ public final class SegmentedStore implements KeyValueStore {
       }
       throw e;
     }
+  }
+
+  @Override
+  public void eraseDeletedRows() {
+    compactor.markSegmentsForErasure();
+  }
+
+  @Override
+  public boolean isErasing() {
+    return compactor.hasMarkedSegments();
   }
 
   @Override

@@ -35,6 +35,7 @@ final class BlockCommitter {
   private int runningWriteCount;
   private long durablePosition;
   private boolean isEndFileWritePending;
+  private long copyDiscardPosition = Long.MAX_VALUE;
 
   BlockCommitter(
       Disk disk,
@@ -64,8 +65,16 @@ final class BlockCommitter {
     long endPosition = block == null ? durablePosition : block.getEndPosition();
     BlockingExecutor executor = copyExecutor;
     if (block == null || executor == null || !isDiskSlow || !BlockCopyWriter.canCopy(block)) {
+      boolean discardsCopies = endPosition > copyDiscardPosition;
+      copyDiscardPosition = discardsCopies ? Long.MAX_VALUE : copyDiscardPosition;
       writeExecutor.submit(
-          () -> writeEndFile(block == null ? endPosition : writer.writeBlock(block)),
+          () -> {
+            long syncNanos = writeEndFile(block == null ? endPosition : writer.writeBlock(block));
+            if (discardsCopies) {
+              copyWriter.deleteFiles();
+            }
+            return syncNanos;
+          },
           syncNanos -> {
             recordEndFileSync(syncNanos);
             durablePosition = endPosition;
@@ -85,6 +94,11 @@ final class BlockCommitter {
     writeExecutor.submit(() -> writer.writeBlock(block), unused -> finishWrite.run());
     executor.submit(
         Executors.callable(() -> copyWriter.writeCopy(block), true), unused -> finishWrite.run());
+  }
+
+  /** Deletes the copies once the end file covers the segment's first block at {@code position}. */
+  void discardCopiesAt(long position) {
+    copyDiscardPosition = position;
   }
 
   /** The executors must have stopped. Blocks. */

@@ -44,6 +44,13 @@ final class BlockCopyWriter {
     file.sync();
   }
 
+  /** The end file must cover all copies, and none may be in progress. Blocks. */
+  void deleteFiles() {
+    close();
+    files.clear();
+    BlockCopy.FILE_NAMES.forEach(disk::deleteFileIfExists);
+  }
+
   /** The executor must have stopped. */
   void close() {
     files.forEach(DiskFile::close);

@@ -26,12 +26,16 @@ final class SpareFiles {
   private static final long MIN_RECYCLING_FREE_BYTES = 512L << 20;
 
   private static final String SUFFIX = ".spare";
+  private static final String EMPTY_FILE_NAME = "empty" + SUFFIX;
   private static final int FILL_BYTES = 256 << 10;
 
   private final Disk disk;
   private final BlockingExecutor executor;
   private final ArrayDeque<String> names;
   private boolean creating;
+
+  /** The segments before this position are deleted instead of recycled. */
+  private long firstRecycledPosition;
 
   /** Whether a creation was skipped since the latest {@link #pollFileName}. */
   private boolean lacksSpace;
@@ -60,14 +64,13 @@ final class SpareFiles {
   void ensureAvailable(long sizeBytes) {
     if (names.isEmpty() && !creating && !lacksSpace) {
       creating = true;
-      String name = "empty" + SUFFIX;
       executor.submit(
-          () -> tryCreateFilledFile(name, sizeBytes),
+          () -> tryCreateFilledFile(EMPTY_FILE_NAME, sizeBytes),
           created -> {
             creating = false;
             lacksSpace = !created;
             if (created) {
-              names.add(name);
+              names.add(EMPTY_FILE_NAME);
             }
           });
     }
@@ -78,7 +81,7 @@ final class SpareFiles {
    * there are fewer than {@code maxCount} spare ones, and the disk has space.
    */
   void recycleSegment(Segment segment, int maxCount, Runnable callback) {
-    boolean isNeeded = names.size() < maxCount;
+    boolean isNeeded = names.size() < maxCount && segment.basePosition >= firstRecycledPosition;
     String spareName = segment.basePosition + SUFFIX;
     executor.submit(
         () -> {
@@ -93,11 +96,31 @@ final class SpareFiles {
           return isKept;
         },
         isKept -> {
-          if (isKept && !names.contains(spareName)) {
+          if (isKept && segment.basePosition < firstRecycledPosition) {
+            deleteFiles(List.of(spareName));
+          } else if (isKept && !names.contains(spareName)) {
             names.add(spareName);
           }
           callback.run();
         });
+  }
+
+  /** Deletes the files that may have bytes of the log before {@code position}, now and later. */
+  void discardFilesBefore(long position) {
+    firstRecycledPosition = position;
+    List<String> used = names.stream().filter(name -> !name.equals(EMPTY_FILE_NAME)).toList();
+    names.removeAll(used);
+    deleteFiles(used);
+  }
+
+  private void deleteFiles(List<String> fileNames) {
+    executor.submit(
+        () -> {
+          fileNames.forEach(disk::deleteFileIfExists);
+          disk.syncDirectory();
+          return true;
+        },
+        unused -> {});
   }
 
   private boolean tryCreateFilledFile(String name, long sizeBytes) {

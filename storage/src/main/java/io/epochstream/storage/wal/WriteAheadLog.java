@@ -71,6 +71,10 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private int lastGroupId;
   private @Nullable Block openBlock;
+
+  /** The callbacks of {@link #startCleanSegment} that wait for the next block. */
+  private final List<LongConsumer> segmentRequests = new ArrayList<>();
+
   private boolean writing;
 
   /** Whether a round ended during the current write, so that the next one starts at once. */
@@ -327,6 +331,22 @@ public final class WriteAheadLog implements AutoCloseable {
     return totalBytes <= maxBytes;
   }
 
+  /**
+   * Starts a segment, and passes its position to {@code callback} once it is durable. When the
+   * earlier segments are released, no file has a byte of them.
+   */
+  public void startCleanSegment(LongConsumer callback) {
+    segmentRequests.add(callback);
+    // A block that is open now stays in its segment, and an idle log writes no other.
+    whenDurable(
+        appendedPosition,
+        () -> {
+          if (!segmentRequests.isEmpty() && !groups.isEmpty()) {
+            saveHardState(groups.firstKey(), getHardState(groups.firstKey()));
+          }
+        });
+  }
+
   /** Returns the position of the group's first retained entry, or {@link Long#MAX_VALUE}. */
   public long getFirstPosition(int groupId) {
     return getGroup(groupId).getFirstPosition();
@@ -524,7 +544,10 @@ public final class WriteAheadLog implements AutoCloseable {
 
   private Block createBlock() {
     Segment last = segments.findLastSegment();
-    if (last != null && last.isWritable() && appendedPosition - last.basePosition < segmentBytes) {
+    if (last != null
+        && last.isWritable()
+        && segmentRequests.isEmpty()
+        && appendedPosition - last.basePosition < segmentBytes) {
       long writtenBytes = durablePosition - last.basePosition;
       if (writtenBytes > segmentBytes / 2
           && writtenBytes
@@ -534,6 +557,16 @@ public final class WriteAheadLog implements AutoCloseable {
         spareFiles.ensureAvailable(segmentBytes);
       }
       return createBlockAt(last, appendedPosition);
+    }
+    if (!segmentRequests.isEmpty()) {
+      long position = appendedPosition;
+      spareFiles.discardFilesBefore(position);
+      committer.discardCopiesAt(position);
+      for (LongConsumer callback : segmentRequests) {
+        waiters.add(
+            new Waiter(position + 1, nextWaiterSequence++, () -> callback.accept(position)));
+      }
+      segmentRequests.clear();
     }
     segmentStartNanos = loop.nanoTime();
     long salt = loop.getRandom().nextLong() ^ appendedPosition;

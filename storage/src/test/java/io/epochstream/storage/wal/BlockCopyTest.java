@@ -77,6 +77,23 @@ class BlockCopyTest {
     assertThat(Segment.listFileNames(disk)).hasSize(2);
   }
 
+  @Test
+  void cleanSegmentDeletesTheCopiesOnceTheEndFileCoversThem() {
+    WriteAheadLog log = openSlowLog(disk);
+    long endPosition = appendEntry(log, 10);
+    assertThat(disk.listFiles()).containsAll(BlockCopy.FILE_NAMES);
+    List<Long> positions = new ArrayList<>();
+
+    log.startCleanSegment(positions::add);
+    loop.runAllTimers();
+
+    assertThat(positions).containsExactly(endPosition);
+    assertThat(disk.listFiles()).doesNotContainAnyElementsOf(BlockCopy.FILE_NAMES);
+    appendEntry(log, 10);
+    disk.crash(new SplittableRandom(1));
+    assertThat(openLog(disk).getLastIndex(1)).isEqualTo(log.getLastIndex(1));
+  }
+
   /** Each image is a power loss at one sync of three group commits, or after them. */
   @Test
   void noDamageToOneFileAfterAPowerLossSilentlyLosesAnAcknowledgedBlock() {

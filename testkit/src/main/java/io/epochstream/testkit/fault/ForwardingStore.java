@@ -55,6 +55,16 @@ public interface ForwardingStore extends KeyValueStore {
   }
 
   @Override
+  default void eraseDeletedRows() {
+    delegate().eraseDeletedRows();
+  }
+
+  @Override
+  default boolean isErasing() {
+    return delegate().isErasing();
+  }
+
+  @Override
   default boolean reclaimSpace() {
     return delegate().reclaimSpace();
   }

@@ -65,6 +65,12 @@ final class SimulatedObjectStores {
     return url;
   }
 
+  /** Makes the nodes that start from now on use {@code backupSettings} without an object store. */
+  void disableBackup(BackupSettings backupSettings) {
+    settings = backupSettings;
+    url = null;
+  }
+
   /** Makes the nodes that start from now on offload the records of {@code age}. */
   void enableTiering(Duration age) {
     offloadAfter = age;

@@ -47,6 +47,9 @@ final class TieringFixture implements AutoCloseable {
 
   static final String CONTENT_TYPE = "application/octet-stream";
 
+  /** A record repeats this many random bytes, so that files compress it. */
+  private static final int RANDOM_BYTES = 75;
+
   final SimulatedCluster cluster;
   String url;
   private final SimulatedClient client;
@@ -126,7 +129,7 @@ final class TieringFixture implements AutoCloseable {
     return result;
   }
 
-  /** Creates {@code stream} with {@code recordCount} incompressible records of 200 bytes. */
+  /** Creates {@code stream} with {@code recordCount} distinct records of 200 bytes. */
   void createStream(String stream, int recordCount, boolean close) {
     createStream(stream, recordCount, close, Expiry.NEVER);
   }
@@ -148,9 +151,9 @@ final class TieringFixture implements AutoCloseable {
   RecordBatch drawRecords(String stream, int recordCount) {
     String[] texts = new String[recordCount];
     for (int index = 0; index < recordCount; index++) {
-      byte[] bytes = new byte[150];
+      byte[] bytes = new byte[RANDOM_BYTES];
       random.nextBytes(bytes);
-      texts[index] = Base64.getEncoder().encodeToString(bytes);
+      texts[index] = Base64.getEncoder().encodeToString(bytes).repeat(150 / RANDOM_BYTES);
       records.put(stream, texts[index]);
     }
     return RecordBatch.ofStrings(texts);
