@@ -36,6 +36,9 @@ public final class Attempt {
    */
   final long writerHash;
 
+  /** The length of the writer id and the reference, computed at the same time. */
+  final int characterCount;
+
   Phase phase = Phase.OPEN;
   boolean closesStream;
 
@@ -70,6 +73,7 @@ public final class Attempt {
     this.startedAtMs = startedAtMs;
     this.deadlineMs = deadlineMs;
     writerHash = AttemptDecision.hashWriter(writer);
+    characterCount = writer.length() + reference.length();
   }
 
   Attempt copy() {

@@ -81,7 +81,7 @@ public final class ProducerState {
 
   private static long estimateBytes(Attempt attempt) {
     return ATTEMPT_BYTES
-        + 2L * (attempt.getWriter().length() + attempt.reference.length())
+        + 2L * attempt.characterCount
         + attempt.getWithdrawnSequences().getSizeBytes();
   }
 

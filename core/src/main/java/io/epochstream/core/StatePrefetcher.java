@@ -114,7 +114,10 @@ public final class StatePrefetcher {
     long sum = 0;
     for (int i = 0; i < streamCount; i++) {
       ProducerState owner = streams[i].producers.findOwner();
-      sum += owner == null ? 0 : (owner.isOwner() ? 1 : 0) + readReference(owner.outcomeHistory);
+      sum +=
+          owner == null
+              ? 0
+              : owner.version + (owner.isOwner() ? 1 : 0) + readReference(owner.outcomeHistory);
     }
     return sum;
   }

@@ -34,6 +34,10 @@ public final class StreamState {
   private static final int OUTCOME_BYTES = 130;
 
   private final String name;
+
+  // Derived from the name, whose characters are rarely in the CPU's cache.
+  private final int nameLength;
+  private final boolean isConversation;
   private final boolean isGeneration;
   private final boolean isContinuation;
   final ProducerTable producers;
@@ -50,8 +54,21 @@ public final class StreamState {
     this(name, new StreamHeader(0, StartThreshold.NONE), new ProducerTable());
   }
 
+  /** Creates the speculative view of {@code applied}. */
+  private StreamState(StreamState applied) {
+    name = applied.name;
+    nameLength = applied.nameLength;
+    isConversation = applied.isConversation;
+    isGeneration = applied.isGeneration;
+    isContinuation = applied.isContinuation;
+    header = applied.header.copy();
+    producers = new ProducerTable(applied.producers);
+  }
+
   StreamState(String name, StreamHeader header, ProducerTable producers) {
     this.name = name;
+    nameLength = name.length();
+    isConversation = StreamNames.isConversation(name);
     isGeneration = StreamNames.isGeneration(name);
     isContinuation = isGeneration && StreamNames.isContinuation(name);
     this.header = header;
@@ -67,7 +84,7 @@ public final class StreamState {
    */
   public StreamState getSpeculative() {
     if (speculative == null) {
-      speculative = new StreamState(name, header.copy(), new ProducerTable(producers));
+      speculative = new StreamState(this);
       speculative.changeCount = changeCount;
       speculative.lastWriteMs = lastWriteMs;
       speculative.ttlRenewedAtMs = ttlRenewedAtMs;
@@ -198,6 +215,10 @@ public final class StreamState {
   /** Returns the shard time of the last write. */
   public long getLastWriteMs() {
     return lastWriteMs;
+  }
+
+  public boolean isConversation() {
+    return isConversation;
   }
 
   public boolean isGeneration() {
@@ -363,7 +384,7 @@ public final class StreamState {
   /** Returns the heap size of the applied state, with the producers that are in memory. */
   public long estimateBytes() {
     int characterCount =
-        name.length()
+        nameLength
             + header.contentType.length()
             + header.reference.length()
             + (header.streamSequence == null ? 0 : header.streamSequence.length())

@@ -95,6 +95,13 @@ public final class ArrayCursor {
     index = position + 1;
   }
 
+  /** Writes the length and the contents of {@code value}. */
+  public void writeBytes(byte[] value) {
+    writeVarLong(value.length);
+    System.arraycopy(value, 0, array, index, value.length);
+    index += value.length;
+  }
+
   public void writeZigZag(long value) {
     writeVarLong((value << 1) ^ (value >> 63));
   }

@@ -144,12 +144,19 @@ public final class Fields {
   public static String readString(ByteBuf input) {
     int length = readLength(input);
     int start = input.readerIndex();
-    String value = length == 0 ? "" : input.readCharSequence(length, UTF_8).toString();
+    String value = length == 0 ? "" : decodeUtf8(input, start, length);
+    input.readerIndex(start + length);
     if (value.indexOf(REPLACEMENT_CHARACTER) >= 0
         && !Utf8.isWellFormed(ByteBufUtil.getBytes(input, start, length))) {
       throw new MalformedDataException("the string at byte " + start + " is not valid UTF-8");
     }
     return value;
+  }
+
+  private static String decodeUtf8(ByteBuf input, int start, int length) {
+    return input.hasArray()
+        ? new String(input.array(), input.arrayOffset() + start, length, UTF_8)
+        : input.toString(start, length, UTF_8);
   }
 
   /**

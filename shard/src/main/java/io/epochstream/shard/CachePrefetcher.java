@@ -36,6 +36,7 @@ public final class CachePrefetcher {
   private final RecordBatch[] batches = new RecordBatch[BATCH_SIZE];
 
   private final ActiveAttempt[] attempts = new ActiveAttempt[BATCH_SIZE];
+  private final long[] attemptNumbers = new long[BATCH_SIZE];
   private final StreamChanges[] changes = new StreamChanges[BATCH_SIZE];
 
   /** Streams of which only the object itself is needed. */
@@ -58,7 +59,7 @@ public final class CachePrefetcher {
           request instanceof Command command
               ? command.stream()
               : request instanceof Query.StreamQuery query ? query.stream() : "";
-      namedStreams.addStream(cache.getStreamBucketHead(name, hash));
+      namedStreams.addBucket(cache, CachedStream.computeKey(name, hash));
     } else if (handleCount < BATCH_SIZE) {
       requests[handleCount] = request;
       handles[handleCount++] = handle;
@@ -71,7 +72,7 @@ public final class CachePrefetcher {
     for (int i = 0; i < handleCount; i++) {
       sum += handles[i].deadlineMs + readReference(handles[i].stream);
     }
-    sum += namedStreams.loadStreams() + loadRecords();
+    sum += namedStreams.loadBuckets() + loadRecords();
     for (int i = 0; i < handleCount; i++) {
       AttemptHandle handle = handles[i];
       pinnedStreams.addStream(handle.stream);
@@ -116,14 +117,15 @@ public final class CachePrefetcher {
       if (operation instanceof AttemptOperation numbered) {
         ActiveAttempt active = cache.getAttemptBucketHead(numbered.attemptNumber);
         if (active != null) {
+          attemptNumbers[attemptCount] = numbered.attemptNumber;
           attempts[attemptCount++] = active;
         }
       } else {
         StreamOperation named = (StreamOperation) operation;
-        namedStreams.addStream(cache.getStreamBucketHead(named.streamName, named.streamHash));
+        namedStreams.addBucket(cache, CachedStream.computeKey(named.streamName, named.streamHash));
       }
     }
-    long sum = loadAttempts(attemptCount) + namedStreams.loadStreams();
+    long sum = loadAttemptBuckets(attemptCount) + namedStreams.loadBuckets();
     int commitCount = 0;
     for (Operation operation : operations) {
       if (operation instanceof AttemptOperation numbered) {
@@ -171,14 +173,27 @@ public final class CachePrefetcher {
         sum + namedStreams.loadCommitRows(/* sealed= */ true) + finishLoads(/* notifies= */ false);
   }
 
+  /** Replaces each bucket's head by its successor if that is the attempt sought, and loads them. */
+  private long loadAttemptBuckets(int count) {
+    long sum = loadAttempts(count);
+    for (int i = 0; i < count; i++) {
+      ActiveAttempt next = attempts[i].nextInBucket;
+      if (attempts[i].key != attemptNumbers[i] && next != null) {
+        attempts[i] = next;
+      }
+    }
+    sum += loadAttempts(count);
+    for (int i = 0; i < count; i++) {
+      sum += attempts[i].readNextSlot();
+    }
+    return sum;
+  }
+
   private long loadAttempts(int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       ActiveAttempt active = attempts[i];
       sum += active.key + active.getSizeBytes() + readReference(active.getAttempt());
-    }
-    for (int i = 0; i < count; i++) {
-      sum += attempts[i].readNextSlot();
     }
     return sum;
   }
@@ -198,7 +213,28 @@ public final class CachePrefetcher {
   /** Up to {@link #BATCH_SIZE} streams. {@link #loadStreams} must precede the other loads. */
   private final class StreamBatch {
     private final CachedStream[] streams = new CachedStream[BATCH_SIZE];
+    private final long[] keys = new long[BATCH_SIZE];
     private int count;
+
+    /** Adds the first stream in the bucket of {@code key}, for {@link #loadBuckets}. */
+    void addBucket(StreamCache cache, long key) {
+      if (count < BATCH_SIZE) {
+        keys[count] = key;
+        addStream(cache.getStreamBucketHead(key));
+      }
+    }
+
+    /** Like {@link #loadStreams}. Up to a fifth of the streams are second in their bucket. */
+    long loadBuckets() {
+      long sum = loadStreams();
+      for (int i = 0; i < count; i++) {
+        CachedStream next = streams[i].nextInBucket;
+        if (streams[i].key != keys[i] && next != null) {
+          streams[i] = next;
+        }
+      }
+      return sum + loadStreams();
+    }
 
     void addStream(@Nullable CachedStream stream) {
       if (stream != null && count < BATCH_SIZE) {
@@ -211,7 +247,7 @@ public final class CachePrefetcher {
       for (int i = 0; i < count; i++) {
         CachedStream stream = streams[i];
         sum += stream.key + readReference(stream.name) + readReference(stream.firstSubscription);
-        sum += stream.pinCount + (stream.firstSubscriptionKnown ? 1 : 0);
+        sum += stream.pinCount + stream.residentBytes + (stream.firstSubscriptionKnown ? 1 : 0);
       }
       return sum;
     }
@@ -250,7 +286,10 @@ public final class CachePrefetcher {
       long sum = 0;
       for (int i = 0; i < count; i++) {
         StreamChanges openChanges = streams[i].openChanges;
-        sum += openChanges == null ? 0 : readReference(openChanges.lastCommits);
+        sum +=
+            openChanges == null
+                ? 0
+                : openChanges.queuedDeadlineMs + readReference(openChanges.evictedProducerRows);
       }
       return sum;
     }
@@ -265,11 +304,15 @@ public final class CachePrefetcher {
       }
       long sum = 0;
       for (int i = 0; i < changeCount; i++) {
-        sum += readReference(changes[i].lastCommits);
+        sum += changes[i].queuedDeadlineMs + readReference(changes[i].evictedProducerRows);
       }
       for (int i = 0; i < changeCount; i++) {
         UnwrittenCommits row = changes[i].lastCommits;
-        sum += row == null ? 0 : row.endOffset;
+        sum += row == null ? 0 : row.endOffset + row.getSizeBytes();
+      }
+      for (int i = 0; i < changeCount && !sealed; i++) {
+        UnwrittenCommits row = changes[i].lastCommits;
+        sum += row == null ? 0 : row.readLastFragment();
       }
       Arrays.fill(changes, 0, changeCount, null);
       return sum;

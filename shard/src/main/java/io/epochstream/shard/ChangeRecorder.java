@@ -367,7 +367,7 @@ final class ChangeRecorder implements StreamEffects {
 
   private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
     // First, because the commit row takes records out of the buffer.
-    if (getStream().getState().isGeneration() || !StreamNames.isConversation(getStream().name)) {
+    if (getStream().getState().isGeneration() || !getStream().getState().isConversation()) {
       notifyCommit(row, buffer, stagedVisibly);
     }
     if (row.conversationOffset() != CommitInfo.NO_OFFSET && row.recordCount() > 0) {

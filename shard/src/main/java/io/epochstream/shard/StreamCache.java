@@ -139,9 +139,9 @@ final class StreamCache {
     return stream;
   }
 
-  /** Returns the first stream in the bucket of the stream {@code name}, without reading it. */
-  @Nullable CachedStream getStreamBucketHead(String name, long hash) {
-    return streams.getBuckets()[streams.getIndex(CachedStream.computeKey(name, hash))];
+  /** Returns the first stream in the bucket of {@code key}, without reading it. */
+  @Nullable CachedStream getStreamBucketHead(long key) {
+    return streams.getBuckets()[streams.getIndex(key)];
   }
 
   /** Returns the first attempt in the bucket of {@code attemptNumber}, without reading it. */

@@ -51,6 +51,11 @@ final class UnwrittenCommits {
     endOffset = commit.getEndOffset();
   }
 
+  /** For a {@link CachePrefetcher}: reads the part of the table that the next commit extends. */
+  int readLastFragment() {
+    return fragments.getLength(lastFragment);
+  }
+
   long getSizeBytes() {
     return rowBytes + (firstBuffer == null ? 0 : firstBuffer.getSizeBytes());
   }

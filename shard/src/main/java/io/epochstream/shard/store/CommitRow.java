@@ -1,5 +1,8 @@
 package io.epochstream.shard.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.epochstream.protocol.ArrayCursor;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Fields;
@@ -21,6 +24,9 @@ public record CommitRow(
     SequenceRanges withdrawn) {
   /** Precedes the withdrawn sequences, if there are any. No stored commit has this record count. */
   private static final int ROLLBACKS_MARKER = 0;
+
+  /** The number of varints after the withdrawn sequences. */
+  private static final int VAR_LONG_COUNT = 8;
 
   public static CommitRow of(CommitInfo commit, long attemptNumber) {
     return new CommitRow(
@@ -47,17 +53,24 @@ public record CommitRow(
     return new CommitInfo(offset, recordCount, producer, epoch, committedAtMs, conversationOffset);
   }
 
+  /** {@code output} must be an unpooled heap buffer. */
   void writeTo(ByteBuf output) {
     Fields.writeVarLong(output, offset);
     if (!withdrawn.isEmpty()) {
       withdrawn.writeTo(output.writeByte(ROLLBACKS_MARKER));
     }
-    Fields.writeVarLong(output, recordCount);
-    Fields.writeVarLong(output, attemptNumber);
-    Fields.writeString(output, producer);
-    Fields.writeEpoch(output, epoch);
-    Fields.writeVarLong(output, committedAtMs);
-    Fields.writeVarLong(output, conversationOffset - CommitInfo.NO_OFFSET);
+    byte[] name = producer.getBytes(UTF_8);
+    output.ensureWritable(name.length + VAR_LONG_COUNT * ArrayCursor.MAX_VAR_LONG_BYTES);
+    ArrayCursor cursor = new ArrayCursor(output.array(), output.writerIndex());
+    cursor.writeVarLong(recordCount);
+    cursor.writeVarLong(attemptNumber);
+    cursor.writeBytes(name);
+    cursor.writeVarLong(epoch.run());
+    cursor.writeVarLong(epoch.task());
+    cursor.writeVarLong(epoch.attempt());
+    cursor.writeVarLong(committedAtMs);
+    cursor.writeVarLong(conversationOffset - CommitInfo.NO_OFFSET);
+    output.writerIndex(cursor.getIndex());
   }
 
   /** {@code version} is that of the row. Version 2 ends a commit with its epoch. */
