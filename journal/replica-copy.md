@@ -27,6 +27,18 @@ others, and starts again if it lacks one. The state rows come last and are alway
 Three things keep a position from being applied to other contents. The source flushes its index before it reports one, so that no crash reuses the offsets. The position has the checksum of its block, which a replaced or old disk
 fails. And the keys and sizes must match.
 
+## Results
+
+Three nodes on one shared machine with nine CPUs held 1,795 MiB of pages in six shards, from `ingest.toml`. One node was erased, and the sources' record files were evicted from the page cache.
+
+| Version | Copy | Read calls of both sources, including sockets |
+| --- | --- | --- |
+| Key order, one run | 8.4 s | 532,000 |
+| File order, three runs | 7.9, 7.8 and 7.8 s | 17,400 to 17,600 |
+
+So the requests fell thirtyfold, but the time hardly: this disk serves small reads quickly, and 230 MiB/s is near the two sources' limit of 128 MiB/s each. That is a quarter of the 948 MiB/s that `dd` read directly.
+No run used a volume with few requests per second.
+
 ## Limits
 
 The copy starts again with another source, after a split, and if compaction has removed the position's segment. The receiver prefers the earlier source for as long as that made progress within 30 s. A copy no longer

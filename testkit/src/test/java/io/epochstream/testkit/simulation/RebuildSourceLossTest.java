@@ -16,7 +16,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.DamagedBlockException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -98,7 +98,7 @@ class RebuildSourceLossTest {
         .forEach(name -> invertBytes(source.getStorage(), name));
 
     assertThatThrownBy(() -> ClusterFixture.rebuildCluster(cluster, laggingNode, 1))
-        .hasStackTraceContaining(CorruptStorageException.class.getName());
+        .hasStackTraceContaining(DamagedBlockException.class.getName());
 
     assertThat(requireNonNull(laggingNode.findMap()).findShard(SHARD_ID)).isNotNull();
   }
