@@ -36,7 +36,7 @@ After a lost connection to a leader that stays, a failure is reported up to 3 s 
 
 - Attempt commands were first valid for their whole timeout. In seed 33200335, an open with an unanswered copy then waited for a full disk instead of failing.
 - Every expiry first doubled the validity, although an ended term expires a transmission at once. In seed 91360088, a delete then lost its next copy and waited 6 s for that deadline. Only a refusal
-  after half of the validity doubles it now.
+  after half of the validity doubles it now. That is not the only cause: in seed 248, a create waited over 5 s for its copy with both rules.
 - A new command first named the last one in the queue. If that had passed a refused one and finished, nothing linked the two, and `ChannelFailoverTest` got a `SEQUENCE_GAP`.
 - A command that the I/O loop refuses never reaches the shard loop, so it broke the chain. It now counts as deferred.
 - A long pipeline whose commands are each deferred was resent in quadratic time. A resend after a deferral now has 64 commands, and each further one twice as many.
