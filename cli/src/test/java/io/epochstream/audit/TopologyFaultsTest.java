@@ -200,7 +200,11 @@ class TopologyFaultsTest {
             : injector.partitionMachines(machine, /* dropsInbound= */ true);
       }
       case CLOCK_STEP -> injector.stepClocks(machine, Duration.ofHours(2).toMillis());
-      case GRACEFUL_RESTART -> () -> injector.restartMachine(machine.get(0));
+      case GRACEFUL_RESTART ->
+          () -> {
+            injector.restartMachine(machine.get(0));
+            injector.waitUntilReady(machine.get(0));
+          };
       case TOTAL_POWER_LOSS -> injector.cutPower(injector.getMachines(), /* erasesDisks= */ false);
     };
   }

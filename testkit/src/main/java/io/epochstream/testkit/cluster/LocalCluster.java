@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -109,9 +110,14 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until {@code node} has recovered its replicas and knows the leader of each. */
   public static void waitUntilReady(NodeProcess node) {
+    waitUntilReady(node, () -> !node.isAlive());
+  }
+
+  /** Like {@link #waitUntilReady(NodeProcess)}, and fails once {@code hasCrashed} returns true. */
+  public static void waitUntilReady(NodeProcess node, BooleanSupplier hasCrashed) {
     long deadline = System.nanoTime() + READY_TIMEOUT.toNanos();
     while (!isReady(node)) {
-      if (!node.isAlive()) {
+      if (hasCrashed.getAsBoolean()) {
         throw new IllegalStateException(describeExit(node));
       }
       checkState(

@@ -85,13 +85,22 @@ public final class FaultInjector {
     };
   }
 
-  /** Stops the nodes of {@code machine} gracefully, starts them and waits until they are ready. */
+  /** Stops the nodes of {@code machine} gracefully, and starts them again. */
   public void restartMachine(String machine) throws IOException {
     List<NodeProcess> nodes = getNodesOf(List.of(machine));
     markDown(nodes);
     nodes.forEach(NodeProcess::stop);
     restoreNodes(nodes);
-    nodes.forEach(LocalCluster::waitUntilReady);
+  }
+
+  /** Waits for the nodes of {@code machine}, which other faults may stop and start meanwhile. */
+  public void waitUntilReady(String machine) {
+    getNodesOf(List.of(machine))
+        .forEach(node -> LocalCluster.waitUntilReady(node, () -> hasCrashed(node)));
+  }
+
+  private synchronized boolean hasCrashed(NodeProcess node) {
+    return !downNodes.contains(node) && !node.isAlive();
   }
 
   public Fault slowDisks(Collection<String> machines, Duration syncDelay) {

@@ -168,6 +168,8 @@ final class ServerEvents implements AutoCloseable {
       } finally {
         lock.unlock();
       }
+      // A warm-up under load takes half a minute, and must not postpone the other faults.
+      injector.waitUntilReady(machines.get(i));
     }
   }
 }
