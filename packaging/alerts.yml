@@ -89,6 +89,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} lacks the --object-store of its peers, so the shards that it leads have no backup."
+      - alert: EpochstreamTieringFailing
+        expr: increase(epochstream_object_read_failures_total[5m]) > 0 or increase(epochstream_object_upload_failures_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read or write offloaded records."
       - alert: EpochstreamClockOffset
         expr: abs(epochstream_clock_offset_seconds) > 2
         for: 1m

@@ -206,7 +206,7 @@ final class Offloader {
               proposeNames(names, 0, deadlineMs);
             }
           },
-          this::abandonSweep);
+          failure -> abandonSweep(String.valueOf(failure.getMessage())));
     }
 
     private void proposeNames(List<PackedName> names, int fromIndex, long deadlineMs) {

@@ -24,6 +24,7 @@ public record BackupSettings(
           Duration.ofSeconds(4), 8 << 20, 64 << 20, Duration.ofDays(7), Duration.ofDays(1));
 
   private static final Duration MAX_CHECK_INTERVAL = Duration.ofMinutes(10);
+  private static final int UPLOAD_INTERVALS_PER_WINDOW = 30;
 
   public BackupSettings(
       Duration uploadInterval, int maxObjectBytes, long minBaseLogBytes, Duration retention) {
@@ -36,7 +37,8 @@ public record BackupSettings(
   }
 
   Duration getCheckInterval(Duration maxInterval) {
-    return Comparators.min(maxInterval, Comparators.max(uploadInterval, retention.dividedBy(4)));
+    Duration interval = Comparators.min(retention, getErasureStep()).dividedBy(4);
+    return Comparators.min(maxInterval, Comparators.max(uploadInterval, interval));
   }
 
   /** Returns the time between two rewrites of the rows or the objects that have deleted records. */
@@ -49,5 +51,11 @@ public record BackupSettings(
    */
   Duration getMaxBaseAge() {
     return Comparators.min(retention, erasureDeadline.dividedBy(2));
+  }
+
+  /** Returns the time within which a record object must be logged. It cannot be deleted earlier. */
+  Duration getUploadWindow() {
+    return Comparators.min(
+        uploadInterval.multipliedBy(UPLOAD_INTERVALS_PER_WINDOW), getErasureStep());
   }
 }

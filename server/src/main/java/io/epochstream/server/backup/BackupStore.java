@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -221,6 +222,35 @@ public final class BackupStore {
   public BaseManifest readManifest(BaseId base) {
     String key = getKey(Kind.BASES, base.toPath());
     return decodeJson(key, readBlocks(key), BaseManifest.class);
+  }
+
+  /** Returns nothing if the manifest is damaged or has expired. */
+  Optional<BaseReferences> findReferences(BaseId base) {
+    try {
+      return Optional.of(readManifest(base).references());
+    } catch (BackupException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Returns those of the record objects {@code sortedNames} that this prefix lacks. */
+  Set<String> listMissingRecords(List<String> sortedNames) {
+    Set<String> missing = new LinkedHashSet<>(sortedNames);
+    if (sortedNames.isEmpty()) {
+      return missing;
+    }
+    String prefix = getKey(Kind.RECORDS, "");
+    String firstName = sortedNames.get(0);
+    String startAfter = prefix + firstName.substring(0, firstName.length() - 1);
+    while (startAfter.compareTo(prefix + sortedNames.get(sortedNames.size() - 1)) < 0) {
+      List<String> keys = objects.listNextKeys(prefix, startAfter);
+      if (keys.isEmpty()) {
+        break;
+      }
+      keys.forEach(key -> missing.remove(getPath(Kind.RECORDS, key)));
+      startAfter = keys.get(keys.size() - 1);
+    }
+    return missing;
   }
 
   void writeManifest(BaseId base, BaseManifest manifest) {

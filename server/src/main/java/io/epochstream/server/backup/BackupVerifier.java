@@ -214,12 +214,8 @@ public final class BackupVerifier {
   private void checkLoggedObjects(RecordRetention retention) {
     for (ObjectId object : loggedObjects) {
       String key = store.getKey(Kind.RECORDS, RecordObjects.formatName(object));
-      try {
-        if (!storedKeys.contains(key) && !retention.precedesStartingBases(object)) {
-          checkStored(key);
-        }
-      } catch (BackupException e) {
-        // The manifest's damage is reported already, or it has just expired.
+      if (!storedKeys.contains(key) && retention.isProtectedByLog(object)) {
+        checkStored(key);
       }
     }
   }

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeTier implements ObjectTier {
   private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofHours(1);
-  private static final int UPLOAD_INTERVALS_PER_WINDOW = 30;
 
   private final ControlContext control;
   private final BackupEnvironment environment;
@@ -62,7 +61,7 @@ public final class NodeTier implements ObjectTier {
     return new TierSettings(
         requireNonNull(environment.offloadAfter()).toMillis(),
         settings.maxObjectBytes(),
-        settings.uploadInterval().multipliedBy(UPLOAD_INTERVALS_PER_WINDOW).toMillis(),
+        settings.getUploadWindow().toMillis(),
         settings.getErasureStep().toMillis());
   }
 
@@ -73,12 +72,9 @@ public final class NodeTier implements ObjectTier {
 
   @Override
   public <T> void submit(
-      Supplier<T> operation, Consumer<T> callback, Consumer<String> failureHandler) {
+      Supplier<T> operation, Consumer<T> callback, Consumer<RuntimeException> failureHandler) {
     objects.updatePreviousUrls(control.map());
-    environment.submit(
-        operation,
-        callback,
-        failure -> failureHandler.accept(String.valueOf(failure.getMessage())));
+    environment.submit(operation, callback, failureHandler);
   }
 
   @Override

@@ -6,10 +6,8 @@ import com.google.common.collect.TreeRangeSet;
 import io.epochstream.core.tier.ObjectId;
 import io.epochstream.server.backup.BackupStore.Kind;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -69,8 +67,9 @@ final class RecordCollector {
   boolean copyMissingObjects(RecordObjects objects) {
     List<BaseId> bases = store.listBases();
     for (BaseId base : bases) {
-      for (String name :
-          listMissingObjects(store.readManifest(base).references().recordObjects())) {
+      List<String> names =
+          store.findReferences(base).map(BaseReferences::recordObjects).orElse(List.of());
+      for (String name : store.listMissingRecords(names)) {
         if (!objects.copyObject(name)) {
           LOG.error(
               "None of {} has an intact copy of the record object {}",
@@ -80,24 +79,5 @@ final class RecordCollector {
       }
     }
     return findHashesWithoutBase(bases).isEmpty();
-  }
-
-  private Set<String> listMissingObjects(List<String> sortedNames) {
-    Set<String> missing = new LinkedHashSet<>(sortedNames);
-    if (sortedNames.isEmpty()) {
-      return missing;
-    }
-    String prefix = store.getKey(Kind.RECORDS, "");
-    String firstName = sortedNames.get(0);
-    String startAfter = prefix + firstName.substring(0, firstName.length() - 1);
-    while (startAfter.compareTo(prefix + sortedNames.get(sortedNames.size() - 1)) < 0) {
-      List<String> keys = store.objects.listNextKeys(prefix, startAfter);
-      if (keys.isEmpty()) {
-        break;
-      }
-      keys.forEach(key -> missing.remove(store.getPath(Kind.RECORDS, key)));
-      startAfter = keys.get(keys.size() - 1);
-    }
-    return missing;
   }
 }

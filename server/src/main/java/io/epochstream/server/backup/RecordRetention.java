@@ -5,18 +5,19 @@ import io.epochstream.core.tier.ObjectId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides which record objects neither a shard nor a retained state can name. Each state from the
  * horizon on is a retained base with later entries, and an entry adds a first reference to an
- * object only until that object's deadline. Its methods block, and throw a {@link BackupException}
- * if a manifest is unreadable.
+ * object only until that object's deadline. An object stays if a manifest that decides about it is
+ * unreadable, for example because it has just expired. Every method blocks.
  */
 final class RecordRetention {
   private final BackupStore store;
   private final RetentionHorizon horizon;
   private final long origin;
-  private final Map<BaseId, BaseReferences> references = new HashMap<>();
+  private final Map<BaseId, Optional<BaseReferences>> references = new HashMap<>();
 
   RecordRetention(BackupStore store, RetentionHorizon horizon) {
     this.store = store;
@@ -34,14 +35,22 @@ final class RecordRetention {
     String name = RecordObjects.formatName(object);
     return precedesStartingBases(object)
         && horizon.listRetainedBases(getHashRange(object)).stream()
-            .noneMatch(base -> readReferences(base).namesObject(name));
+            .noneMatch(
+                base -> readReferences(base).map(found -> found.namesObject(name)).orElse(true));
+  }
+
+  /** Returns whether {@code object}, which a retained log entry names, certainly must exist. */
+  boolean isProtectedByLog(ObjectId object) {
+    return !precedesStartingBases(object)
+        && horizon.listStartingBases(getHashRange(object)).stream()
+            .allMatch(base -> readReferences(base).isPresent());
   }
 
   /**
    * Returns whether all first references to {@code object} precede the bases from which the
    * retained states start. A rebuild can turn the shard time back, but gives the shard a higher id.
    */
-  boolean precedesStartingBases(ObjectId object) {
+  private boolean precedesStartingBases(ObjectId object) {
     List<BaseId> bases = horizon.listStartingBases(getHashRange(object));
     return !bases.isEmpty()
         && (object.origin() != origin
@@ -49,10 +58,12 @@ final class RecordRetention {
                 .allMatch(
                     base ->
                         base.shardId() >= object.shardId()
-                            && readReferences(base).shardTimeMs() > object.deadlineMs()));
+                            && readReferences(base)
+                                .filter(found -> found.shardTimeMs() > object.deadlineMs())
+                                .isPresent()));
   }
 
-  private BaseReferences readReferences(BaseId base) {
-    return references.computeIfAbsent(base, unused -> store.readManifest(base).references());
+  private Optional<BaseReferences> readReferences(BaseId base) {
+    return references.computeIfAbsent(base, store::findReferences);
   }
 }

@@ -1,10 +1,14 @@
 package io.epochstream.server.backup;
 
 import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.core.tier.ObjectId;
 import io.epochstream.replication.CommitHistory;
+import io.epochstream.shard.EntryReferences;
 import io.epochstream.storage.object.ObjectStore;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -18,7 +22,8 @@ public final class RestorePlanner {
    *
    * @param clusterId that of the cluster which wrote the backup
    * @param timeMs the requested time, or that of the backup's last upload if that is earlier
-   * @param warnings for the operator: the ranges whose state is older than requested
+   * @param warnings for the operator: the ranges whose state is older than requested, and the
+   *     record objects that this prefix lacks
    */
   public record Plan(
       String clusterId, List<BackupSource> sources, long timeMs, List<String> warnings) {}
@@ -36,29 +41,53 @@ public final class RestorePlanner {
     BackupStore store = BackupStore.openExisting(objects);
     BackupCatalog catalog = new BackupCatalog(store, untilMs);
     List<LogChain> chains = catalog.listCompleteChains();
-    List<CompletableFuture<Void>> checks =
+    List<CompletableFuture<List<String>>> checks =
         chains.stream()
             .map(
                 chain ->
-                    CompletableFuture.runAsync(
+                    CompletableFuture.supplyAsync(
                         () -> checkChain(store, chain, readsObjects), executor))
             .toList();
-    checks.forEach(BackupVerifier::joinRead);
+    List<String> recordWarnings =
+        checks.stream()
+            .flatMap(check -> BackupVerifier.joinRead(check).stream())
+            .distinct()
+            .toList();
     return new Plan(
         store.getClusterId(),
         chains.stream().map(chain -> chain.toSource(url, untilMs, CommitHistory.EMPTY)).toList(),
         Math.min(untilMs, chains.stream().mapToLong(LogChain::getTimeMs).reduce(0, Math::max)),
-        Stream.concat(
-                catalog.describeStaleChains(chains).stream(),
-                catalog.describeUnconfirmedChains(chains).stream())
+        Stream.of(
+                catalog.describeStaleChains(chains),
+                catalog.describeUnconfirmedChains(chains),
+                recordWarnings)
+            .flatMap(List::stream)
             .toList());
   }
 
-  private static void checkChain(BackupStore store, LogChain chain, boolean readsObjects) {
+  /** Returns the warnings about record objects, which are too many to download. */
+  private static List<String> checkChain(BackupStore store, LogChain chain, boolean readsObjects) {
     checkBase(store, chain.base(), readsObjects);
+    BaseReferences references = store.readManifest(chain.base()).references();
+    Set<String> names = new TreeSet<>(references.recordObjects());
     if (readsObjects) {
-      checkLog(store, chain);
+      checkLog(store, chain).forEach(object -> names.add(RecordObjects.formatName(object)));
     }
+    Set<String> missing = store.listMissingRecords(List.copyOf(names));
+    if (missing.isEmpty()) {
+      return List.of();
+    }
+    String problem =
+        "%d objects with offloaded records are missing, such as %s"
+            .formatted(
+                missing.size(), store.getKey(BackupStore.Kind.RECORDS, missing.iterator().next()));
+    if (!references.previousUrls().isEmpty()) {
+      return List.of(problem + "; the nodes will look for them in " + references.previousUrls());
+    }
+    if (readsObjects) {
+      throw new BackupException(problem + ". --no-verify restores all other records");
+    }
+    return List.of(problem + "; reads of those records will fail");
   }
 
   private static void checkBase(BackupStore store, BaseId base, boolean readsObjects) {
@@ -82,16 +111,21 @@ public final class RestorePlanner {
     }
   }
 
-  private static void checkLog(BackupStore store, LogChain chain) {
+  /** Returns the record objects that the entries after the base name for the first time. */
+  private static Set<ObjectId> checkLog(BackupStore store, LogChain chain) {
+    Set<ObjectId> recordObjects = new HashSet<>();
     long intactMs = chain.base().timeMs();
     for (LogObject object : chain.objects()) {
 
       try {
-        var unused = store.readEntries(object);
+        store.readEntries(object).stream()
+            .skip(Math.max(0, chain.base().index() + 1 - object.firstIndex()))
+            .forEach(entry -> EntryReferences.collectObjects(entry, recordObjects));
       } catch (BackupException e) {
         throw e.withLastIntactTime(intactMs);
       }
       intactMs = Math.max(intactMs, object.timeMs());
     }
+    return recordObjects;
   }
 }

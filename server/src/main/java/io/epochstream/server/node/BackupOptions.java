@@ -72,7 +72,7 @@ final class BackupOptions {
       checkBetween("--offload-after-ms", offloadAfterMs, 0, Duration.ofDays(36_500).toMillis());
     }
     checkBetween(
-        "--erasure-deadline-ms", erasureDeadlineMs, 1000, Duration.ofDays(36_500).toMillis());
+        "--erasure-deadline-ms", erasureDeadlineMs, 60_000, Duration.ofDays(36_500).toMillis());
     checkBetween("--backup-retention-ms", retentionMs, 1000, Duration.ofDays(36_500).toMillis());
   }
 

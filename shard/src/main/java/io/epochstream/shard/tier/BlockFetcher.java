@@ -113,9 +113,16 @@ public final class BlockFetcher {
             blocks.put(location, block);
             endWait(location).forEach(request -> request.callback().accept(block));
           },
-          reason -> {
+          failure -> {
             finishFetch(location);
-            refuseRequests(location, reason);
+            String reason = String.valueOf(failure.getMessage());
+            logFailure(reason);
+            // A client must not learn the store's address.
+            refuseRequests(
+                location,
+                failure instanceof UnreadableBlockException
+                    ? reason
+                    : "a read has failed; the node's log has the cause");
           });
     }
   }
@@ -140,11 +147,15 @@ public final class BlockFetcher {
     endWait(location).forEach(request -> request.refusalHandler().accept(refusal));
   }
 
-  private Response createRefusal(String reason) {
+  private void logFailure(String reason) {
     if (loop.nanoTime() - nextWarningNanos >= 0) {
       nextWarningNanos = loop.nanoTime() + WARNING_INTERVAL_NANOS;
       LOG.warn("Offloaded records are unavailable from the object store: {}", reason);
     }
+  }
+
+  private Response createRefusal(String reason) {
+    logFailure(reason);
     return new Response.Refused(
         ErrorCode.UNAVAILABLE, Response.Refused.OBJECT_STORE_PREFIX + reason);
   }

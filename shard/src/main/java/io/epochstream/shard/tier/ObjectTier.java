@@ -18,10 +18,9 @@ public interface ObjectTier {
   /** Returns the {@link ObjectId#origin} of this cluster's objects. */
   long getOrigin();
 
-  /**
-   * Runs {@code operation} off the loop, and passes its result or the reason of its failure back.
-   */
-  <T> void submit(Supplier<T> operation, Consumer<T> callback, Consumer<String> failureHandler);
+  /** Runs {@code operation} off the loop, and passes its result or its failure back. */
+  <T> void submit(
+      Supplier<T> operation, Consumer<T> callback, Consumer<RuntimeException> failureHandler);
 
   /**
    * Returns the decoded block. Blocks.

@@ -176,9 +176,8 @@ final class SimulatedObjectStores {
 
       @Override
       public <T> void submit(
-          Supplier<T> operation, Consumer<T> callback, Consumer<String> failureHandler) {
-        environment.submit(
-            operation, callback, failure -> failureHandler.accept(failure.toString()));
+          Supplier<T> operation, Consumer<T> callback, Consumer<RuntimeException> failureHandler) {
+        environment.submit(operation, callback, failureHandler);
       }
 
       @Override

@@ -32,11 +32,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Decodes every file and object of an otherwise idle cluster, and searches it for removed records.
  */
 class ErasureTest {
-  private static final Duration DEADLINE = Duration.ofSeconds(120);
+  private static final Duration DEADLINE = Duration.ofMinutes(2);
   private static final Duration RETENTION = Duration.ofSeconds(40);
   private static final BackupSettings SETTINGS =
-      new BackupSettings(Duration.ofSeconds(1), 1 << 20, 64 << 20, RETENTION, DEADLINE);
-  private static final String ZSTD_MAGIC = "\u0028\u00b5\u002f\u00fd";
+      new BackupSettings(
+          BackupSettings.DEFAULTS.uploadInterval(), 1 << 20, 64 << 20, RETENTION, DEADLINE);
+  private static final String ZSTD_MAGIC = "(\u00b5/\u00fd";
 
   private TieringFixture fixture;
   private SimulatedCluster cluster;

@@ -4,6 +4,7 @@ import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_AFTER;
 import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_TIME;
 import static io.epochstream.testkit.simulation.TieringFixture.listProblems;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
@@ -18,6 +19,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.server.backup.BackupSettings;
+import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.shard.ShardCounters.Counter;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import java.time.Duration;
@@ -206,6 +208,15 @@ class TieringTest {
       byte[] contents = damaged.getObject(key);
       damaged.deleteObjects(List.of(key));
       assertThat(listProblems(damaged)).containsExactly(key + " is missing");
+      assertThatThrownBy(
+              () ->
+                  RestorePlanner.planRestore(
+                      damaged,
+                      fixture.url,
+                      Long.MAX_VALUE,
+                      /* readsObjects= */ true,
+                      Runnable::run))
+          .hasMessageContaining(key);
       contents[contents.length / 2] ^= 1;
       damaged.putObject(key, contents);
       assertThat(listProblems(damaged)).singleElement().asString().contains("is damaged");
