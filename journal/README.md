@@ -156,6 +156,7 @@ that a later one has replaced in whole or in part.
 | [thread-governor](thread-governor.md) | Remove the idle scheduling class, which needed a privilege |
 | [cpu-reservation](cpu-reservation.md) | Give each I/O loop of a busy node its own CPU |
 | [write-priorities](write-priorities.md) | Write commits first, poll every 0.25 ms, and bypass Netty's pipeline. **Partly replaced** by [event-loops](event-loops.md), which changes the delays |
+| [shard-side-cost](shard-side-cost.md) | Copy and decode entries in bulk; what the shard loop, the log and the store still cost |
 | [shard-loop](shard-loop.md) | Address attempts by number, prefetch their state, and keep records in slabs. **Partly replaced** by [event-loops](event-loops.md), which changes the heap limit |
 | [saturated-node](saturated-node.md) | Pin the loops of a saturated node to different CPUs, and reuse write batches for checkpoints |
 | [garbage-collector](garbage-collector.md) | Use ZGC with compact object headers. **Replaced** by [event-loops](event-loops.md), which chooses Shenandoah |
