@@ -26,7 +26,7 @@ does not look like a slow disk. The segments are unchanged, and an earlier relea
 
 ## What remains
 
-A crash before `wal.end` covers a block, followed by damage to both the block and its copy, looks like a torn tail. With syncs of 5 ms that window is 10 to 15 ms.
+A crash before `wal.end` covers a block, followed by damage to both the block and its copy, looks like a torn tail. With syncs of 5 ms that window is at most 10 ms.
 
 ## Result
 

@@ -3,9 +3,12 @@ package io.epochstream.storage.wal;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.Disk;
+import java.io.UncheckedIOException;
 import java.util.concurrent.Executors;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes one block at a time durable, so that recovery cannot take later damage to it for a torn
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * journal/block-copies.md.
  */
 final class BlockCommitter {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockCommitter.class);
+
   /** With a sync of 5 ms, the end file covers a block 10 ms after its acknowledgement. */
   static final long END_FILE_DELAY_NANOS = 5_000_000;
 
@@ -86,7 +91,7 @@ final class BlockCommitter {
         () -> {
           if (--runningWriteCount == 0) {
             durablePosition = endPosition;
-            scheduleEndFileWrite(executor);
+            scheduleEndFileWrite(executor, END_FILE_DELAY_NANOS);
             callback.accept(endPosition);
           }
         };
@@ -107,19 +112,24 @@ final class BlockCommitter {
       if (isEndFileWritePending) {
         endFile.writePosition(durablePosition);
       }
+    } catch (UncheckedIOException e) {
+      LOG.warn(
+          "Cannot update {}, so only copies cover the log's last blocks: {}",
+          LogEndFile.FILE_NAME,
+          e.getMessage());
     } finally {
       endFile.close();
       copyWriter.close();
     }
   }
 
-  private void scheduleEndFileWrite(BlockingExecutor executor) {
+  private void scheduleEndFileWrite(BlockingExecutor executor, long delayNanos) {
     if (isEndFileWritePending) {
       return;
     }
     isEndFileWritePending = true;
     loop.schedule(
-        END_FILE_DELAY_NANOS,
+        delayNanos,
         () -> {
           long position = durablePosition;
           executor.submit(
@@ -128,7 +138,7 @@ final class BlockCommitter {
                 recordEndFileSync(syncNanos);
                 isEndFileWritePending = false;
                 if (durablePosition > position) {
-                  scheduleEndFileWrite(executor);
+                  scheduleEndFileWrite(executor, Math.max(0, END_FILE_DELAY_NANOS - syncNanos));
                 }
               });
         });

@@ -11,6 +11,8 @@ import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.testsupport.ManualLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,6 +52,47 @@ class BlockCopyTest {
     operations.remove().run();
     disk.crash(new SplittableRandom(1));
     assertThat(LogEndFile.readPosition(disk, OWNER)).isEqualTo(endPosition);
+  }
+
+  @Test
+  void blockThatMissesASyncOfTheEndFileWaitsForNoSecondDelay() {
+    Queue<Runnable> operations = new ArrayDeque<>();
+    WriteAheadLog log = openSlowLog(disk);
+    appendEntry(log, 10);
+    Duration delay = Duration.ofNanos(BlockCommitter.END_FILE_DELAY_NANOS);
+    loop.advanceTime(delay);
+    log.enableBlockCopies(loop.createExecutor(operations::add), 0);
+    appendEntry(log, 10);
+    operations.remove().run();
+    loop.runUntilIdle();
+    loop.advanceTime(delay);
+    Runnable firstSync = operations.remove();
+    long endPosition = appendEntry(log, 10);
+    operations.remove().run();
+    loop.runUntilIdle();
+
+    disk.setSyncListener(() -> loop.advanceClocks(delay.toNanos()));
+    firstSync.run();
+    loop.runUntilIdle();
+    loop.advanceTime(Duration.ZERO);
+    operations.remove().run();
+
+    assertThat(LogEndFile.readPosition(disk, OWNER)).isEqualTo(endPosition);
+  }
+
+  @Test
+  void closeSucceedsIfTheEndFileCannotBeSynced() {
+    WriteAheadLog log = openSlowLog(disk);
+    appendEntry(log, 10);
+    disk.setSyncListener(
+        () -> {
+          throw new UncheckedIOException(new IOException("No space left on device"));
+        });
+    log.close();
+    disk.setSyncListener(() -> {});
+    disk.crash(new SplittableRandom(1));
+
+    assertThat(openLog(disk).getLastIndex(1)).isEqualTo(2);
   }
 
   @Test
