@@ -165,9 +165,9 @@ that a later one has replaced in whole or in part.
 | [idle-cpu](idle-cpu.md) | Tick every 100 ms on an idle node |
 | [half-load-faults](half-load-faults.md) | Keep two nodes per machine in the fault run at half load |
 | [page-touches](page-touches.md) | Touch fewer memory pages per append, because more prefetching gains nothing |
-| [huge-pages](huge-pages.md) | Use small pages for the heap, because first touches of huge ones stall a node |
+| [huge-pages](huge-pages.md) | Use huge pages for the heap, with less evacuation against the stall of their first touch |
 | [object-reuse](object-reuse.md) | Pool operations and event buffers, but nothing that crosses threads |
-| [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah. **Partly replaced** by [huge-pages](huge-pages.md), which returns to small pages |
+| [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah. |
 
 ## Testing
 

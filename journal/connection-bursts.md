@@ -37,3 +37,12 @@ Reader moves did not feed that collapse: its connects about equalled its failed 
 - We suspected deoptimization. Interpreted and C1 code rose from 3% of the loops' time to 8% for two seconds after a power loss.
 - We suspected that safepoints wait for threads of low priority. None took over 5 ms while the VM had its CPUs.
 - The shard loop's background tasks take 1.4% of a CPU for three nodes, so deferring them would gain nothing.
+
+## Result
+
+In [the next runs at half load](huge-pages.md#at-half-load), the generator's lag p99 was 1 to 2 ms in the second to fourth windows of the power loss, against 30 to 260 ms before.
+Those windows had a commit p99 of 51 to 169 ms in the two undisturbed runs with huge pages. The four changes were measured there only together, and on another VM.
+
+In single runs of a retry storm at scale 0.17, on a contended host, the bound on timer actions alone took the storm's two windows from 567 and 619 ms to 198 and 294.
+
+The storm's remaining wait is now in the nodes. Ready sockets of their I/O loops waited 105 to 135 ms, while tasks waited under 45 ms, and `CpuPressure` measures only the latter.

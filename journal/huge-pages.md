@@ -25,8 +25,32 @@ Single runs on a busy machine, with three nodes of two CPUs:
 Both Saltgrove runs at scale 0.25 missed the steady limits, with I/O loops near 90%. With small pages, `one-record-attempts-30k` had 991 ms in its first warm-up window.
 ZGC had a backlog of 9.2 s on the same ingest. Huge pages with `ShenandoahGarbageThreshold=80` had a longest wait of 59 ms.
 
-## Choice
+## First choice
 
 Small pages. They cost 5% more CPU, but the worst window matters more, and every restarted node grows its heap under load.
 
-The choice is not settled. With small pages, two later runs at scale 0.25 missed the steady limits, as the release did beside them. With huge pages, two runs on another VM passed.
+That did not last. With small pages, two later runs at scale 0.25 missed the steady limits, as the release did beside them. With huge pages, two runs on another VM passed.
+
+## At half load
+
+Commit `ac3ed327` ran Saltgrove at scale 0.5 on six machines, alone on a 32-core AMD VM, with 30% of the streams and tracing probes. The schedule had a retry storm at 12 s, a power loss
+from 25 to 45 s, and a pause from 85 to 93 s. The two variants alternated, and no run reported a violation. Figures are the commit p99 of each phase's worst window, in ms.
+
+| Heap | The VM's wait for its host, s | Cores before the storm | Storm | Power loss | After the restart | Pause | Its end |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Huge pages, `ShenandoahGarbageThreshold=80` | 97 | 11.0 | 1,044 | 1,810 | Infinite | Infinite | Infinite |
+| | 4 | 9.8 | 324 | 180 | 301 | 610 | 344 |
+| | 3 | 10.2 | 264 | 226 | 268 | 244 | 860 |
+| Small pages | 164 | 10.9 | 1,237 | 1,147 | 34,341 | 21,496 | 16,908 |
+| | 6 | 10.8 | 668 | 1,057 | 322 | 1,188 | 354 |
+| | 9 | 10.6 | 504 | 582 | 4,391 | 1,057 | 140 |
+
+On memory that the host had already backed, a script touched huge pages at 0.13 to 0.16 ms per MiB, and small ones at 0.38 to 0.43. An idle node takes 11 MB more.
+
+## Choice
+
+Huge pages with that threshold. Both variants collapsed in their first run on the VM, so small pages do not protect against a slow host. A cold ingest was not repeated.
+
+- Touching the heap ahead in the background was not built. Java can only do that by allocating garbage, which never reaches the end of the heap that evacuation fills.
+- The collector keeps nice 10. On a saturated node a cycle then took up to 8 s instead of 1 to 2 s, and its extra page faults now cost a third.
+- The documentation had claimed that a node returns unused heap. It did not: Shenandoah turns that off if the initial heap is the maximum, which huge pages need.

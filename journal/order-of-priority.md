@@ -60,7 +60,22 @@ removes two of them. Run B switched it every 2 s. The commit p50 and p99 were:
 
 Each fault's worst second fell into one variant, so these differences are within the noise. It is kept for the waits that it removes, which its tests show.
 
-## What remains
+### Bulk reads
+
+Reads of history and the catch-up of other replicas later joined the level, and the event hold fell from 300 to 150 ms, because it and the merge window had added up to the whole
+limit of 500 ms. A resumed reader's small backlog comes from memory, without a read slot. These were not measured by themselves. With them, on three nodes:
+
+| Workload | Result |
+| --- | --- |
+| All 21,000 readers of scale 0.14 reconnect within 1 s | The level reached 10. A `prepare` spent at most 23 ms on its node at p99. The commit p99 of the worst half second was 505 ms, of which 442 were the generator's lag. Both were normal 1 s after the last connect |
+| `overload.toml` | The generator's three CPUs were the limit, at 144,000 appends/s and a lag of 2 s. The level stayed at or below 4, so the run does not show an overloaded cluster |
+
+`AttemptRateLimiter` and `OpenPacer` stay. They are the last step of this order and the clients' half of it, and also serve slow disks and followers, which the level does not see.
+`LeaderDelayMonitor` only logs.
+
+## What remained after the first runs
+
+[connection-bursts.md](connection-bursts.md) and [huge-pages.md](huge-pages.md#choice) continue from here.
 
 - **The retry storm.** In run B, the I/O loops ran 70 to 233 ms late for 0.6 s while 1,560 workers connected, and the shard loops under 20 ms. Commits at the window's p99
   spent 30 ms before their `prepare` was sent, which bounds the generator's lag in sending, 375 ms in `prepare`, 282 ms in `commit` and 22 ms in delivery. The generator's
@@ -69,5 +84,5 @@ Each fault's worst second fell into one variant, so these differences are within
 - **The collector starves.** At nice 10 it gets 5 to 10% of a CPU on a saturated node, and a cycle in run A lasted up to 20 s. All allocation then takes fresh pages, at 20,000 to 60,000
   faults per second, and the shard loop took 50 to 70% of a CPU instead of 35%. The largest delays mostly coincided with such a cycle. In run B, cycles took 2 to 3 s at nice 0, 2 to 4 s at
   nice 5, and up to 7 s at nice 10, on one node each. The effect on commits is unknown. A pre-touched heap is the other candidate.
-- **Background work does not follow the level.** It only has its thread priority. Eight bulk read threads at nice 10 together weigh almost as much as a loop, and took up to 48% of a CPU.
+- **Background work had only its thread priority.** Eight bulk read threads at nice 10 together weigh almost as much as a loop, and took up to 48% of a CPU.
   The log reads for a restarted node's catch-up run at full priority, and took 25% on each survivor.
