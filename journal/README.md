@@ -44,8 +44,9 @@ that a later one has replaced in whole or in part.
 | [metadata-distribution](metadata-distribution.md) | Send last-writer-wins records along a tree, and let clients request routes by region |
 | [splitting](splitting.md) | Keep the parent's id and lower half, and continue the child's log at the split entry |
 | [change-pacing](change-pacing.md) | Delay each move of a repair by a random time |
-| [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request |
-| [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign without a transfer |
+| [leadership-balance](leadership-balance.md) | Move leadership by loop utilization, at the receiver's request. **Partly replaced** by [slow-nodes](slow-nodes.md) |
+| [cpu-starvation](cpu-starvation.md) | Detect starvation by run-queue time, and resign without a transfer. **Partly replaced** by [slow-nodes](slow-nodes.md) |
+| [slow-nodes](slow-nodes.md) | Shed leadership and readers when two peers wait much longer for a node than for their other peers |
 | [feature-levels](feature-levels.md) | A committed level gates formats, so that upgrades roll and can be rolled back |
 | [continuations](continuations.md) | A stream and its continuations act as one for fences, order, closes and forks. A fork copies each side of a gap into its own generation |
 | [continuous-backup](continuous-backup.md) | Upload each shard's committed log and snapshots, and restore them as a rebuild |

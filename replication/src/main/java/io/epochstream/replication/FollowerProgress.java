@@ -133,6 +133,7 @@ final class FollowerProgress {
     if (!node.transport().isTransferringSlowFrame(peerId)) {
       sinceReplyNanos += FailureDetector.TICK_NANOS;
     }
+    recordOldestBatchAge();
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
 
     // Keepalives are aligned to the clock, so that those of all groups share a frame.
@@ -208,6 +209,7 @@ final class FollowerProgress {
       eligible = reply.eligible();
       loadPercent = reply.loadPercent();
       matchIndex = Math.max(matchIndex, reply.durableIndex());
+      recordOldestBatchAge();
       while (!inFlight.isEmpty() && inFlight.element().lastIndex() <= matchIndex) {
         inFlightBytes -= inFlight.remove().sizeBytes();
       }
@@ -221,6 +223,14 @@ final class FollowerProgress {
         node.transport().send(peerId, log.getGroupId(), new TransferRequired(term));
       }
       restart(candidate == null ? log.getLastIndex() : candidate.index());
+    }
+  }
+
+  /** A follower that may ignore appends is not late. */
+  private void recordOldestBatchAge() {
+    Batch oldest = inFlight.peek();
+    if (oldest != null && !optional) {
+      node.transport().recordAppendLatency(peerId, node.loop().nanoTime() - oldest.sendNanos());
     }
   }
 

@@ -319,6 +319,10 @@ final class Leadership {
     }
   }
 
+  boolean isResigning() {
+    return isTransferUrgent;
+  }
+
   /** Stops appending, and resigns once every appended entry is committed and on the target. */
   ChangeResult transferTo(int targetId) {
     if (targetId == node.nodeId()) {

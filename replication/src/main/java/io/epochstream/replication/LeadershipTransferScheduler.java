@@ -5,46 +5,44 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.epochstream.replication.PeerMessage.BalanceMessage;
 import io.epochstream.replication.PeerMessage.LeadershipOffer;
 import io.epochstream.replication.PeerMessage.LeadershipRequest;
-import io.epochstream.replication.PeerMessage.UrgentLeadershipOffer;
+import io.epochstream.replication.PeerMessage.SheddingOffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Moves leadership among the voters of a node's groups, by their {@link LoopUtilization}. It needs
- * no controller, and sends nothing while each group has an unsaturated preferred leader.
+ * Decides which groups this node asks to lead: those that prefer it, and those that the {@link
+ * LeadershipShedder} of a slow node offers. It needs no controller, and sends nothing while each
+ * group has a healthy preferred leader.
  *
  * <p>The receiver requests each move, because only it knows what other leaders have just handed to
- * it. It requests the groups that prefer it, and those that a saturated leader offers. Under load,
- * both nodes move one group and then measure for a whole window before the next. Only a {@link
- * StarvationDetector starved} leader moves all groups at once, to voters that are not starved.
+ * it. Under load it takes back one group, and then measures its {@link LoopUtilization} for a whole
+ * window before the next.
  *
- * <p>Two rules prevent oscillation: a saturated node requests nothing, and a node that has shed a
- * group backs off exponentially. See journal/leadership-balance.md. Owned by the shard loop.
+ * <p>Two rules prevent oscillation: a slow or saturated node requests nothing, and a node that has
+ * shed a group backs off exponentially. See journal/slow-nodes.md. Owned by the shard loop.
  */
 final class LeadershipTransferScheduler {
-  private static final Logger LOG = LoggerFactory.getLogger(LeadershipTransferScheduler.class);
-
   private static final int SATURATED_PERCENT = 85;
 
   /** Below this utilization, a node has headroom for another group. */
   private static final int HEADROOM_PERCENT = 70;
 
-  /**
-   * A leader sheds only to a follower whose utilization is this much lower. Nodes under equal load
-   * differ by up to 30 points, and moves between them only concentrate leadership.
-   */
-  private static final int SHED_MARGIN_PERCENT = 35;
-
   /** Below this utilization, a node requests all groups that prefer it at once. */
   private static final int IDLE_PERCENT = 15;
+
+  /** The same during a backoff. A node that only follows can be idle while the load continues. */
+  private static final int UNLOADED_PERCENT = 5;
+
+  /** How long a node that leads twice its preferred groups lets an offer wait. */
+  private static final long DOUBLE_LOAD_DELAY_NANOS = 5 * LeadershipShedder.OFFER_INTERVAL_NANOS;
+
+  /** An offer after this long without one starts a new series. */
+  private static final long OFFER_GAP_NANOS = 5 * LeadershipShedder.OFFER_INTERVAL_NANOS;
 
   /** How long the preferred leader must stay caught up before leadership returns to it. */
   private static final long CAUGHT_UP_NANOS = SECONDS.toNanos(2);
@@ -52,7 +50,7 @@ final class LeadershipTransferScheduler {
   /** The {@link WarmUpMeter warm-up} before leadership returns to a node under load. */
   private static final int WARM_UP_WINDOWS = 3;
 
-  /** Short, because a first saturation is often only the compilation of code for a new load. */
+  /** Short, because a first slowdown is often only the compilation of code for a new load. */
   private static final int MIN_BACKOFF_WINDOWS = 4;
 
   /** Bounds the wait of a restarted node that lacks the CPU to lead its groups again. */
@@ -67,7 +65,7 @@ final class LeadershipTransferScheduler {
   private final NodeContext node;
   private final Map<Integer, Replica> replicas;
   private final LoopUtilization utilization;
-  private final StarvationDetector starvation;
+  private final LeadershipShedder shedder;
   private final long windowNanos;
   private final LoopUtilization processUtilization = new LoopUtilization();
   private final WarmUpMeter warmUp;
@@ -75,8 +73,13 @@ final class LeadershipTransferScheduler {
   /** The groups that were offered since the previous sample. */
   private final Set<Integer> offeredGroupIds = new HashSet<>();
 
-  /** The last log index of each group that this node led at the previous sample. */
-  private final Map<Integer, Long> ledLastIndexes = new HashMap<>();
+  /** The groups that this node led at the previous sample. */
+  private final Set<Integer> ledGroupIds = new HashSet<>();
+
+  // The current series of shedding offers.
+  private long offeredSinceNanos;
+  private long lastOfferNanos;
+  private long lastAcceptanceNanos;
 
   private long lastSampleNanos;
   private long lastMoveNanos;
@@ -93,7 +96,7 @@ final class LeadershipTransferScheduler {
       Map<Integer, Replica> replicas,
       LoopUtilization utilization,
       StarvationDetector starvation) {
-    this.starvation = starvation;
+    shedder = new LeadershipShedder(node, starvation);
     this.node = node;
     this.replicas = replicas;
     this.utilization = utilization;
@@ -104,6 +107,9 @@ final class LeadershipTransferScheduler {
     lastSampleNanos = startNanos;
     lastMoveNanos = startNanos;
     lastShedNanos = startNanos;
+    offeredSinceNanos = startNanos;
+    lastOfferNanos = startNanos;
+    lastAcceptanceNanos = startNanos;
   }
 
   void monitorProcess(LongSupplier cpuNanosPerCpu) {
@@ -125,16 +131,12 @@ final class LeadershipTransferScheduler {
         && !replicas.values().stream().allMatch(Replica::isQuorumUnreachable);
   }
 
-  /** Returns whether this node is starved, and another one leads a group that prefers it. */
   boolean isStarvedUnlikePeers() {
-    return starvation.isStarved()
-        && replicas.values().stream()
-            .map(Replica::getStatus)
-            .anyMatch(
-                group ->
-                    prefersThisNode(group.membership())
-                        && group.leaderId() != 0
-                        && group.leaderId() != node.nodeId());
+    return shedder.isStarved();
+  }
+
+  boolean isAvoidingLoad() {
+    return node.slowNodes().isSlow() || lastSampleNanos - lastShedNanos < backoffNanos;
   }
 
   /**
@@ -164,12 +166,8 @@ final class LeadershipTransferScheduler {
   }
 
   void runTick() {
+    shedder.runTick(replicas.values());
     long nowNanos = node.loop().nanoTime();
-    if (starvation.trySample(nowNanos) && starvation.isStarved()) {
-      replicas.values().stream()
-          .filter(replica -> replica.getLeadership() != null)
-          .forEach(replica -> sendOffer(replica.getLog(), new UrgentLeadershipOffer()));
-    }
     if (nowNanos - lastSampleNanos < windowNanos / LoopUtilization.SAMPLES_PER_WINDOW) {
       return;
     }
@@ -177,6 +175,9 @@ final class LeadershipTransferScheduler {
     processUtilization.sampleLoops(nowNanos);
     long elapsedNanos = nowNanos - lastSampleNanos;
     warmUp.recordSample(elapsedNanos, isWarm());
+    if (node.slowNodes().isSlow()) {
+      warmUp.restart();
+    }
     lastSampleNanos = nowNanos;
     // A node that has just returned has a low load, but is the last choice for a successor.
     boolean isCold = warmUp.getWarmNanos() < windowNanos;
@@ -184,30 +185,39 @@ final class LeadershipTransferScheduler {
     SuccessorSelector.designateSuccessors(
         replicas.values().stream().map(Replica::getLeadership).filter(Objects::nonNull).toList(),
         getLoadPercent());
-    ledLastIndexes.keySet().retainAll(replicas.keySet());
-    List<GroupStatus> requestable = new ArrayList<>();
+    ledGroupIds.retainAll(replicas.keySet());
+    List<GroupStatus> preferred = new ArrayList<>();
     for (Replica replica : replicas.values()) {
       ReplicaLog log = replica.getLog();
       if (replica.getLeadership() != null) {
-        offerGroupIfActive(log);
+        checkLedGroup(log);
         continue;
       }
-      ledLastIndexes.remove(log.getGroupId());
-      if (prefersThisNode(log.getMembership()) || offeredGroupIds.contains(log.getGroupId())) {
-        requestable.add(replica.getStatus());
+      ledGroupIds.remove(log.getGroupId());
+      if (prefersThisNode(log.getMembership()) && isFollowing(replica.getStatus())) {
+        preferred.add(replica.getStatus());
       }
     }
     if (isRegainingLeadership()) {
       updateRegainTime(elapsedNanos);
     }
-    // Snapshot pages would delay a leader's commits, and its work would prolong the rebuild.
-    if (!requestable.isEmpty()
-        && node.transport().getAddressVerifier().isVerified()
-        && !node.transport().hasRecentLinkFailure()
-        && replicas.values().stream().noneMatch(Replica::isRebuildingVoter)) {
-      selectGroupsToRequest(requestable).forEach(this::requestGroup);
+    if (!preferred.isEmpty() && mayLead()) {
+      selectGroupsToReclaim(preferred).forEach(this::requestGroup);
     }
     offeredGroupIds.clear();
+  }
+
+  /** Snapshot pages would delay a leader's commits, and its work would prolong the rebuild. */
+  private boolean mayLead() {
+    return !node.slowNodes().isSlow()
+        && !isBackingOff()
+        && node.transport().getAddressVerifier().isVerified()
+        && !node.transport().hasRecentLinkFailure()
+        && replicas.values().stream().noneMatch(Replica::isRebuildingVoter);
+  }
+
+  private static boolean isFollowing(GroupStatus group) {
+    return group.role() == GroupStatus.Role.FOLLOWER && group.leaderId() != 0;
   }
 
   private void requestGroup(GroupStatus group) {
@@ -222,26 +232,50 @@ final class LeadershipTransferScheduler {
       handleRequest(peerId, replica, request.utilizationPercent());
     } else if (message instanceof LeadershipOffer) {
       offeredGroupIds.add(replica.getLog().getGroupId());
-    } else if (!starvation.isStarved()
-        && !isBackingOff()
-        && replica.getStatus().leaderId() == peerId) {
-      requestGroup(replica.getStatus());
+    } else if (message instanceof SheddingOffer offer) {
+      handleSheddingOffer(peerId, replica.getStatus(), offer.urgent());
     }
   }
 
-  /** Moving a group without writes would hardly relieve this node. */
-  private void offerGroupIfActive(ReplicaLog log) {
-    Long previousIndex = ledLastIndexes.put(log.getGroupId(), log.getLastIndex());
-    if (previousIndex == null) {
+  private void handleSheddingOffer(int peerId, GroupStatus group, boolean urgent) {
+    long nowNanos = node.loop().nanoTime();
+    if (nowNanos - lastOfferNanos > OFFER_GAP_NANOS) {
+      offeredSinceNanos = nowNanos;
+    }
+    lastOfferNanos = nowNanos;
+    if (!isFollowing(group) || group.leaderId() != peerId || !mayLead()) {
+      return;
+    }
+    if (urgent
+        || (hasHeadroom()
+            && nowNanos - lastAcceptanceNanos >= LeadershipShedder.OFFER_INTERVAL_NANOS
+            && nowNanos - offeredSinceNanos >= computeAcceptanceDelayNanos())) {
+      lastAcceptanceNanos = nowNanos;
+      requestGroup(group);
+    }
+  }
+
+  /** The first request wins, so the voter that has taken the fewest extra groups gets this one. */
+  private long computeAcceptanceDelayNanos() {
+    long ledCount = replicas.values().stream().filter(replica -> replica.getLeadership() != null).count();
+    long preferredCount =
+        replicas.values().stream()
+            .filter(replica -> prefersThisNode(replica.getLog().getMembership()))
+            .count();
+    return DOUBLE_LOAD_DELAY_NANOS * (ledCount - preferredCount) / Math.max(1, preferredCount);
+  }
+
+  private boolean hasHeadroom() {
+    return getLoadPercent() < HEADROOM_PERCENT && warmUp.getWarmNanos() >= windowNanos;
+  }
+
+  /** A saturated leader shortens the warm-up of the preferred one. */
+  private void checkLedGroup(ReplicaLog log) {
+    if (ledGroupIds.add(log.getGroupId())) {
       lastMoveNanos = lastSampleNanos;
-    } else if (isShedding() && log.getLastIndex() > previousIndex) {
-      sendOffer(log, new LeadershipOffer());
-    }
-  }
-
-  private void sendOffer(ReplicaLog log, BalanceMessage offer) {
-    for (int peerId : log.getMembership().without(node.nodeId()).voters()) {
-      node.transport().send(peerId, log.getGroupId(), offer);
+    } else if (!prefersThisNode(log.getMembership()) && isSaturated()) {
+      node.transport()
+          .send(log.getMembership().voters().get(0), log.getGroupId(), new LeadershipOffer());
     }
   }
 
@@ -249,36 +283,19 @@ final class LeadershipTransferScheduler {
     return lastSampleNanos - lastShedNanos < backoffNanos / BACKOFF_DIVISOR;
   }
 
-  private List<GroupStatus> selectGroupsToRequest(List<GroupStatus> groups) {
-    long warmNanos = warmUp.getWarmNanos();
-    long sinceShedNanos = lastSampleNanos - lastShedNanos;
-    int percent = getLoadPercent();
-    if (percent >= SATURATED_PERCENT
-        || warmNanos < CAUGHT_UP_NANOS
-        || isBackingOff()
-        || starvation.isStarved()) {
+  private List<GroupStatus> selectGroupsToReclaim(List<GroupStatus> preferred) {
+    boolean backoffOver = lastSampleNanos - lastShedNanos >= backoffNanos;
+    if (getLoadPercent() >= SATURATED_PERCENT || warmUp.getWarmNanos() < CAUGHT_UP_NANOS) {
       return List.of();
-    }
-    List<GroupStatus> followed =
-        groups.stream()
-            .filter(group -> group.role() == GroupStatus.Role.FOLLOWER && group.leaderId() != 0)
-            .toList();
-    List<GroupStatus> preferred =
-        followed.stream().filter(group -> prefersThisNode(group.membership())).toList();
-    if (utilization.getPercent() < IDLE_PERCENT && !preferred.isEmpty()) {
+    } else if (utilization.getPercent() < (backoffOver ? IDLE_PERCENT : UNLOADED_PERCENT)) {
       return preferred;
     } else if (!isWindowComplete()) {
       return List.of();
     }
-    boolean returnDue = sinceShedNanos >= backoffNanos && isWarmedUp();
-    boolean hasHeadroom = percent < HEADROOM_PERCENT && warmNanos >= windowNanos;
     List<GroupStatus> candidates =
         preferred.stream()
-            .filter(group -> returnDue || (isOffered(group) && (isWarmedUp() || hasHeadroom)))
+            .filter(group -> isOffered(group) ? isWarmedUp() || hasHeadroom() : isWarmedUp() && backoffOver)
             .toList();
-    if (candidates.isEmpty() && hasHeadroom) {
-      candidates = followed.stream().filter(this::isOffered).toList();
-    }
     // The choice is random, so that a leader which keeps refusing blocks no other group.
     return candidates.isEmpty()
         ? candidates
@@ -290,36 +307,20 @@ final class LeadershipTransferScheduler {
     if (leadership == null || !leadership.isEquallyConnected(peerId)) {
       return;
     }
-    if (starvation.isStarved() && replica.getLog().getQuorum().isActiveVoter(peerId)) {
-      LOG.warn(
-          "Resigning from shard {}: this node's shard loop waits for a CPU, unlike that of node {}",
-          replica.getLog().getGroupId(),
-          peerId);
-      leadership.scheduleResignation(peerId);
+    if (shedder.tryShed(peerId, replica.getLog(), leadership)) {
       lastMoveNanos = node.loop().nanoTime();
       startBackoff();
       return;
     }
-    boolean preferred = replica.getLog().getMembership().voters().get(0) == peerId;
-    boolean returnDue =
-        preferred
-            && leadership.getCaughtUpNanos(peerId) > CAUGHT_UP_NANOS
-            && peerPercent < Math.max(HEADROOM_PERCENT, getLoadPercent());
     // A saturated leader reads replies late, so no follower seems to stay caught up for long.
-    boolean shedDue =
-        isShedding()
-            && (preferred || peerPercent + SHED_MARGIN_PERCENT <= utilization.getPercent());
-    if (!(returnDue || shedDue) || leadership.transferTo(peerId) != ChangeResult.ACCEPTED) {
-      return;
-    }
-    lastMoveNanos = node.loop().nanoTime();
-    if (!preferred) {
-      LOG.warn(
-          "Handing shard {} to node {}: its busiest loop is {}% utilized, and this node's {}%",
-          replica.getLog().getGroupId(), peerId, peerPercent, utilization.getPercent());
-    }
-    if (shedDue) {
-      startBackoff();
+    boolean returnDue =
+        isSaturated()
+            || (leadership.getCaughtUpNanos(peerId) > CAUGHT_UP_NANOS
+                && peerPercent < Math.max(HEADROOM_PERCENT, getLoadPercent()));
+    if (replica.getLog().getMembership().voters().get(0) == peerId
+        && returnDue
+        && leadership.transferTo(peerId) == ChangeResult.ACCEPTED) {
+      lastMoveNanos = node.loop().nanoTime();
     }
   }
 
@@ -334,7 +335,7 @@ final class LeadershipTransferScheduler {
     requestedSinceShed = false;
   }
 
-  private boolean isShedding() {
+  private boolean isSaturated() {
     return utilization.getPercent() >= SATURATED_PERCENT && isWindowComplete();
   }
 

@@ -39,7 +39,7 @@ import io.epochstream.replication.PeerMessage.SnapshotPage;
 import io.epochstream.replication.PeerMessage.StaleTerm;
 import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.Unavailable;
-import io.epochstream.replication.PeerMessage.UrgentLeadershipOffer;
+import io.epochstream.replication.PeerMessage.SheddingOffer;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.replication.PeerMessage.VoterReport;
@@ -80,8 +80,9 @@ final class MessageCodec {
   private static final int PRESSURE_REPORT = 30;
   private static final int LEADERSHIP_OFFER = 31;
   private static final int LEADERSHIP_REQUEST = 32;
-  private static final int URGENT_LEADERSHIP_OFFER = 33;
+  private static final int SHEDDING_OFFER = 33;
   private static final int VOTER_REPORT = 34;
+  private static final int DELAY_REPORT = 40;
 
   private static final int GROUP_SEALED = 50;
   private static final int CLOCK_REPORT = 90;
@@ -129,6 +130,9 @@ final class MessageCodec {
           loss.committed().index());
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
+    } else if (message instanceof PeerMessage.DelayReport report) {
+      writeNumbers(output, DELAY_REPORT, report.clientLoopDelayMs());
+      output.writeBoolean(report.isRecipientSlow());
     } else if (message instanceof VoterReport report) {
       writeNumbers(output, VOTER_REPORT);
       Membership.writeNodeIds(output, report.voters().nodeIds());
@@ -144,8 +148,9 @@ final class MessageCodec {
       writeNumbers(output, DIAL_BACK_REQUEST);
     } else if (message instanceof LeadershipOffer) {
       writeNumbers(output, LEADERSHIP_OFFER);
-    } else if (message instanceof UrgentLeadershipOffer) {
-      writeNumbers(output, URGENT_LEADERSHIP_OFFER);
+    } else if (message instanceof SheddingOffer offer) {
+      writeNumbers(output, SHEDDING_OFFER);
+      output.writeBoolean(offer.urgent());
     } else if (message instanceof LeadershipRequest request) {
       writeNumbers(output, LEADERSHIP_REQUEST, request.utilizationPercent());
     } else if (message instanceof FetchLog fetch) {
@@ -254,7 +259,7 @@ final class MessageCodec {
               Membership.readNodeIds(input),
               readLogLoss(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
-
+      case DELAY_REPORT -> new PeerMessage.DelayReport(Fields.readVarInt(input), readBoolean(input));
       case VOTER_REPORT ->
           new VoterReport(new CommittedVoters(Membership.readNodeIds(input), readVarLong(input)));
       case GROUP_SEALED -> new PeerMessage.GroupSealed();
@@ -263,7 +268,7 @@ final class MessageCodec {
           new PeerMessage.ClockReport(Fields.readVarInt(input), Fields.readZigZag(input));
       case DIAL_BACK_REQUEST -> new PeerMessage.DialBackRequest();
       case LEADERSHIP_OFFER -> new LeadershipOffer();
-      case URGENT_LEADERSHIP_OFFER -> new UrgentLeadershipOffer();
+      case SHEDDING_OFFER -> new SheddingOffer(readBoolean(input));
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));
       case FETCH_LOG -> new FetchLog(readVarLong(input), readPosition(input), readBoolean(input));
       case LOG_BATCH ->

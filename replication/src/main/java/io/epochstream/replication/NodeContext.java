@@ -15,6 +15,7 @@ record NodeContext(
     PeerTransport transport,
     CatchUpThrottle throttle,
     PressureExchange pressure,
+    SlowNodeDetector slowNodes,
     IntFunction<CommittedVoters> publishedVoters,
     Map<Integer, CommittedVoters> reportedVotersByGroup,
     LostLog lostLog,

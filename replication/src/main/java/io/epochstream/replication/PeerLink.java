@@ -178,8 +178,8 @@ final class PeerLink {
     }
   }
 
-  /** Consumes the header of a frame, and passes its wall clock to {@code peerClock}. */
-  void readFrameHeader(ByteBuf input, PeerClock peerClock) {
+  /** Consumes the header of a frame, and records its wall clock and its round trip. */
+  void readFrameHeader(ByteBuf input, PeerClock peerClock, PeerLatency latency) {
     long now = loop.nanoTime();
     boolean peerLeads = input.readBoolean();
     receivedTimeoutReport = input.readBoolean();
@@ -199,6 +199,7 @@ final class PeerLink {
     if (echoNanos != 0) {
       roundTripSampleNanos = now - echoNanos;
       peerClock.recordSample(wallClockMs, roundTripSampleNanos);
+      latency.recordRoundTrip(roundTripSampleNanos);
     }
     receivedFrame = true;
     detector.recordFrame();

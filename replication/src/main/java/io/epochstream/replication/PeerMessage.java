@@ -102,16 +102,25 @@ sealed interface PeerMessage {
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 
+  /**
+   * A message of the {@link SlowNodeDetector}.
+   *
+   * @param clientLoopDelayMs the delay of the sender's slowest I/O loop
+   */
+  record DelayReport(int clientLoopDelayMs, boolean isRecipientSlow) implements PeerMessage {}
+
   /** A message of the {@link LeadershipTransferScheduler}. It is only a hint, so it has no term. */
   sealed interface BalanceMessage extends PeerMessage {}
 
-  /** The leader is saturated, and would hand the group over. */
+  /** The leader is saturated, and would return the group to its preferred leader. */
   record LeadershipOffer() implements BalanceMessage {}
 
   /**
-   * The leader is {@link StarvationDetector starved}, and resigns if a voter requests the group.
+   * The leader is slow, and resigns if a voter requests the group.
+   *
+   * @param urgent whether even a voter without spare CPU would be a better leader
    */
-  record UrgentLeadershipOffer() implements BalanceMessage {}
+  record SheddingOffer(boolean urgent) implements BalanceMessage {}
 
   /**
    * A follower whose loops and process have at most this {@link LoopUtilization} asks to lead the

@@ -67,6 +67,7 @@ final class PeerTransport {
   /** Also holds the clocks that were reported before their nodes became {@link #peers}. */
   private final Map<Integer, PeerClock> clocks = new LinkedHashMap<>();
 
+  private final PeerLatency.Series localDelays = new PeerLatency.Series();
   private final TickInterval tickInterval;
   private final AddressVerifier addressVerifier =
       new AddressVerifier(() -> broadcast(new PeerMessage.DialBackRequest()));
@@ -170,11 +171,39 @@ final class PeerTransport {
 
   /** Sends {@code message}, which belongs to no group, in every session. */
   void broadcast(PeerMessage message) {
-    for (Peer peer : peers.values()) {
-      if (peer.link != null) {
-        peer.link.send(0, message);
-      }
+    peers.keySet().forEach(peerId -> notifyPeer(peerId, message));
+  }
+
+  /** Sends {@code message}, which belongs to no group, without keeping the session in use. */
+  void notifyPeer(int peerId, PeerMessage message) {
+    Peer peer = peers.get(peerId);
+    if (peer != null && peer.link != null) {
+      peer.link.send(0, message);
     }
+  }
+
+  /** Records for how long an append has waited, or had waited, to be durable on {@code peerId}. */
+  void recordAppendLatency(int peerId, long nanos) {
+    Peer peer = peers.get(peerId);
+    if (peer != null) {
+      peer.latency.recordAppend(nanos);
+    }
+  }
+
+  /** Returns by how much this node's own ticks were late. */
+  PeerLatency.Series getLocalDelays() {
+    return localDelays;
+  }
+
+  /** Finishes the interval of every {@link PeerLatency}, and returns them by peer id. */
+  Map<Integer, PeerLatency> finishLatencyInterval() {
+    localDelays.finishInterval(0);
+    Map<Integer, PeerLatency> latencies = new LinkedHashMap<>();
+    for (Peer peer : peers.values()) {
+      peer.latency.finishInterval();
+      latencies.put(peer.id, peer.latency);
+    }
+    return latencies;
   }
 
   boolean isAlive(int peerId) {
@@ -276,6 +305,7 @@ final class PeerTransport {
   /** Runs the timers, and returns the time until the next tick is due. */
   long runTick() {
     long localDelayNanos = loop.nanoTime() - lastTickNanos - tickInterval.getNanos();
+    localDelays.recordSample(Math.max(0, localDelayNanos));
     lastTickNanos = loop.nanoTime();
     long promisedSilenceNanos = 0;
     if (watchdog != null) {
@@ -395,6 +425,7 @@ final class PeerTransport {
     final int id;
     final FailureDetector detector = new FailureDetector(failureTimeout);
     final PeerClock clock;
+    final PeerLatency latency = new PeerLatency();
     final RollbackDetector rollbackDetector;
     @Nullable PeerLink link;
     @Nullable Endpoint dial;
@@ -514,7 +545,7 @@ final class PeerTransport {
         completeHandshake(connection, Handshake.read(frame));
       } else if (peer != null && peer.link == link) {
         boolean isFirstFrame = !link.hasReceivedFrame();
-        link.readFrameHeader(frame, peer.clock);
+        link.readFrameHeader(frame, peer.clock, peer.latency);
         if (!link.isPeerRolledBack()) {
           if (isFirstFrame) {
             // Frames that start from now on have an echo, by which the peer measures this clock.

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicationService {
 
+  /** Below this utilization, the I/O loops have no delay that is worth a probe. */
+  private static final int MIN_PROBED_PERCENT = 30;
+
   private static final int TICKS_PER_MAINTENANCE = 10;
 
   /** What a forced recovery of release 0.3.0 added to a term. */
@@ -116,6 +119,7 @@ public final class ReplicationService {
             transport,
             new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
             new PressureExchange(localNodeId, loop, transport),
+            new SlowNodeDetector(loop, transport, settings.balanceWindow()),
             groupId -> publishedVoterSource.apply(groupId),
             new HashMap<>(),
             lostLog,
@@ -212,10 +216,9 @@ public final class ReplicationService {
     node.wal().probeDisk(callback);
   }
 
-  /**
-   * Adds a loop that serves clients. The node sheds leadership if it or the shard loop saturates.
-   */
+  /** Adds a loop that serves clients. Its delay and its utilization count as this node's. */
   public void monitorLoop(EventLoop loop) {
+    node.slowNodes().monitorLoop(loop);
     utilization.addSource(loop::getBusyNanos);
   }
 
@@ -557,6 +560,26 @@ public final class ReplicationService {
     return leadershipTransfers.isRegainingLeadership();
   }
 
+  /** Returns whether the peers wait much longer for this node than for others. */
+  public boolean isSlow() {
+    return node.slowNodes().isSlow();
+  }
+
+  /** Returns whether this node is slow, or still backs off from the leaderships that it shed. */
+  public boolean isAvoidingLoad() {
+    return leadershipTransfers.isAvoidingLoad();
+  }
+
+  /** Sets the listener that runs whenever this node becomes {@link #isSlow slow}. */
+  public void setSlowdownListener(Runnable listener) {
+    node.slowNodes().setSlowdownListener(listener);
+  }
+
+  /** Returns whether this node waits much longer for {@code nodeId} than for its other peers. */
+  public boolean isPeerSlow(int nodeId) {
+    return node.slowNodes().suspectsPeer(nodeId);
+  }
+
   /** Returns whether this node gets too little CPU time, unlike its peers. Thread-safe. */
   public boolean isStarvedUnlikePeers() {
     return starvedUnlikePeers;
@@ -656,6 +679,7 @@ public final class ReplicationService {
 
     if (intervalNanos == FailureDetector.TICK_NANOS || tickCount % IDLE_TICKS_PER_GROUP_TICK == 0) {
       forEachReplica(Replica::runTick);
+      node.slowNodes().runTick(utilization.getPercent() >= MIN_PROBED_PERCENT);
       leadershipTransfers.runTick();
       starvedUnlikePeers = leadershipTransfers.isStarvedUnlikePeers();
       updateIsolation();
@@ -696,6 +720,8 @@ public final class ReplicationService {
       Replica replica = replicas.get(groupId);
       if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
+      } else if (message instanceof PeerMessage.DelayReport report) {
+        node.slowNodes().recordReport(peerId, report);
       } else if (replica != null
           && !replica.getLog().isSealed()
           && message instanceof PeerMessage.BalanceMessage hint) {

@@ -30,6 +30,10 @@ final class WarmUpMeter {
     }
   }
 
+  void restart() {
+    warmNanos = Math.min(warmNanos, 0);
+  }
+
   long getWarmNanos() {
     return warmNanos;
   }

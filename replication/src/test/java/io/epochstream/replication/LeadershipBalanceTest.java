@@ -4,20 +4,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Three nodes lead two groups each. All durations are simulated time. */
 class LeadershipBalanceTest {
   private static final int GROUP_COUNT = 6;
   private static final int STEP_MS = 50;
+  private static final long BUSY_PROPOSAL_INTERVAL_NANOS = 20_000_000;
+  private static final long LINK_DELAY_NANOS = 50_000_000;
+
+  enum Cause {
+    DISK,
+    STOLEN_CPU,
+    SATURATED_LINK,
+    LOSSY_LINK
+  }
 
   private final TestCluster cluster = new TestCluster(1, 3, GROUP_COUNT);
 
   /** The utilization in percent, by node id. */
   private IntUnaryOperator utilization = this::computeNormalUtilization;
+
+  private final long normalSyncNanos = cluster.getNode(1).syncNanos;
+  private IntPredicate isSlow = nodeId -> false;
+  private Cause slowdownCause = Cause.DISK;
 
   @BeforeEach
   void startCluster() {
@@ -26,44 +42,70 @@ class LeadershipBalanceTest {
     countElections(12);
   }
 
-  @Test
-  void slowNodeShedsOnlyAsManyGroupsAsItMust() {
-    slowDownFirstNode(2);
+  @ParameterizedTest
+  @EnumSource
+  void slowNodeShedsAllGroupsWithinTwoSecondsAndRegainsThemOneAtATime(Cause cause) {
+    slowdownCause = cause;
+    cluster.proposalIntervalNanos = BUSY_PROPOSAL_INTERVAL_NANOS;
+    isSlow = nodeId -> nodeId == 1;
+    assertThat(countElections(2)).isEqualTo(2);
+    assertThat(listLedGroupCounts()).containsExactly(0, 3, 3);
+    assertThat(listSlowFlags()).containsExactly(true, false, false);
+    assertThat(countElections(40)).isZero();
 
-    assertThat(countElections(5)).isEqualTo(1);
-    assertThat(countElections(100)).isZero();
-    assertThat(countLedGroups(1)).isEqualTo(1);
+    isSlow = nodeId -> false;
+    assertThat(countElections(7)).isZero();
+    assertThat(listSlowFlags()).containsOnly(false);
+    assertThat(IntStream.range(0, 4).map(step -> countElections(2))).containsOnly(0, 1);
+    assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+  }
+
+  /** Losses on all links exceed the failure timeout, which causes elections. */
+  @ParameterizedTest
+  @EnumSource(names = "LOSSY_LINK", mode = EnumSource.Mode.EXCLUDE)
+  void nothingMovesWhileAllNodesAreSlow(Cause cause) {
+    slowdownCause = cause;
+    cluster.proposalIntervalNanos = BUSY_PROPOSAL_INTERVAL_NANOS;
+    isSlow = nodeId -> true;
+
+    assertThat(countElections(30)).isZero();
   }
 
   @Test
-  void verySlowNodeShedsAllGroupsAndRegainsThemAfterItRecovers() {
-    slowDownFirstNode(4);
-    assertThat(countElections(10)).isEqualTo(2);
-    assertThat(countLedGroups(1)).isZero();
-    assertThat(countElections(100)).isZero();
+  void oneSlowLinkMovesNothing() {
+    cluster.network.setLinkConditions(1, 2, 0, LINK_DELAY_NANOS);
 
-    slowDownFirstNode(1);
-    assertThat(countElections(10)).isEqualTo(2);
-    assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
+    assertThat(countElections(30)).isZero();
+  }
+
+  @Test
+  void saturatedNodeThatAnswersPromptlyKeepsItsGroups() {
+    utilization = nodeId -> nodeId == 1 ? 100 : 30;
+
+    assertThat(countElections(30)).isZero();
   }
 
   @Test
   void retriesOfASlowNodeBecomeRarer() {
-    utilization = nodeId -> 20 + (nodeId == 1 ? 40 : 10) * countLedGroups(nodeId);
+    isSlow = nodeId -> nodeId == 1 && countLedGroups(1) > 0;
 
-    // The first move, and one in each direction after 12, 48 and 192 s.
-    assertThat(countElections(600)).isEqualTo(7);
+    // Two moves, and one in each direction after 12, 48 and 192 s.
+    assertThat(countElections(600)).isEqualTo(8);
+  }
+
+  private List<Boolean> listSlowFlags() {
+    return cluster.nodes.stream().map(node -> node.service.isSlow()).toList();
   }
 
   @Test
   void followerWithAnApplyBacklogReceivesNoGroup() {
     setPeerBacklogBytes(4 << 20);
-    countElections(1);
-    slowDownFirstNode(2);
+    countElections(4);
+    isSlow = nodeId -> nodeId == 1;
     assertThat(countElections(10)).isZero();
 
     setPeerBacklogBytes(0);
-    assertThat(countElections(5)).isEqualTo(1);
+    assertThat(countElections(5)).isEqualTo(2);
   }
 
   private void setPeerBacklogBytes(long backlogBytes) {
@@ -77,20 +119,40 @@ class LeadershipBalanceTest {
   }
 
   @Test
-  void starvedNodeShedsAllGroupsWithinASecondEvenToSaturatedPeers() {
-    setCpuShares(0.2, 1, 1);
+  void starvedNodeShedsAllGroupsEvenToSaturatedPeers() {
     utilization = nodeId -> 100;
+    countElections(3);
+    setCpuShares(0.2, 1, 1);
+    slowdownCause = Cause.STOLEN_CPU;
+    cluster.proposalIntervalNanos = BUSY_PROPOSAL_INTERVAL_NANOS;
+    isSlow = nodeId -> nodeId == 1;
 
-    assertThat(countElections(1)).isEqualTo(2);
+    assertThat(countElections(2)).isEqualTo(2);
     assertThat(countElections(30)).isZero();
     assertThat(countLedGroups(1)).isZero();
     assertThat(listStarvationFlags()).containsExactly(true, false, false);
 
     setCpuShares(1, 1, 1);
+    isSlow = nodeId -> false;
     utilization = nodeId -> 30;
     countElections(20);
     assertThat(listLedGroupCounts()).containsExactly(2, 2, 2);
     assertThat(listStarvationFlags()).containsOnly(false);
+  }
+
+  @Test
+  void nodeThatWaitsForACpuButAnswersPromptlyKeepsItsGroups() {
+    setCpuShares(0.2, 1, 1);
+
+    assertThat(countElections(30)).isZero();
+    assertThat(listStarvationFlags()).containsOnly(false);
+  }
+
+  @Test
+  void nodeThatItsOwnLoadSlowsShedsOnlyAsManyGroupsAsItMust() {
+    isSlow = nodeId -> nodeId == 1 && countLedGroups(1) > 1;
+
+    assertThat(countElections(10)).isEqualTo(1);
   }
 
   @Test
@@ -147,32 +209,29 @@ class LeadershipBalanceTest {
   }
 
   @Test
-  void burstMovesNothing() {
-    slowDownFirstNode(4);
-    int burstElectionCount = countElections(2);
-    slowDownFirstNode(1);
-
-    assertThat(burstElectionCount + countElections(10)).isZero();
+  void singleStallsMoveNothing() {
+    for (int i = 0; i < 10; i++) {
+      cluster.getNode(1).diskResumeNanos = cluster.scheduler.getNowNanos() + 400_000_000;
+      assertThat(countElections(3)).isZero();
+    }
   }
 
   @Test
   void nothingMovesWithoutHeadroom() {
-    utilization = nodeId -> 100;
-    assertThat(countElections(30)).isZero();
-
     utilization = nodeId -> nodeId == 1 ? 100 : 75;
-    assertThat(countElections(30)).isZero();
+    countElections(3);
+    isSlow = nodeId -> nodeId == 1;
 
-    utilization = nodeId -> nodeId == 1 ? 90 : 60;
     assertThat(countElections(30)).isZero();
   }
 
   @Test
-  void groupThatSaturatesAnyLeaderMovesEverMoreRarely() {
-    utilization = nodeId -> cluster.isLeading(nodeId, 0) ? 100 : 40;
+  void groupThatSlowsAnyLeaderMovesEverMoreRarely() {
+    isSlow = nodeId -> cluster.isLeading(nodeId, 0);
     int earlyElectionCount = countElections(200);
     countElections(200);
 
+    assertThat(earlyElectionCount).isPositive();
     assertThat(countElections(200)).isLessThanOrEqualTo(earlyElectionCount / 2);
   }
 
@@ -279,8 +338,27 @@ class LeadershipBalanceTest {
     cluster.restartNode(1);
   }
 
-  private void slowDownFirstNode(int factor) {
-    utilization = nodeId -> computeNormalUtilization(nodeId) * (nodeId == 1 ? factor : 1);
+  /** Applies {@link #slowdownCause} to {@code node} for the next step, or ends it. */
+  private void applySlowdown(TestNode node) {
+    boolean slow = isSlow.test(node.id);
+    switch (slowdownCause) {
+      case DISK -> node.syncNanos = slow ? 60_000_000 : normalSyncNanos;
+      case STOLEN_CPU -> {
+        if (slow && node.loop.getRandom().nextInt(4) > 0) {
+          node.loop.pause(node.loop.getRandom().nextLong(100_000_000));
+        }
+      }
+      case SATURATED_LINK, LOSSY_LINK -> {
+        for (int otherId = 1; otherId < node.id; otherId++) {
+          boolean affected = slow || isSlow.test(otherId);
+          cluster.network.setLinkConditions(
+              node.id,
+              otherId,
+              affected && slowdownCause == Cause.LOSSY_LINK ? 0.1 : 0,
+              affected && slowdownCause == Cause.SATURATED_LINK ? LINK_DELAY_NANOS : 0);
+        }
+      }
+    }
   }
 
   private int computeNormalUtilization(int nodeId) {
@@ -303,6 +381,7 @@ class LeadershipBalanceTest {
     int startCount = sumElectionCounts();
     for (int step = 0; step < seconds * 1000 / STEP_MS; step++) {
       for (TestNode node : cluster.nodes) {
+        applySlowdown(node);
         node.loop.busyNanos += Math.min(100, utilization.applyAsInt(node.id)) * 10_000L * STEP_MS;
       }
       cluster.runMillis(STEP_MS);

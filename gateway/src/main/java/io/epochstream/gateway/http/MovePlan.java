@@ -18,4 +18,9 @@ public interface MovePlan {
 
   /** Returns whether old connections must reconnect, which frees the sockets of half-open ones. */
   boolean renewsOldConnections();
+
+  /** Returns whether the readers are late here, so that they move faster. */
+  default boolean isUrgent() {
+    return false;
+  }
 }

@@ -13,6 +13,7 @@ final class ReaderMover {
   static final long RENEWAL_AGE_NANOS = TimeUnit.MINUTES.toNanos(4);
 
   static final int MAX_MOVES_PER_TICK = 10;
+  static final int MAX_URGENT_MOVES_PER_TICK = 60;
   private static final int MAX_EXAMINED_PER_TICK = 200;
   private static final int REMOVED = -1;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -80,9 +81,10 @@ final class ReaderMover {
       return;
     }
     timer = loop.schedule(TICK_NANOS, () -> runTick(plan, endNanos));
+    int maxMoveCount = plan.isUrgent() ? MAX_URGENT_MOVES_PER_TICK : MAX_MOVES_PER_TICK;
     int moveCount = 0;
     for (int remaining = Math.min(MAX_EXAMINED_PER_TICK, entries.size());
-        remaining > 0 && moveCount < MAX_MOVES_PER_TICK && !entries.isEmpty();
+        remaining > 0 && moveCount < maxMoveCount && !entries.isEmpty();
         remaining--) {
       // Descending, so that a removal moves only an entry that was already examined.
       nextExaminedIndex =

@@ -202,6 +202,11 @@ final class MetricsEndpoint {
         "loop_utilization",
         "Share of the last 3 s for which the busiest event loop had work.",
         node.getReplication().getUtilizationPercent() / 100.0);
+    appendGauge(
+        text,
+        "slow",
+        "1 while the node's peers wait much longer for it than for others, otherwise 0.",
+        node.getReplication().isSlow() ? 1 : 0);
     appendShardGauge(
         text, "shard_term", "Raft term of the local replica.", groups, GroupStatus::term);
     appendShardGauge(

@@ -29,7 +29,7 @@ final class NodeReplicaLocator implements ReplicaLocator {
     shardLoop.execute(
         () ->
             callback.accept(
-                node.getDirectory().findReplica(hash) == null ? listLiveUrls(hash) : List.of()));
+                node.getDirectory().findReplica(hash) == null || node.getReplication().isAvoidingLoad() ? listLiveUrls(hash) : List.of()));
   }
 
   private List<String> listLiveUrls(long hash) {
@@ -50,6 +50,7 @@ final class NodeReplicaLocator implements ReplicaLocator {
   private boolean isLivePeer(NodeRecord peer) {
     return peer.id() != node.getDirectory().getLocalNodeId()
         && !peer.down()
+        && !node.getReplication().isPeerSlow(peer.id())
         && !node.getReplication().isPeerUnreachable(peer.id());
   }
 }

@@ -14,20 +14,27 @@ import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.netty.SocketLimit;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
  * Compares this node's readers with those of a few others, and gives the I/O loops a {@link
- * ReaderMovePlan}. Owned by the shard loop.
+ * ReaderMovePlan}, or a {@link ReaderEvacuationPlan} while the node is slow. Owned by the shard loop.
  */
 final class ReaderBalancer {
   /** Fewer readers cost too little to be worth the polls. */
   private static final int MIN_READER_COUNT = 500;
 
   private static final int MAX_POLLED_NODE_COUNT = 8;
+
+  /** Lets the first handover of a shard take effect, which may end the slowness. */
+  private static final long EVACUATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
 
   /** Above this share of its sockets, a node cannot take its part of a failed machine's readers. */
   private static final double RENEWAL_SOCKET_SHARE = 0.75;
@@ -48,16 +55,19 @@ final class ReaderBalancer {
     this.hasSpareCpu = hasSpareCpu;
     urlPrefix = hasTls ? "https://" : "http://";
     random = new Random(context.loop().getRandom().nextLong());
+    context.replication().setSlowdownListener(() -> schedulePoll(EVACUATION_INTERVAL_NANOS));
     pollNodes();
   }
 
   void close() {
+    context.replication().setSlowdownListener(() -> {});
     timer.cancel();
   }
 
   /** Answers {@link ControlMessage.GetReaderLoad} on a node that is ready. */
   ControlMessage describeLoad() {
     return hasSpareCpu.getAsBoolean()
+        && !context.replication().isAvoidingLoad()
             && SocketLimit.PROCESS.getUsedShare() < MAX_TARGET_SOCKET_SHARE
             && workers.stream().allMatch(IoWorker::acceptsTails)
         ? getLocalLoad()
@@ -68,9 +78,15 @@ final class ReaderBalancer {
     return new ReaderLoad(workers.stream().mapToInt(IoWorker::getTailCount).sum(), workers.size());
   }
 
+  private void schedulePoll(long delayNanos) {
+    timer.cancel();
+    timer = context.loop().schedule(delayNanos, this::pollNodes);
+  }
+
   private void pollNodes() {
-    timer = context.loop().schedule(MovePlan.DURATION.toNanos(), this::pollNodes);
-    if (getLocalLoad().readerCount() < MIN_READER_COUNT
+    boolean isSlow = context.replication().isSlow();
+    schedulePoll(isSlow ? EVACUATION_INTERVAL_NANOS : MovePlan.DURATION.toNanos());
+    if (getLocalLoad().readerCount() < (isSlow ? 1 : MIN_READER_COUNT)
         || !Feature.READER_BALANCING.isEnabledAt(context.map().getFeatureLevel().level())) {
       return;
     }
@@ -78,6 +94,10 @@ final class ReaderBalancer {
         new ArrayList<>(
             context.map().streamMembers().filter(this::isCandidate).map(NodeRecord::info).toList());
     Collections.shuffle(nodes, random);
+    if (isSlow) {
+      Set<Integer> peerIds = listReplicaPeerIds();
+      nodes.sort(Comparator.comparing(node -> !peerIds.contains(node.id())));
+    }
     List<NodeInfo> polledNodes = nodes.subList(0, Math.min(MAX_POLLED_NODE_COUNT, nodes.size()));
     context
         .client()
@@ -85,6 +105,14 @@ final class ReaderBalancer {
             polledNodes,
             node -> new ControlMessage.GetReaderLoad(node.id()),
             replies -> applyPlan(polledNodes, replies));
+  }
+
+  private Set<Integer> listReplicaPeerIds() {
+    return context.map().getShards().stream()
+        .map(shard -> shard.membership().voters())
+        .filter(voterIds -> voterIds.contains(context.nodeId()))
+        .flatMap(List::stream)
+        .collect(Collectors.toSet());
   }
 
   private boolean isCandidate(NodeRecord node) {
@@ -104,7 +132,7 @@ final class ReaderBalancer {
       }
     }
     MovePlan plan =
-        new ReaderMovePlan(
+        context.replication().isSlow() ? new ReaderEvacuationPlan(targets) : new ReaderMovePlan(
             getLocalLoad(),
             listStoredHashes(context.nodeId()),
             targets,

@@ -49,7 +49,7 @@ public class SimulatedLoop implements EventLoop {
 
   @Override
   public long getBusyNanos() {
-    return process.isBusyTimeHidden() ? 0 : thread.getBusyNanos();
+    return thread.getBusyNanos();
   }
 
   @Override

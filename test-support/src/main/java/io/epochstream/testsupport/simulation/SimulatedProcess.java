@@ -25,7 +25,6 @@ public final class SimulatedProcess {
   private boolean diskStalled;
   private long clockOffsetMillis;
   private long cpuDelayNanos;
-  private boolean busyTimeHidden;
 
   /** Starts a process whose monotonic clock is {@code nanoTimeOrigin} ahead of the scheduler's. */
   public SimulatedProcess(Scheduler scheduler, String host, long nanoTimeOrigin) {
@@ -100,11 +99,6 @@ public final class SimulatedProcess {
     this.cpuDelayNanos = cpuDelayNanos;
   }
 
-  /** Makes the loops report no busy time, so that a starved node does not shed leadership. */
-  public void hideBusyTime() {
-    busyTimeHidden = true;
-  }
-
   /** Sets the error of the wall clock. */
   public void setClockOffsetMillis(long clockOffsetMillis) {
     this.clockOffsetMillis = clockOffsetMillis;
@@ -116,10 +110,6 @@ public final class SimulatedProcess {
 
   long getWallClockMillis() {
     return START_EPOCH_MILLIS + clockOffsetMillis + scheduler.getNowNanos() / Scheduler.MILLISECOND;
-  }
-
-  boolean isBusyTimeHidden() {
-    return busyTimeHidden;
   }
 
   boolean isPaused() {

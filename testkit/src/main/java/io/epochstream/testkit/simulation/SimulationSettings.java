@@ -76,7 +76,7 @@ record SimulationSettings(
                 retainedLogBytes,
                 outageLogBytes,
                 scheduler.drawLogUniform(512, 64 << 10))
-            // Short enough for a starved leader to shed its groups within one fault.
+            // Short enough for a slow leader to shed its groups within one fault.
             .withBalanceWindow(Duration.ofMillis(300));
     if (variesTiming && retainedLogBytes % 2 == 0) {
       // No single fault lasts as long as the default delay.

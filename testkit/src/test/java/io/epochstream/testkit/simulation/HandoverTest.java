@@ -84,6 +84,7 @@ class HandoverTest {
                   long nowNanos = cluster.scheduler.getNowNanos();
                   return new CpuTimes(nowNanos, /* cpuNanos= */ 0, /* runQueueNanos= */ nowNanos);
                 }));
+    node.getProcess().setCpuDelayNanos(Duration.ofMillis(60).toNanos());
     cluster.awaitCondition("the resignation", () -> !node.hasRole(GroupStatus.Role.LEADER));
 
     awaitAppends();

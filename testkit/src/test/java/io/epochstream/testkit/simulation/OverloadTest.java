@@ -3,6 +3,8 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.server.node.NodeSettings;
+import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +29,7 @@ class OverloadTest {
   private static long countElectionsUnderStarvation() {
     long electionCount = 0;
     for (long seed = 1; seed <= 6; seed++) {
-      try (SimulatedCluster cluster = ClusterFixture.startCluster(seed)) {
+      try (SimulatedCluster cluster = startClusterWithoutShedding(seed)) {
         electionCount += countElectionsUnderStarvation(cluster);
       }
     }
@@ -35,8 +37,6 @@ class OverloadTest {
   }
 
   private static long countElectionsUnderStarvation(SimulatedCluster cluster) {
-    // Only failure detection may cause an election here. SlowNodeTest covers the planned handover.
-    cluster.nodes.forEach(node -> node.getProcess().hideBusyTime());
     ScriptedClient client = new ScriptedClient(cluster);
     cluster.runFor(Duration.ofSeconds(3));
     long initialTerms = sumTerms(cluster);
@@ -47,6 +47,24 @@ class OverloadTest {
       client.commitRecord(task);
     }
     return sumTerms(cluster) - initialTerms;
+  }
+
+  /** Only failure detection may cause an election here. SlowNodeTest covers the planned handover. */
+  private static SimulatedCluster startClusterWithoutShedding(long seed) {
+    Scheduler scheduler = new Scheduler(seed);
+    SimulationSettings drawn = SimulationSettings.drawSettings(scheduler, 3, 3, 1);
+    NodeSettings node = drawn.node();
+    return new SimulatedCluster(
+        scheduler,
+        new Trace(scheduler, null),
+        new SimulationSettings(
+            drawn.nodeCount(),
+            drawn.nodesPerMachine(),
+            drawn.replicationFactor(),
+            drawn.shardCount(),
+            drawn.networkDelayNanos(),
+            drawn.diskLatencyNanos(),
+            new NodeSettings(node.replica(), node.replication().withBalanceWindow(Duration.ofHours(1)), node.controller(), node.logSegmentBytes(), node.slowSyncNanos(), node.featureLevels())));
   }
 
   private static long sumTerms(SimulatedCluster cluster) {

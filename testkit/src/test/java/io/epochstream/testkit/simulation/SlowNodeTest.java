@@ -40,7 +40,7 @@ class SlowNodeTest {
 
     slowNode.getProcess().setCpuDelayNanos(300_000_000);
     assertThat(countWrites(Duration.ofSeconds(1))).isLessThan(normalCount / 10);
-    countWrites(Duration.ofSeconds(5));
+    countWrites(Duration.ofSeconds(2));
     assertThat(isLeader(slowNode)).isFalse();
     assertThat(countWrites(Duration.ofSeconds(1))).isGreaterThan(normalCount / 2);
 

@@ -1,0 +1,183 @@
+package io.epochstream.replication;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.primitives.Ints;
+import io.epochstream.replication.PeerLatency.Series;
+import io.epochstream.replication.PeerMessage.DelayReport;
+import io.epochstream.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this node is <em>slow</em>, from the latencies that its peers measure. The cause
+ * does not matter: it can be the CPU, the network or the disk.
+ *
+ * <p>Each node compares every peer with the median of its other peers, and tells a peer that stands
+ * out. Its own delays are part of all its samples, so neither a slow node nor a cluster that is slow
+ * everywhere suspects anyone. A node is slow while two peers suspect it, which one bad link cannot
+ * cause. See journal/slow-nodes.md. Owned by the shard loop.
+ */
+final class SlowNodeDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
+
+  /** Gives 200 ms by default. */
+  private static final int INTERVALS_PER_WINDOW = 15;
+
+  private static final int REPORT_LIFETIME_INTERVALS = 5;
+
+  // A peer is late in an interval if it exceeds the reference by this margin and this factor.
+  private static final long MIN_EXCESS_NANOS = MILLISECONDS.toNanos(40);
+  private static final int MIN_EXCESS_FACTOR = 2;
+
+  // A suspicion starts with four late intervals of six, and ends with two prompt ones in a row.
+  private static final int HISTORY_MASK = 0b111111;
+  private static final int START_LATE_COUNT = 4;
+  private static final int END_MASK = 0b11;
+
+  private static final int MIN_SUSPECTING_PEERS = 2;
+  private static final long MIN_REPORTED_LOOP_DELAY_MS = 5;
+
+  private record ReceivedReport(DelayReport report, long nanos) {}
+
+  private record Suspicion(int lateIntervalBits, boolean active) {
+    static final Suspicion NONE = new Suspicion(0, false);
+
+    Suspicion addInterval(boolean late) {
+      int bits = (lateIntervalBits << 1 | (late ? 1 : 0)) & HISTORY_MASK;
+      return new Suspicion(
+          bits, active ? (bits & END_MASK) != 0 : Integer.bitCount(bits) >= START_LATE_COUNT);
+    }
+  }
+
+  private final EventLoop loop;
+  private final PeerTransport transport;
+  private final List<LoopDelayProbe> clientLoopProbes = new ArrayList<>();
+  private final Map<Integer, ReceivedReport> reportsByPeer = new HashMap<>();
+  private final Map<Integer, Suspicion> suspicionsByPeer = new HashMap<>();
+  private final long intervalNanos;
+  private Runnable slowdownListener = () -> {};
+  private long intervalStartNanos;
+  private boolean slow;
+
+  SlowNodeDetector(EventLoop loop, PeerTransport transport, Duration balanceWindow) {
+    intervalNanos = Math.max(balanceWindow.toNanos() / INTERVALS_PER_WINDOW, 2 * PeerLink.HEARTBEAT_NANOS);
+    this.loop = loop;
+    this.transport = transport;
+    intervalStartNanos = loop.nanoTime();
+  }
+
+  /** Peers cannot measure a loop that serves only clients, so this node reports its delay. */
+  void monitorLoop(EventLoop clientLoop) {
+    clientLoopProbes.add(new LoopDelayProbe(clientLoop));
+  }
+
+  void setSlowdownListener(Runnable listener) {
+    slowdownListener = listener;
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  boolean suspectsPeer(int peerId) {
+    return suspicionsByPeer.getOrDefault(peerId, Suspicion.NONE).active();
+  }
+
+  void recordReport(int peerId, DelayReport report) {
+    reportsByPeer.put(peerId, new ReceivedReport(report, loop.nanoTime()));
+    updateVerdict();
+  }
+
+  /** Probes the client loops only if {@code isBusy}, because a probe wakes them. */
+  void runTick(boolean isBusy) {
+    long nowNanos = loop.nanoTime();
+    if (nowNanos - intervalStartNanos < intervalNanos) {
+      return;
+    }
+    intervalStartNanos = nowNanos;
+    reportsByPeer.values().removeIf(received -> nowNanos - received.nanos > REPORT_LIFETIME_INTERVALS * intervalNanos);
+    updateVerdict();
+
+    long loopDelayMs = 0;
+    for (LoopDelayProbe probe : clientLoopProbes) {
+      loopDelayMs = Math.max(loopDelayMs, NANOSECONDS.toMillis(probe.takeDelayNanos(nowNanos)));
+      if (isBusy) {
+        probe.startProbe(nowNanos);
+      }
+    }
+    Map<Integer, PeerLatency> latencies = transport.finishLatencyInterval();
+    suspicionsByPeer.keySet().retainAll(latencies.keySet());
+    for (int peerId : latencies.keySet()) {
+      boolean late =
+          isLate(peerId, PeerLatency::getRoundTrips, latencies)
+              || isLate(peerId, PeerLatency::getAppends, latencies);
+      Suspicion previous = suspicionsByPeer.getOrDefault(peerId, Suspicion.NONE);
+      Suspicion suspicion = previous.addInterval(late);
+      suspicionsByPeer.put(peerId, suspicion);
+      if (previous.active() || suspicion.active() || loopDelayMs >= MIN_REPORTED_LOOP_DELAY_MS) {
+        transport.notifyPeer(
+            peerId, new DelayReport(Ints.saturatedCast(loopDelayMs), suspicion.active()));
+      }
+    }
+  }
+
+  /**
+   * Compares the latest interval of {@code peerId} with the last second of the other peers and of this node, so that
+   * stalls which all nodes have at different times are not late.
+   */
+  private boolean isLate(
+      int peerId, Function<PeerLatency, Series> getSeries, Map<Integer, PeerLatency> latencies) {
+    List<Long> otherNanos = new ArrayList<>();
+    latencies.forEach(
+        (otherId, latency) -> {
+          long delayNanos = getSeries.apply(latency).getMaxDelayNanos();
+          if (otherId != peerId && delayNanos != PeerLatency.UNKNOWN && transport.isAlive(otherId)) {
+            otherNanos.add(delayNanos + getReportedLoopDelayNanos(otherId));
+          }
+        });
+    if (otherNanos.isEmpty()) {
+      return false;
+    }
+    otherNanos.sort(null);
+    long referenceNanos = Math.max(otherNanos.get(otherNanos.size() / 2), transport.getLocalDelays().getMaxDelayNanos());
+    long delayNanos = getSeries.apply(requireNonNull(latencies.get(peerId))).getLatestDelayNanos();
+    return !transport.isAlive(peerId)
+        || delayNanos + getReportedLoopDelayNanos(peerId)
+            > Math.max(referenceNanos + MIN_EXCESS_NANOS, MIN_EXCESS_FACTOR * referenceNanos);
+  }
+
+  private long getReportedLoopDelayNanos(int peerId) {
+    ReceivedReport received = reportsByPeer.get(peerId);
+    return received == null || loop.nanoTime() - received.nanos > 2 * intervalNanos
+        ? 0
+        : MILLISECONDS.toNanos(received.report.clientLoopDelayMs());
+  }
+
+  private void updateVerdict() {
+    List<Integer> suspectingIds =
+        reportsByPeer.entrySet().stream()
+            .filter(entry -> entry.getValue().report.isRecipientSlow())
+            .map(Map.Entry::getKey)
+            .toList();
+    boolean wasSlow = slow;
+    slow = suspectingIds.size() >= MIN_SUSPECTING_PEERS;
+    if (slow && !wasSlow) {
+      LOG.warn(
+          "This node is slow: nodes {} wait over {} times as long for it as for their other peers",
+          suspectingIds,
+          MIN_EXCESS_FACTOR);
+      slowdownListener.run();
+    } else if (wasSlow && !slow) {
+      LOG.info("This node is no longer slow");
+    }
+  }
+}
