@@ -6,10 +6,15 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.GroupStatus;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -21,6 +26,8 @@ import java.util.stream.Stream;
 public final class HealthProbe {
   /** Each ping opens a connection. */
   private static final int MAX_PINGED_NODES = 64;
+
+  private static final long HANDOVER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final ControlContext context;
 
@@ -75,7 +82,44 @@ public final class HealthProbe {
         : !group.membership().hasQuorum(nodeId -> isRecordedAsUp(context.map(), nodeId));
   }
 
+  /** Replies that straddle a handover name no leader, so those voters are asked once more. */
   private CompletableFuture<Map<Integer, ControlMessage>> pingNodes(Stream<NodeRecord> candidates) {
+    return sendPings(candidates).thenCompose(this::repeatPingsOfElectingGroups);
+  }
+
+  private CompletableFuture<Map<Integer, ControlMessage>> repeatPingsOfElectingGroups(
+      Map<Integer, ControlMessage> replies) {
+    IntPredicate hasAnswered = nodeId -> replies.get(nodeId) instanceof ControlMessage.Pong;
+    Set<Integer> ledGroupIds = new HashSet<>();
+    for (ControlMessage reply : replies.values()) {
+      if (reply instanceof ControlMessage.Pong pong) {
+        ledGroupIds.addAll(pong.ledGroupIds());
+      }
+    }
+    List<NodeRecord> voters =
+        streamGroupMembers(
+                group ->
+                    !ledGroupIds.contains(group.id())
+                        && replies.keySet().containsAll(group.membership().voters())
+                        && group.membership().hasQuorum(hasAnswered))
+            .filter(node -> hasAnswered.test(node.id()))
+            .toList();
+    if (voters.isEmpty()) {
+      return CompletableFuture.completedFuture(replies);
+    }
+    CompletableFuture<Boolean> delay = new CompletableFuture<>();
+    context.loop().schedule(HANDOVER_NANOS, () -> delay.complete(true));
+    return delay
+        .thenCompose(unused -> sendPings(voters.stream()))
+        .thenApply(
+            laterReplies -> {
+              Map<Integer, ControlMessage> merged = new HashMap<>(replies);
+              merged.putAll(laterReplies);
+              return merged;
+            });
+  }
+
+  private CompletableFuture<Map<Integer, ControlMessage>> sendPings(Stream<NodeRecord> candidates) {
     CompletableFuture<Map<Integer, ControlMessage>> result = new CompletableFuture<>();
     context
         .client()

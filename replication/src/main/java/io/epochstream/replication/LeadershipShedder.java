@@ -12,10 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives away the leaderships of a {@link SlowNodeDetector slow} node. Its own load may be the cause,
- * and would then slow the receivers too. So it first sheds one group, preferably one that prefers
- * another node, and doubles that number for as long as it stays slow. A node that other processes
- * {@link StarvationDetector starve} sheds all groups at once. Owned by the shard loop.
+ * Gives away the leaderships of a {@link SlowNodeDetector slow} node. Its own load may be the
+ * cause, and would then slow the receivers too. So it first sheds one group, preferably one that
+ * prefers another node, and doubles that number for as long as it stays slow. A node that other
+ * processes {@link StarvationDetector starve} sheds all groups at once. Owned by the shard loop.
  */
 final class LeadershipShedder {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipShedder.class);
@@ -83,7 +83,8 @@ final class LeadershipShedder {
 
   private boolean mayShed() {
     long doublingCount = (node.loop().nanoTime() - slowSinceNanos) / DOUBLING_NANOS;
-    return isStarved() || (node.slowNodes().isSlow() && shedCount < Math.pow(2, (double) doublingCount));
+    return isStarved()
+        || (node.slowNodes().isSlow() && shedCount < Math.pow(2, (double) doublingCount));
   }
 
   private void recordLogEnds(List<ReplicaLog> ledLogs, long nowNanos) {
@@ -105,10 +106,10 @@ final class LeadershipShedder {
       return ledLogs;
     }
     List<ReplicaLog> borrowed =
-        active.stream().filter(log -> log.getMembership().voters().get(0) != node.nodeId()).toList();
-    return borrowed.isEmpty() || nowNanos - slowSinceNanos >= DOUBLING_NANOS
-        ? active
-        : borrowed;
+        active.stream()
+            .filter(log -> log.getMembership().voters().get(0) != node.nodeId())
+            .toList();
+    return borrowed.isEmpty() || nowNanos - slowSinceNanos >= DOUBLING_NANOS ? active : borrowed;
   }
 
   private boolean isActive(ReplicaLog log, long nowNanos) {

@@ -257,7 +257,8 @@ final class LeadershipTransferScheduler {
 
   /** The first request wins, so the voter that has taken the fewest extra groups gets this one. */
   private long computeAcceptanceDelayNanos() {
-    long ledCount = replicas.values().stream().filter(replica -> replica.getLeadership() != null).count();
+    long ledCount =
+        replicas.values().stream().filter(replica -> replica.getLeadership() != null).count();
     long preferredCount =
         replicas.values().stream()
             .filter(replica -> prefersThisNode(replica.getLog().getMembership()))
@@ -294,7 +295,9 @@ final class LeadershipTransferScheduler {
     }
     List<GroupStatus> candidates =
         preferred.stream()
-            .filter(group -> isOffered(group) ? isWarmedUp() || hasHeadroom() : isWarmedUp() && backoffOver)
+            .filter(
+                group ->
+                    isOffered(group) ? isWarmedUp() || hasHeadroom() : isWarmedUp() && backoffOver)
             .toList();
     // The choice is random, so that a leader which keeps refusing blocks no other group.
     return candidates.isEmpty()

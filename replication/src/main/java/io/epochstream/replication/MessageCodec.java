@@ -34,12 +34,12 @@ import io.epochstream.replication.PeerMessage.ReadIndexReply;
 import io.epochstream.replication.PeerMessage.ReadIndexRequest;
 import io.epochstream.replication.PeerMessage.Resignation;
 import io.epochstream.replication.PeerMessage.RollbackNotice;
+import io.epochstream.replication.PeerMessage.SheddingOffer;
 import io.epochstream.replication.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.PeerMessage.SnapshotPage;
 import io.epochstream.replication.PeerMessage.StaleTerm;
 import io.epochstream.replication.PeerMessage.TransferRequired;
 import io.epochstream.replication.PeerMessage.Unavailable;
-import io.epochstream.replication.PeerMessage.SheddingOffer;
 import io.epochstream.replication.PeerMessage.VoteReply;
 import io.epochstream.replication.PeerMessage.VoteRequest;
 import io.epochstream.replication.PeerMessage.VoterReport;
@@ -259,7 +259,8 @@ final class MessageCodec {
               Membership.readNodeIds(input),
               readLogLoss(input));
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
-      case DELAY_REPORT -> new PeerMessage.DelayReport(Fields.readVarInt(input), readBoolean(input));
+      case DELAY_REPORT ->
+          new PeerMessage.DelayReport(Fields.readVarInt(input), readBoolean(input));
       case VOTER_REPORT ->
           new VoterReport(new CommittedVoters(Membership.readNodeIds(input), readVarLong(input)));
       case GROUP_SEALED -> new PeerMessage.GroupSealed();

@@ -159,7 +159,9 @@ final class RaftConsensus implements Leadership.Listener {
       election.handlePreVoteRequest(peerId, request, leaderId != 0);
       if (leadership != null) {
         leadership.handleMessage(peerId, request);
-      } else if (leaderId != 0 && node.transport().isStablyAlive(peerId) && !node.slowNodes().suspectsPeer(peerId)) {
+      } else if (leaderId != 0
+          && node.transport().isStablyAlive(peerId)
+          && !node.slowNodes().suspectsPeer(peerId)) {
         // Another leader would not help a peer that is slow on this link too.
         send(leaderId, new PeerMessage.LeaderlessReport(log.getCurrentTerm(), peerId));
       }

@@ -13,8 +13,9 @@ import java.time.Duration;
  * @param suspensionDelay time for which a voter is unreachable before its groups suspend it, so
  *     that the other voters can restart without it. A tenth of it applies if its process has
  *     exited, or another voter is shutting down
- * @param balanceWindow time over which loop utilization is averaged before leadership returns. A slow node is detected in about a third of it. It
- *     should be longer than a collector cycle or a burst
+ * @param balanceWindow time over which loop utilization is averaged before leadership returns. A
+ *     slow node is detected in about a third of it. It should be longer than a collector cycle or a
+ *     burst
  * @param checkpointBytes log growth that triggers a checkpoint, and so bounds the replay after a
  *     restart. A log that grows this much within seconds uses {@code retainedLogBytes} instead
  * @param retainedLogBytes log kept on disk so that a lagging replica needs no snapshot

@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
  * does not matter: it can be the CPU, the network or the disk.
  *
  * <p>Each node compares every peer with the median of its other peers, and tells a peer that stands
- * out. Its own delays are part of all its samples, so neither a slow node nor a cluster that is slow
- * everywhere suspects anyone. A node is slow while two peers suspect it, which one bad link cannot
- * cause. See journal/slow-nodes.md. Owned by the shard loop.
+ * out. Its own delays are part of all its samples, so neither a slow node nor a cluster that is
+ * slow everywhere suspects anyone. A node is slow while two peers suspect it, which one bad link
+ * cannot cause. See journal/slow-nodes.md. Owned by the shard loop.
  */
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -69,7 +69,8 @@ final class SlowNodeDetector {
   private boolean slow;
 
   SlowNodeDetector(EventLoop loop, PeerTransport transport, Duration balanceWindow) {
-    intervalNanos = Math.max(balanceWindow.toNanos() / INTERVALS_PER_WINDOW, 2 * PeerLink.HEARTBEAT_NANOS);
+    intervalNanos =
+        Math.max(balanceWindow.toNanos() / INTERVALS_PER_WINDOW, 2 * PeerLink.HEARTBEAT_NANOS);
     this.loop = loop;
     this.transport = transport;
     intervalStartNanos = loop.nanoTime();
@@ -104,7 +105,10 @@ final class SlowNodeDetector {
       return;
     }
     intervalStartNanos = nowNanos;
-    reportsByPeer.values().removeIf(received -> nowNanos - received.nanos > REPORT_LIFETIME_INTERVALS * intervalNanos);
+    reportsByPeer
+        .values()
+        .removeIf(
+            received -> nowNanos - received.nanos > REPORT_LIFETIME_INTERVALS * intervalNanos);
     updateVerdict();
 
     long loopDelayMs = 0;
@@ -131,8 +135,8 @@ final class SlowNodeDetector {
   }
 
   /**
-   * Compares the latest interval of {@code peerId} with the last second of the other peers and of this node, so that
-   * stalls which all nodes have at different times are not late.
+   * Compares the latest interval of {@code peerId} with the last second of the other peers and of
+   * this node, so that stalls which all nodes have at different times are not late.
    */
   private boolean isLate(
       int peerId, Function<PeerLatency, Series> getSeries, Map<Integer, PeerLatency> latencies) {
@@ -140,7 +144,9 @@ final class SlowNodeDetector {
     latencies.forEach(
         (otherId, latency) -> {
           long delayNanos = getSeries.apply(latency).getMaxDelayNanos();
-          if (otherId != peerId && delayNanos != PeerLatency.UNKNOWN && transport.isAlive(otherId)) {
+          if (otherId != peerId
+              && delayNanos != PeerLatency.UNKNOWN
+              && transport.isAlive(otherId)) {
             otherNanos.add(delayNanos + getReportedLoopDelayNanos(otherId));
           }
         });
@@ -148,7 +154,9 @@ final class SlowNodeDetector {
       return false;
     }
     otherNanos.sort(null);
-    long referenceNanos = Math.max(otherNanos.get(otherNanos.size() / 2), transport.getLocalDelays().getMaxDelayNanos());
+    long referenceNanos =
+        Math.max(
+            otherNanos.get(otherNanos.size() / 2), transport.getLocalDelays().getMaxDelayNanos());
     long delayNanos = getSeries.apply(requireNonNull(latencies.get(peerId))).getLatestDelayNanos();
     return !transport.isAlive(peerId)
         || delayNanos + getReportedLoopDelayNanos(peerId)

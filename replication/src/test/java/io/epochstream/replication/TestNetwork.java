@@ -59,8 +59,12 @@ final class TestNetwork {
 
   /** Delays each packet between two nodes by a random time of up to {@code extraDelayNanos}. */
   void setLinkConditions(int nodeId, int otherId, double lossProbability, long extraDelayNanos) {
-    network.getLink(getHost(nodeId), getHost(otherId)).setConditions(lossProbability, extraDelayNanos);
-    network.getLink(getHost(otherId), getHost(nodeId)).setConditions(lossProbability, extraDelayNanos);
+    network
+        .getLink(getHost(nodeId), getHost(otherId))
+        .setConditions(lossProbability, extraDelayNanos);
+    network
+        .getLink(getHost(otherId), getHost(nodeId))
+        .setConditions(lossProbability, extraDelayNanos);
   }
 
   void heal() {

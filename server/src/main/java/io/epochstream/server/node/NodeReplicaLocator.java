@@ -29,7 +29,10 @@ final class NodeReplicaLocator implements ReplicaLocator {
     shardLoop.execute(
         () ->
             callback.accept(
-                node.getDirectory().findReplica(hash) == null || node.getReplication().isAvoidingLoad() ? listLiveUrls(hash) : List.of()));
+                node.getDirectory().findReplica(hash) == null
+                        || node.getReplication().isAvoidingLoad()
+                    ? listLiveUrls(hash)
+                    : List.of()));
   }
 
   private List<String> listLiveUrls(long hash) {

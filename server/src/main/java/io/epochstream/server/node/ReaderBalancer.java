@@ -19,13 +19,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Compares this node's readers with those of a few others, and gives the I/O loops a {@link
- * ReaderMovePlan}, or a {@link ReaderEvacuationPlan} while the node is slow. Owned by the shard loop.
+ * ReaderMovePlan}, or a {@link ReaderEvacuationPlan} while the node is slow. Owned by the shard
+ * loop.
  */
 final class ReaderBalancer {
   /** Fewer readers cost too little to be worth the polls. */
@@ -67,7 +68,7 @@ final class ReaderBalancer {
   /** Answers {@link ControlMessage.GetReaderLoad} on a node that is ready. */
   ControlMessage describeLoad() {
     return hasSpareCpu.getAsBoolean()
-        && !context.replication().isAvoidingLoad()
+            && !context.replication().isAvoidingLoad()
             && SocketLimit.PROCESS.getUsedShare() < MAX_TARGET_SOCKET_SHARE
             && workers.stream().allMatch(IoWorker::acceptsTails)
         ? getLocalLoad()
@@ -132,12 +133,14 @@ final class ReaderBalancer {
       }
     }
     MovePlan plan =
-        context.replication().isSlow() ? new ReaderEvacuationPlan(targets) : new ReaderMovePlan(
-            getLocalLoad(),
-            listStoredHashes(context.nodeId()),
-            targets,
-            SocketLimit.PROCESS.getUsedShare() > RENEWAL_SOCKET_SHARE
-                && hasSpareCpu.getAsBoolean());
+        context.replication().isSlow()
+            ? new ReaderEvacuationPlan(targets)
+            : new ReaderMovePlan(
+                getLocalLoad(),
+                listStoredHashes(context.nodeId()),
+                targets,
+                SocketLimit.PROCESS.getUsedShare() > RENEWAL_SOCKET_SHARE
+                    && hasSpareCpu.getAsBoolean());
     workers.forEach(worker -> worker.moveReaders(plan));
   }
 

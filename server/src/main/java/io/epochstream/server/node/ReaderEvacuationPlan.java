@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves all readers off a slow node. Each goes to the replica of its stream with the fewest readers,
- * or to another target if the replicas have taken their share. See journal/slow-nodes.md.
+ * Moves all readers off a slow node. Each goes to the replica of its stream with the fewest
+ * readers, or to another target if the replicas have taken their share. See journal/slow-nodes.md.
  */
 final class ReaderEvacuationPlan implements MovePlan {
   /** A target reports whether it still has spare CPU before it gets more than this many readers. */

@@ -49,7 +49,9 @@ class OverloadTest {
     return sumTerms(cluster) - initialTerms;
   }
 
-  /** Only failure detection may cause an election here. SlowNodeTest covers the planned handover. */
+  /**
+   * Only failure detection may cause an election here. SlowNodeTest covers the planned handover.
+   */
   private static SimulatedCluster startClusterWithoutShedding(long seed) {
     Scheduler scheduler = new Scheduler(seed);
     SimulationSettings drawn = SimulationSettings.drawSettings(scheduler, 3, 3, 1);
@@ -64,7 +66,13 @@ class OverloadTest {
             drawn.shardCount(),
             drawn.networkDelayNanos(),
             drawn.diskLatencyNanos(),
-            new NodeSettings(node.replica(), node.replication().withBalanceWindow(Duration.ofHours(1)), node.controller(), node.logSegmentBytes(), node.slowSyncNanos(), node.featureLevels())));
+            new NodeSettings(
+                node.replica(),
+                node.replication().withBalanceWindow(Duration.ofHours(1)),
+                node.controller(),
+                node.logSegmentBytes(),
+                node.slowSyncNanos(),
+                node.featureLevels())));
   }
 
   private static long sumTerms(SimulatedCluster cluster) {
