@@ -11,6 +11,7 @@ T = TypeVar("T")
 
 JSON_CONTENT_TYPE = "application/json"
 
+_SCALAR_TYPES = frozenset([str, int, float, bool, type(None)])
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
@@ -50,7 +51,8 @@ def _check_keys(value: object) -> None:
         for key, item in value.items():
             if not isinstance(key, str):
                 raise TypeError(f"the key {key!r} has type {type(key).__name__}, expected str")
-            _check_keys(item)
+            if type(item) not in _SCALAR_TYPES:
+                _check_keys(item)
     elif isinstance(value, list | tuple):
         for item in value:
             _check_keys(item)

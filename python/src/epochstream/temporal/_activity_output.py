@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import threading
+import time
 from collections.abc import Awaitable, Callable, Generator, Iterable, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, nullcontext
@@ -35,6 +36,10 @@ class Attempt(Protocol):
 
 
 _FINALIZER_ITERATION_COUNT = 3
+# Lets the event loop send the records of an activity that awaits nothing else.
+_YIELD_INTERVAL_SECONDS = 0.0002
+
+_NO_CONTEXT = nullcontext()
 
 AttemptType = TypeVar("AttemptType", bound=Attempt)
 
@@ -89,15 +94,15 @@ def get_output(function_name: str) -> "ActivityOutput[Any]":
 class _WriteResult:
     """Unlike a coroutine, it need not be awaited."""
 
-    def __init__(self, capacity: "Future[None] | None") -> None:
+    def __init__(self, capacity: "Future[None] | None", *, yields: bool) -> None:
         self._capacity = capacity
+        self._yields = yields
 
     def __await__(self) -> Generator[Any, None, None]:
-        if self._capacity is None:
-            # Lets the event loop send the record even if the activity awaits nothing else.
-            yield from asyncio.sleep(0).__await__()
-        else:
+        if self._capacity is not None:
             yield from asyncio.shield(asyncio.wrap_future(self._capacity)).__await__()
+        elif self._yields:
+            yield from asyncio.sleep(0).__await__()
 
 
 class ActivityOutput(Generic[AttemptType]):
@@ -115,6 +120,8 @@ class ActivityOutput(Generic[AttemptType]):
         self._info = activity.info()
         self._lock = threading.RLock()
         self._has_returned = False
+        self._next_yield_time = 0.0
+        self._loop_thread_id: int | None = None
         self._open_savepoints: dict[SavepointNode, None] = {}
         # By sequence, and only once something needs them.
         self._retained_records: dict[int, bytes] | None = None
@@ -209,7 +216,11 @@ class ActivityOutput(Generic[AttemptType]):
         capacity = self.append_record(encode_record(record), savepoint)
         if capacity is not None and not _is_in_event_loop():
             capacity.result()
-        return _WriteResult(capacity)
+        now = time.monotonic()
+        yields = now >= self._next_yield_time
+        if yields:
+            self._next_yield_time = now + _YIELD_INTERVAL_SECONDS
+        return _WriteResult(capacity, yields=yields)
 
     def append_record(
         self, encoded_record: bytes, savepoint: SavepointNode | None
@@ -225,7 +236,8 @@ class ActivityOutput(Generic[AttemptType]):
             raise _create_usage_error(
                 f"the standalone activity {name} has no stream; call it from a workflow"
             )
-        with _defer_thread_cancellation(), self._lock:
+        is_on_loop = threading.get_ident() == self._loop_thread_id
+        with _NO_CONTEXT if is_on_loop else _defer_thread_cancellation(), self._lock:
             if self._has_returned:
                 raise RuntimeError(f"write after the activity {name} returned")
             if savepoint is not None:
@@ -244,6 +256,7 @@ class ActivityOutput(Generic[AttemptType]):
             return capacity
 
     async def run_activity(self, execute_activity: Callable[[], Awaitable[object]]) -> object:
+        self._loop_thread_id = threading.get_ident()
         try:
             with self:
                 result = await execute_activity()
@@ -306,7 +319,7 @@ def _create_usage_error(message: str) -> ApplicationError:
 
 def _defer_thread_cancellation() -> AbstractContextManager[None]:
     """The SDK cancels a threaded activity with an exception at any point of its thread."""
-    return activity.shield_thread_cancel_exception() if activity.in_activity() else nullcontext()
+    return activity.shield_thread_cancel_exception() if activity.in_activity() else _NO_CONTEXT
 
 
 def _is_in_event_loop() -> bool:

@@ -13,6 +13,7 @@ class RecordQueue:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
+        self._loop_thread_id: int | None = None
         self._lock = threading.Lock()
         self._has_changed = asyncio.Event()
         self._records: list[Write] = []
@@ -26,15 +27,23 @@ class RecordQueue:
             if self._is_closed:
                 return None
             if not self._records:
-                self._loop.call_soon_threadsafe(self._has_changed.set)
+                self._wake_reader()
             self._records.append(record)
             self._size_bytes += len(record)
             if self._size_bytes > _MAX_QUEUED_BYTES and self._capacity is None:
                 self._capacity = Future()
             return self._capacity
 
+    def _wake_reader(self) -> None:
+        if threading.get_ident() == self._loop_thread_id:
+            # Saves the system calls of waking the event loop.
+            self._has_changed.set()
+        else:
+            self._loop.call_soon_threadsafe(self._has_changed.set)
+
     async def take_records(self) -> list[Write]:
         """Returns no records once the queue is closed and empty."""
+        self._loop_thread_id = threading.get_ident()
         while not (records := self._remove_records()) and not self._is_closed:
             await self._has_changed.wait()
             self._has_changed.clear()

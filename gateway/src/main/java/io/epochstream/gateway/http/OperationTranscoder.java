@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
@@ -37,6 +38,9 @@ import java.util.function.LongPredicate;
 final class OperationTranscoder implements Connection {
   /** Bounds the output that one message of invalid lines causes. */
   static final int MAX_OPERATIONS_PER_MESSAGE = 1000;
+
+  /** A message costs a TypeScript or Python client as much CPU as tens of records. */
+  private static final int MIN_INTERVAL_MS = 10;
 
   private static final List<String> GREETING_FIELD_NAMES = List.of("token");
   private static final long TIMEOUT_MS = HttpGateway.CHANNEL_OPTIONS.requestTimeout().toMillis();
@@ -229,11 +233,13 @@ final class OperationTranscoder implements Connection {
     @Override
     public void onWelcome(String clusterId) {
       output.writeRaw(WELCOME);
+      onBatchingAdvice(BatchingAdvice.NONE);
     }
 
     @Override
     public void onBatchingAdvice(BatchingAdvice advice) {
-      output.writeRaw(INTERVAL).writeNumber(Math.max(advice.lingerMs(), advice.mergeWindowMs()));
+      output.writeRaw(INTERVAL);
+      output.writeNumber(Ints.max(MIN_INTERVAL_MS, advice.lingerMs(), advice.mergeWindowMs()));
       output.writeAscii('}').writeAscii('\n');
     }
 
