@@ -68,8 +68,8 @@ export class AttemptWriter<T = unknown> {
   /** Settles when all batches are acknowledged or one has failed. */
   #lastRequest: Promise<void> = Promise.resolve();
   #unacknowledgedBytes = 0;
-  /** A caller of `flush` waits for the sequences below this one. */
-  #flushedSequence = 0;
+  /** The sequences below this one skip the interval: the first, and those that `flush` waits for. */
+  #urgentEndSequence = 1;
   /** The next sequence. A rollback counts as a record. */
   #recordCount = 0;
   /** The time that the current `prepare` has waited for slow `getOutcome` calls that decided nothing. */
@@ -175,7 +175,7 @@ export class AttemptWriter<T = unknown> {
   /** Resolves once the cluster has acknowledged all appended records. */
   flush(): Promise<void> {
     if (this.#unacknowledgedBytes > 0) {
-      this.#flushedSequence = this.#recordCount;
+      this.#urgentEndSequence = this.#recordCount;
       this.#sender.endInterval();
     }
     return this.#lastRequest;
@@ -231,7 +231,7 @@ export class AttemptWriter<T = unknown> {
     const batch = { records: [] as string[], sizeBytes: 0 };
     const sequence = this.#recordCount;
     this.#queueRequest(async () => {
-      if (sequence >= this.#flushedSequence) {
+      if (sequence >= this.#urgentEndSequence) {
         await this.#sender.waitForInterval();
       }
       if (this.#openBatch === batch) {

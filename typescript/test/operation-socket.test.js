@@ -178,21 +178,21 @@ test("a socket that closes at its token's expiry reopens with a new token", asyn
   expect(results.filter(({ error }) => error)).toEqual([]);
 });
 
-test("appends wait for the advised interval and merge, unless a caller waits for them", async () => {
+test("appends wait for the advised interval and merge, except the first and those that a caller waits for", async () => {
   const sockets = mockNodes(
     () => ACCEPTED,
     () => [{ intervalMs: 500 }, ACCEPTED],
   );
   const [writer] = await openWriters(["a"]);
-  for (const record of [1, 2, 3]) {
+  for (const record of [0, 1, 2, 3]) {
     await writer.append(record);
     await vi.advanceTimersByTimeAsync(10);
   }
-  expect(listAppends(sockets)).toEqual([]);
-  await vi.advanceTimersByTimeAsync(400);
+  expect(listAppends(sockets)).toHaveLength(1);
+  await vi.advanceTimersByTimeAsync(500);
   await writer.append(4);
   await vi.advanceTimersByTimeAsync(10);
   void writer.flush();
   await vi.advanceTimersByTimeAsync(10);
-  expect(listAppends(sockets).map(({ records }) => records)).toEqual([[1, 2, 3], [4]]);
+  expect(listAppends(sockets).map(({ records }) => records)).toEqual([[0], [1, 2, 3], [4]]);
 });

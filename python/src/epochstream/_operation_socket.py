@@ -127,8 +127,6 @@ class OperationSocket:
             await socket.send_bytes(encode_json({"token": token.strip()} if token else {}))
             while True:
                 await self._has_lines.wait()
-                # Lets the other attempts that are ready add their operations.
-                await asyncio.sleep(0)
                 while self._lines:
                     self._last_send_time = time.monotonic()
                     await socket.send_bytes(self._take_message())

@@ -70,8 +70,8 @@ class AttemptWriter:
         self._next_sequence = 0
         self._unacknowledged_bytes = 0
         self._acknowledged_count = 0
-        # A caller of `flush` waits for the sequences below this one.
-        self._flushed_sequence = 0
+        # The sequences below this one skip the interval: the first, and those that `flush` awaits.
+        self._urgent_end_sequence = 1
         self._send_task: asyncio.Task[None] | None = None
         self._error: Exception | None = None
 
@@ -85,6 +85,15 @@ class AttemptWriter:
         self._unacknowledged_bytes += len(encoded_record)
         if self._unacknowledged_bytes > 2 * _MAX_BATCH_BYTES:
             await self.flush()
+
+    def try_append_encoded(self, encoded_record: bytes) -> bool:
+        """Returns False and queues nothing if `append_encoded` would wait, or has an error."""
+        size_bytes = self._unacknowledged_bytes + len(encoded_record)
+        if self._error is not None or size_bytes > 2 * _MAX_BATCH_BYTES:
+            return False
+        self._queue_write("append to", encoded_record)
+        self._unacknowledged_bytes = size_bytes
+        return True
 
     def create_savepoint(self) -> "Savepoint":
         """Returns a savepoint, whose records can be withdrawn until `prepare`."""
@@ -110,7 +119,7 @@ class AttemptWriter:
     async def flush(self) -> None:
         """Waits until the cluster has acknowledged all appended records."""
         if self._send_task is not None:
-            self._flushed_sequence = self._next_sequence
+            self._urgent_end_sequence = self._next_sequence
             self._sender.end_interval()
             await asyncio.shield(self._send_task)
         if self._error is not None:
@@ -149,7 +158,7 @@ class AttemptWriter:
         try:
             while self._unsent_records:
                 write = self._unsent_records.popleft()
-                if self._acknowledged_count >= self._flushed_sequence:
+                if self._acknowledged_count >= self._urgent_end_sequence:
                     await self._sender.wait_for_interval()
                 if isinstance(write, bytes):
                     await self._send_records(self._take_records(write))

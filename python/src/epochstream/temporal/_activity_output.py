@@ -94,15 +94,16 @@ def get_output(function_name: str) -> "ActivityOutput[Any]":
 class _WriteResult:
     """Unlike a coroutine, it need not be awaited."""
 
-    def __init__(self, capacity: "Future[None] | None", *, yields: bool) -> None:
+    def __init__(self, capacity: "Future[None] | None", output: "ActivityOutput[Any]") -> None:
         self._capacity = capacity
-        self._yields = yields
+        self._output = output
 
     def __await__(self) -> Generator[Any, None, None]:
         if self._capacity is not None:
             yield from asyncio.shield(asyncio.wrap_future(self._capacity)).__await__()
-        elif self._yields:
+        elif time.monotonic() >= self._output.next_yield_time:
             yield from asyncio.sleep(0).__await__()
+            self._output.next_yield_time = time.monotonic() + _YIELD_INTERVAL_SECONDS
 
 
 class ActivityOutput(Generic[AttemptType]):
@@ -120,7 +121,7 @@ class ActivityOutput(Generic[AttemptType]):
         self._info = activity.info()
         self._lock = threading.RLock()
         self._has_returned = False
-        self._next_yield_time = 0.0
+        self.next_yield_time = 0.0
         self._loop_thread_id: int | None = None
         self._open_savepoints: dict[SavepointNode, None] = {}
         # By sequence, and only once something needs them.
@@ -216,11 +217,7 @@ class ActivityOutput(Generic[AttemptType]):
         capacity = self.append_record(encode_record(record), savepoint)
         if capacity is not None and not _is_in_event_loop():
             capacity.result()
-        now = time.monotonic()
-        yields = now >= self._next_yield_time
-        if yields:
-            self._next_yield_time = now + _YIELD_INTERVAL_SECONDS
-        return _WriteResult(capacity, yields=yields)
+        return _WriteResult(capacity, self)
 
     def append_record(
         self, encoded_record: bytes, savepoint: SavepointNode | None

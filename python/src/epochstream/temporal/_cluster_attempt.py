@@ -52,6 +52,9 @@ class ClusterAttempt:
     def append_record(self, encoded_record: bytes) -> "Future[None] | None":
         if self._refusal is not None:
             raise self._refusal
+        writer = self._writer
+        if writer and self._queue.can_be_bypassed() and writer.try_append_encoded(encoded_record):
+            return None
         return self._queue.add_record(encoded_record)
 
     def roll_back(self, ranges: list[range]) -> None:

@@ -13,7 +13,7 @@ class RecordQueue:
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
-        self._loop_thread_id: int | None = None
+        self._waiting_thread_id: int | None = None
         self._lock = threading.Lock()
         self._has_changed = asyncio.Event()
         self._records: list[Write] = []
@@ -27,25 +27,23 @@ class RecordQueue:
             if self._is_closed:
                 return None
             if not self._records:
-                self._wake_reader()
+                self._loop.call_soon_threadsafe(self._has_changed.set)
             self._records.append(record)
             self._size_bytes += len(record)
             if self._size_bytes > _MAX_QUEUED_BYTES and self._capacity is None:
                 self._capacity = Future()
             return self._capacity
 
-    def _wake_reader(self) -> None:
-        if threading.get_ident() == self._loop_thread_id:
-            # Saves the system calls of waking the event loop.
-            self._has_changed.set()
-        else:
-            self._loop.call_soon_threadsafe(self._has_changed.set)
+    def can_be_bypassed(self) -> bool:
+        """Whether the caller is on the event loop, and the task has handled all records."""
+        return self._waiting_thread_id == threading.get_ident() and not self._records
 
     async def take_records(self) -> list[Write]:
         """Returns no records once the queue is closed and empty."""
-        self._loop_thread_id = threading.get_ident()
         while not (records := self._remove_records()) and not self._is_closed:
+            self._waiting_thread_id = threading.get_ident()
             await self._has_changed.wait()
+            self._waiting_thread_id = None
             self._has_changed.clear()
         return records
 
@@ -53,6 +51,7 @@ class RecordQueue:
         """Call it on the event loop. Later records are ignored."""
         with self._lock:
             self._is_closed = True
+        self._waiting_thread_id = None
         if discard:
             self._remove_records()
         self._has_changed.set()

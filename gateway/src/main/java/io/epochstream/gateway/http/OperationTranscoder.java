@@ -40,7 +40,7 @@ final class OperationTranscoder implements Connection {
   static final int MAX_OPERATIONS_PER_MESSAGE = 1000;
 
   /** A message costs a TypeScript or Python client as much CPU as tens of records. */
-  private static final int MIN_INTERVAL_MS = 10;
+  private static final int MIN_INTERVAL_MS = 15;
 
   private static final List<String> GREETING_FIELD_NAMES = List.of("token");
   private static final long TIMEOUT_MS = HttpGateway.CHANNEL_OPTIONS.requestTimeout().toMillis();

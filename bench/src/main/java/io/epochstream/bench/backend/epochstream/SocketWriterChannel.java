@@ -161,8 +161,9 @@ final class SocketWriterChannel implements ClusterChannel {
 
     void markReady() {
       readyAttempts.add(this);
+      boolean isFirstAppend = calls.getFirst().command() instanceof Command.Append append && append.sequence() == 0;
       long delayNanos =
-          socket == null || !(calls.getLast().command() instanceof Command.Append)
+          socket == null || isFirstAppend || !(calls.getLast().command() instanceof Command.Append)
               ? 0
               : lastSendNanos + socket.getIntervalNanos() - loop.nanoTime();
       if (delayNanos <= 0) {
