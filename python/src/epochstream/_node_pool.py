@@ -144,10 +144,6 @@ class NodePool:
                 problem |= json.loads(await response.read())
         raise EpochStreamError({**problem, "status": response.status})
 
-    async def connect_socket(self, target: Target, path: str) -> aiohttp.ClientWebSocketResponse:
-        url = URL(target.url + path, encoded=True)
-        return await self._get_session().ws_connect(url, max_msg_size=0)
-
     def handle_failure(self, target: Target, cause: Exception) -> EpochStreamError:
         """Changes the node or token. Returns the error if a resend may succeed, or raises it."""
         if isinstance(cause, EpochStreamError):
@@ -271,14 +267,17 @@ class NodePool:
         if self._is_closed:
             raise RuntimeError("the epochstream client is closed")
 
+    def create_session(self) -> aiohttp.ClientSession:
+        # Each reader holds a connection, so a limit on connections would block the writers.
+        return aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl_context or True),
+            timeout=aiohttp.ClientTimeout(total=None),
+        )
+
     def _get_session(self) -> aiohttp.ClientSession:
         self.check_open()
         if self._session is None:
-            # Each reader holds a connection, so a limit on connections would block the writers.
-            self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl_context or True),
-                timeout=aiohttp.ClientTimeout(total=None),
-            )
+            self._session = self.create_session()
         return self._session
 
 

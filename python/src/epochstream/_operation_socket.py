@@ -1,7 +1,6 @@
 """One WebSocket to a node. Operations share its messages, and each result arrives by itself."""
 
 import asyncio
-import contextlib
 import dataclasses
 import json
 import time
@@ -9,10 +8,11 @@ from collections import deque
 from typing import Any
 
 import aiohttp
+from yarl import URL
 
 from ._encoding import encode_json
 from ._errors import EpochStreamError, SilenceError, create_unavailable_error
-from ._node_pool import TRANSPORT_ERRORS, NodePool, Target, apply_timeout
+from ._node_pool import TRANSPORT_ERRORS, NodePool, Target
 
 # The node's limits.
 MAX_MESSAGE_BYTES = 1 << 16
@@ -103,23 +103,25 @@ class OperationSocket:
             self.task.cancel()
 
     async def _run_connection(self, pool: NodePool) -> None:
+        url = URL(self.target.url + "/v1/attempts/socket", encoded=True)
+        socket = None
         try:
-            socket = await pool.connect_socket(self.target, "/v1/attempts/socket")
-            self.has_opened = pool.has_reached_node = True
-            sender = asyncio.create_task(self._send_messages(socket))
-            try:
-                while self._error is None:
-                    self._handle_message(await socket.receive())
-            finally:
-                sender.cancel()
-                # A failed node never answers the close, and the timeout then drops the connection.
-                with contextlib.suppress(*TRANSPORT_ERRORS):
-                    async with apply_timeout(0):
-                        await socket.close()
+            # Closing a session drops its connection at once. A failed node answers no close frame.
+            async with pool.create_session() as session:
+                socket = await session.ws_connect(url, autoclose=False, max_msg_size=0)
+                self.has_opened = pool.has_reached_node = True
+                sender = asyncio.create_task(self._send_messages(socket))
+                try:
+                    while self._error is None:
+                        self._handle_message(await socket.receive())
+                finally:
+                    sender.cancel()
         except Exception as error:  # noqa: BLE001 - Each operation raises it.
             self.fail(str(error) or type(error).__name__)
         finally:
             self.fail("it was closed")
+            if socket is not None:
+                await socket.close()
 
     async def _send_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         try:

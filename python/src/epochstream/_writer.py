@@ -86,7 +86,7 @@ class AttemptWriter:
         if self._unacknowledged_bytes > 2 * _MAX_BATCH_BYTES:
             await self.flush()
 
-    def try_append_encoded(self, encoded_record: bytes) -> bool:
+    def _try_append_encoded(self, encoded_record: bytes) -> bool:
         """Returns False and queues nothing if `append_encoded` would wait, or has an error."""
         size_bytes = self._unacknowledged_bytes + len(encoded_record)
         if self._error is not None or size_bytes > 2 * _MAX_BATCH_BYTES:

@@ -53,7 +53,7 @@ class ClusterAttempt:
         if self._refusal is not None:
             raise self._refusal
         writer = self._writer
-        if writer and self._queue.can_be_bypassed() and writer.try_append_encoded(encoded_record):
+        if writer and self._queue.can_be_bypassed() and writer._try_append_encoded(encoded_record):
             return None
         return self._queue.add_record(encoded_record)
 

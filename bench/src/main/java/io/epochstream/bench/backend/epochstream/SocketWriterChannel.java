@@ -161,7 +161,8 @@ final class SocketWriterChannel implements ClusterChannel {
 
     void markReady() {
       readyAttempts.add(this);
-      boolean isFirstAppend = calls.getFirst().command() instanceof Command.Append append && append.sequence() == 0;
+      boolean isFirstAppend =
+          calls.getFirst().command() instanceof Command.Append append && append.sequence() == 0;
       long delayNanos =
           socket == null || isFirstAppend || !(calls.getLast().command() instanceof Command.Append)
               ? 0
