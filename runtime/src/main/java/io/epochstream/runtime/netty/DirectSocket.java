@@ -1,5 +1,8 @@
 package io.epochstream.runtime.netty;
 
+import java.lang.ref.Reference;
+import io.netty.channel.unix.Buffer;
+import static com.google.common.base.Preconditions.checkArgument;
 import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -44,11 +47,17 @@ public final class DirectSocket {
    * channel's loop, while the channel holds no output.
    */
   public static int trySend(Socket socket, ByteBuffer bytes) {
+    checkArgument(bytes.isDirect(), "bytes must be a direct buffer");
     try {
       // Only this loop closes the descriptor, after which its number may name another connection.
-      return socket.isOpen() ? socket.send(bytes, bytes.position(), bytes.limit()) : 0;
+      // By address, because Netty's send looks that up through JNI on each call.
+      return socket.isOpen()
+          ? socket.sendAddress(Buffer.memoryAddress(bytes), bytes.position(), bytes.limit())
+          : 0;
     } catch (IOException e) {
       return 0;
+    } finally {
+      Reference.reachabilityFence(bytes);
     }
   }
 }
