@@ -165,8 +165,9 @@ that a later one has replaced in whole or in part.
 | [jit-warm-up](jit-warm-up.md) | Lower the inlining limits, which halves the compiler's work |
 | [idle-cpu](idle-cpu.md) | Tick every 100 ms on an idle node |
 | [half-load-faults](half-load-faults.md) | Keep two nodes per machine in the fault run at half load |
-| [page-touches](page-touches.md) | Touch fewer memory pages per append, because more prefetching gains nothing |
 | [huge-pages](huge-pages.md) | Use huge pages for the heap, with less evacuation against the stall of their first touch |
+| [page-touches](page-touches.md) | Touch fewer memory pages per append, because more prefetching gains nothing. **Partly replaced** by [io-loop-cost](io-loop-cost.md), whose prefetching does |
+| [io-loop-cost](io-loop-cost.md) | Decode after all receives, prefetch from flat lists, and shorten the linger and the event hold. The number of sends is near its lower bound |
 | [object-reuse](object-reuse.md) | Pool operations and event buffers, but nothing that crosses threads |
 | [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah. |
 

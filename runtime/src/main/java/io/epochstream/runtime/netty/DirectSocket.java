@@ -1,15 +1,16 @@
 package io.epochstream.runtime.netty;
 
-import java.lang.ref.Reference;
-import io.netty.channel.unix.Buffer;
 import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochstream.runtime.WorkingSet;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.unix.Buffer;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
