@@ -38,4 +38,7 @@ phases of 10 s, in one run per build on a busy shared machine.
 | 5 ms | 23, 26 | 16, 20 |
 | 10 ms | 42, 45 | 24, 26 |
 
+Saltgrove at scale 0.05, with 5 ms per sync and no network delay, had a median of 30 ms, against 51 for release 0.3.0, in one valid run each. The log's threads took 0.06 cores per node, against 0.03.
+Under that load an entry waits half a round and half a running sync before its own, so 20 ms would need overlapping syncs. Recovery assumes that a block is written only after the previous one is durable.
+
 `BlockCopyTest` cuts the power at each sync, and then flips, truncates and deletes each file in turn. A third of the simulation's seeds copy their blocks.

@@ -26,4 +26,6 @@ One run each, with three nodes of two CPUs on a shared VM, 35 s after the load b
 | Server CPU per append, µs | 75.9 | 71.9 |
 
 The second build also prefetched slightly more. The workload still fails. Its hottest stream needs 9.4 ms per step, and a step that misses the next [round](group-commit-pacing.md) takes at least 10.
+We also tried to start the next round after half the interval whenever such a stream prepared. Rounds rose by half and the CPU by 6%, and the p99 still grew by 0.32 s per second.
+The shared disk was slower in that one run. We did not keep it.
 Release 0.1.0 [fell 24 s behind](unusual-loads.md#one-record-attempts-at-the-limit) on it too.

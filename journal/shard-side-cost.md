@@ -21,6 +21,7 @@ A node ran 205 rounds per second. In each it applied six entries of 42 operation
 | Reads 0.9 and listings 0.6 | 1.5 | 0.8 | |
 | **Total** | **19.1** | **9.7** | |
 
+A later profile had 2,500 allocated bytes per append. Of those, 45% are the payload: once as a request, and once in each replica's log entry.
 The compilers took another 4.5 µs in that period: C2 still compiled 13 methods per second on each node.
 
 ## Changes
