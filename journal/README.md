@@ -194,6 +194,7 @@ that a later one has replaced in whole or in part.
 | [peer-targets](peer-targets.md) | Drive Valkey and Kafka with the same engine, schedule and checker |
 | [baseline](baseline.md) | Compare later versions with the tag `baseline` |
 | [separate-machines](separate-machines.md) | Test power losses on separate machines, and time elections apart from reader failover |
+| [packet-pressure](packet-pressure.md) | Merge appends and events while the round trips to all peers wait in queues |
 | [where-the-time-goes](where-the-time-goes.md) | The time of the full load on 64 machines, by stage, phase and resource, beside its limit |
 | [full-scale-runs](full-scale-runs.md) | Run the full load on separate machines, and probe only the replicas of shards with late work |
 | [scale-out](scale-out.md) | Remove the costs that grew faster than the cluster, up to 1,000 machines |

@@ -16,6 +16,12 @@ final class PeerLatency {
   /** The growth of the lowest round trip per interval, by which it follows a longer route. */
   private static final long BASELINE_DRIFT_NANOS = 20_000;
 
+  /** A commit takes four round trips, so this much queueing uses up half of its steady limit. */
+  private static final long MIN_QUEUED_NANOS = 3_000_000;
+
+  /** The round trips of one interval, and those among them that waited in queues. */
+  record RoundTripCounts(int total, int queued) {}
+
   /** Samples that include the same steps, and so are comparable between peers. */
   static final class Series {
     private final long[] delaysNanos = new long[INTERVAL_COUNT];
@@ -48,6 +54,13 @@ final class PeerLatency {
   private final Series roundTrips = new Series();
   private final Series appends = new Series();
   private long baselineNanos = UNKNOWN;
+  private int roundTripCount;
+  private int queuedCount;
+  private RoundTripCounts latestCounts = new RoundTripCounts(0, 0);
+
+  RoundTripCounts getLatestCounts() {
+    return latestCounts;
+  }
 
   /** Returns the delays in the network and in both shard loops. */
   Series getRoundTrips() {
@@ -64,6 +77,8 @@ final class PeerLatency {
     if (baselineNanos == UNKNOWN || nanos < baselineNanos) {
       baselineNanos = Math.max(0, nanos);
     }
+    roundTripCount++;
+    queuedCount += nanos - getUsualNanos() > MIN_QUEUED_NANOS ? 1 : 0;
   }
 
   void recordAppend(long nanos) {
@@ -71,10 +86,16 @@ final class PeerLatency {
   }
 
   void finishInterval() {
-    // A long path also varies more.
-    long usualNanos = baselineNanos + baselineNanos / 4;
-    roundTrips.finishInterval(usualNanos);
-    appends.finishInterval(usualNanos);
+    roundTrips.finishInterval(getUsualNanos());
+    appends.finishInterval(getUsualNanos());
+    latestCounts = new RoundTripCounts(roundTripCount, queuedCount);
+    roundTripCount = 0;
+    queuedCount = 0;
     baselineNanos += baselineNanos == UNKNOWN ? 0 : BASELINE_DRIFT_NANOS;
+  }
+
+  /** A long path also varies more. */
+  private long getUsualNanos() {
+    return baselineNanos + baselineNanos / 4;
   }
 }

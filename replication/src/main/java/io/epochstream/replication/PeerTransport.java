@@ -68,6 +68,7 @@ final class PeerTransport {
   private final Map<Integer, PeerClock> clocks = new LinkedHashMap<>();
 
   private final PeerLatency.Series localDelays = new PeerLatency.Series();
+  private final CongestionMeter congestion = new CongestionMeter();
   private final TickInterval tickInterval;
   private final AddressVerifier addressVerifier =
       new AddressVerifier(() -> broadcast(new PeerMessage.DialBackRequest()));
@@ -195,15 +196,22 @@ final class PeerTransport {
     return localDelays;
   }
 
-  /** Finishes the interval of every {@link PeerLatency}, and returns them by peer id. */
+  /** Finishes the interval of every {@link PeerLatency}, and returns those of the connected peers. */
   Map<Integer, PeerLatency> finishLatencyInterval() {
     localDelays.finishInterval(0);
     Map<Integer, PeerLatency> latencies = new LinkedHashMap<>();
     for (Peer peer : peers.values()) {
       peer.latency.finishInterval();
-      latencies.put(peer.id, peer.latency);
+      if (peer.link != null) {
+        latencies.put(peer.id, peer.latency);
+      }
     }
+    congestion.recordInterval(latencies.values());
     return latencies;
+  }
+
+  CongestionMeter getCongestion() {
+    return congestion;
   }
 
   boolean isAlive(int peerId) {

@@ -560,6 +560,11 @@ public final class ReplicationService {
     return leadershipTransfers.isRegainingLeadership();
   }
 
+  /** Returns from 0 to 1 how persistently this machine's packets wait in queues. Thread-safe. */
+  public double getCongestionShare() {
+    return node.transport().getCongestion().getShare();
+  }
+
   /** Returns whether the peers wait much longer for this node than for others. */
   public boolean isSlow() {
     return node.slowNodes().isSlow();

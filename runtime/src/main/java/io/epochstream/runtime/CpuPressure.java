@@ -3,6 +3,7 @@ package io.epochstream.runtime;
 import com.google.common.primitives.Doubles;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /**
  * The one signal by which all threads of a node defer {@link DeferrableWork} while the node lacks
@@ -27,12 +28,22 @@ public final class CpuPressure {
   private static final long OVERLOADED_TASK_NANOS = 75_000_000;
 
   private final List<MonitoredLoop> loops = new ArrayList<>();
+  private volatile DoubleSupplier congestionSource = () -> 0;
   private volatile long windowStartNanos;
   private volatile int level;
   private volatile long taskDelayNanos;
 
   public CpuPressure(long nowNanos) {
     windowStartNanos = nowNanos;
+  }
+
+  /**
+   * Sets a thread-safe source, from 0 to 1, of the queueing of this machine's packets. The CPU that
+   * carries them can saturate while the loops are idle, so it counts as a level for the work that
+   * saves packets.
+   */
+  public void setCongestionSource(DoubleSupplier source) {
+    congestionSource = source;
   }
 
   /** Adds a loop through which commits pass. */
@@ -45,8 +56,9 @@ public final class CpuPressure {
    * guaranteed minimum rate. Cheap enough for each event.
    */
   public double getDeferralShare(DeferrableWork work, long nowNanos) {
+    double congestionLevel = work.savesPackets() ? MAX_LEVEL * congestionSource.getAsDouble() : 0;
     return Doubles.constrainToRange(
-        (double) (getLevel(nowNanos) - work.startLevel) / (work.fullLevel - work.startLevel), 0, 1);
+        (Math.max(getLevel(nowNanos), congestionLevel) - work.startLevel) / (work.fullLevel - work.startLevel), 0, 1);
   }
 
   /**

@@ -23,6 +23,11 @@ public enum DeferrableWork {
   final int startLevel;
   final int fullLevel;
 
+  /** Returns whether deferring this work saves packets, and so also relieves a congested network. */
+  boolean savesPackets() {
+    return this == PROVISIONAL_EVENTS || this == APPENDS;
+  }
+
   DeferrableWork(int startLevel, int fullLevel) {
     this.startLevel = startLevel;
     this.fullLevel = fullLevel;

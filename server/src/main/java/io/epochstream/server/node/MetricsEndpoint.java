@@ -204,6 +204,11 @@ final class MetricsEndpoint {
         node.getReplication().getUtilizationPercent() / 100.0);
     appendGauge(
         text,
+        "congestion_share",
+        "From 0 to 1, how persistently the round trips to all busy peers wait in queues.",
+        node.getReplication().getCongestionShare());
+    appendGauge(
+        text,
         "slow",
         "1 while the node's peers wait much longer for it than for others, otherwise 0.",
         node.getReplication().isSlow() ? 1 : 0);

@@ -42,6 +42,16 @@ class CpuPressureTest {
   }
 
   @Test
+  void congestionDefersOnlyTheWorkThatSavesPackets() {
+    pressure.setCongestionSource(() -> 1);
+
+    assertThat(DeferrableWork.values())
+        .filteredOn(work -> pressure.getDeferralShare(work, loop.nanoTime()) > 0)
+        .containsExactly(DeferrableWork.PROVISIONAL_EVENTS, DeferrableWork.APPENDS);
+    assertThat(pressure.isOverloaded(loop.nanoTime())).isFalse();
+  }
+
+  @Test
   void delaysLastUntilTheLoopsHaveHeadroom() {
     runWindows(20, 1);
     assertThat(runWindows(20, 0.92)).isOne();
