@@ -32,10 +32,13 @@ Three two-CPU nodes ran Saltgrove at scale 0.08 with steered readers, once each.
 
 | Version | Commit visibility p99 of each 5 s during that, ms |
 | --- | --- |
-| Before | 103, 47, 328, 1,155 |
-| Now | 309, 32, 332, 165 |
+| Before | 103, 47, 1,020, 635 |
+| Now | 311, 32, 332, 165 |
 
-The node shed both shards within 0.4 s of the verdict. As a follower it no longer looked slow, so it got them back after 12 s and shed them again. **A node that only its own load makes slow
+Later in the same runs, 60 ms were added to each sync of that node for 15 s. The worst window then had 132 ms before and 29 now, and no reader connection failed in the new run, against 3,949.
+The two builds also differ in other commits.
+
+Beside the busy processes, the node shed both shards within 0.4 s of the verdict. As a follower it no longer looked slow, so it got them back after 12 s and shed them again. **A node that only its own load makes slow
 costs such a window at each retry**, after 12, 48 and 192 s.
 
 ## What failed
