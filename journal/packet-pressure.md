@@ -17,6 +17,18 @@ That level lengthens the merge window and the event hold as the pressure level d
 | The lowest round trip of an interval, as in CoDel | Not built. The delay is scheduling rather than a standing queue, so some packet is probably always prompt |
 | **The median round trip to the best peer** | Chosen. One slow peer, a distant one or a slow disk does not raise it |
 
+## On one host
+
+Three nodes ran `saltgrove.toml` at scale 0.05 in a network namespace, once with each build. `tc qdisc add dev lo root tbf rate 4gbit burst 200k limit 200m mpu 9000` limited all traffic to 55,000 packets/s.
+
+| | Commit visibility p99 of each 5 s, from the progress lines, ms |
+| --- | --- |
+| Without the congestion level | 1,073, 1,163, 1,229, 1,237, 1,540 |
+| With it | 55, 51, 301, 79, 82 |
+
+With it, the p99 of acknowledgements was 213 ms, and that of provisional records 295. Without such a limit, at scale 0.14, the level was 0 under the steady load and on the survivors of a power loss.
+It rose during the preload, and on the restarted node.
+
 ## Question
 
 Does it lower the commit latency of the full load on 64 machines, together with the [shedding of slow nodes](slow-nodes.md)? One host has no such queues.

@@ -196,7 +196,9 @@ final class PeerTransport {
     return localDelays;
   }
 
-  /** Finishes the interval of every {@link PeerLatency}, and returns those of the connected peers. */
+  /**
+   * Finishes the interval of every {@link PeerLatency}, and returns those of the connected peers.
+   */
   Map<Integer, PeerLatency> finishLatencyInterval() {
     localDelays.finishInterval(0);
     Map<Integer, PeerLatency> latencies = new LinkedHashMap<>();

@@ -58,7 +58,10 @@ public final class CpuPressure {
   public double getDeferralShare(DeferrableWork work, long nowNanos) {
     double congestionLevel = work.savesPackets() ? MAX_LEVEL * congestionSource.getAsDouble() : 0;
     return Doubles.constrainToRange(
-        (Math.max(getLevel(nowNanos), congestionLevel) - work.startLevel) / (work.fullLevel - work.startLevel), 0, 1);
+        (Math.max(getLevel(nowNanos), congestionLevel) - work.startLevel)
+            / (work.fullLevel - work.startLevel),
+        0,
+        1);
   }
 
   /**

@@ -23,7 +23,9 @@ public enum DeferrableWork {
   final int startLevel;
   final int fullLevel;
 
-  /** Returns whether deferring this work saves packets, and so also relieves a congested network. */
+  /**
+   * Returns whether deferring this work saves packets, and so also relieves a congested network.
+   */
   boolean savesPackets() {
     return this == PROVISIONAL_EVENTS || this == APPENDS;
   }

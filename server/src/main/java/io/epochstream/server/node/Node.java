@@ -101,7 +101,9 @@ public final class Node {
     new PeerClockFile(environment, machineClock, replication).start();
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     // A lightly loaded node has no packets to merge, and is not the cause.
-    shardContext.getCpuPressure().setCongestionSource(() -> replication.getCongestionShare() * shardContext.getDelayShare());
+    shardContext
+        .getCpuPressure()
+        .setCongestionSource(() -> replication.getCongestionShare() * shardContext.getDelayShare());
     replication.setDeferralShareSource(
         () ->
             shardContext
