@@ -337,12 +337,12 @@ final class ChangeRecorder implements StreamEffects {
     }
   }
 
-  /** An ended stream gets no further row, so its rows can be deleted without being read. */
+  /** If no attempt so far has a local record left, the rows are deleted without being read. */
   private void discardLocalRecords(StreamState state, long fromOffset, long toOffset) {
     StreamId id = getStream().getId();
     writer.addGarbage(
-        state.hasEnded() && toOffset == state.getNextOffset()
-            ? new Garbage(id, Garbage.Type.OFFLOADED_RECORDS, 0, 0)
+        state.getUndecidedAttemptCount() == 0 && toOffset == state.getNextOffset()
+            ? new Garbage(id, Garbage.Type.OFFLOADED_RECORDS, shard.getLastAttemptNumber(), toOffset)
             : new Garbage(id, Garbage.Type.OFFLOADED_OFFSETS, fromOffset, toOffset));
   }
 

@@ -35,9 +35,6 @@ final class Offloader {
   private static final long MAX_RETRY_DELAY_MS = 10_000;
   private static final long WARNING_INTERVAL_MS = 60_000;
 
-  /** A sweep pauses for this multiple of the time that it has read the store. */
-  private static final int PAUSE_PER_READ_RATIO = 2;
-
   /** Bounds the rows for which the entries of clients wait on each replica. */
   private static final int STREAMS_PER_PROPOSAL = 32;
 
@@ -141,7 +138,6 @@ final class Offloader {
     private final ObjectTier tier;
     private final @Nullable TierSettings settings;
     private final Sweep sweep;
-    private long readMs;
 
     SweepRun(ObjectTier tier, @Nullable TierSettings settings, long nowMs) {
       this.tier = tier;
@@ -171,11 +167,9 @@ final class Offloader {
     }
 
     private void readNames(HashOrderedStreams.Snapshot unwritten) {
-      long startMs = state.clock.getTimeMs();
       readExecutor.submit(
           sweep::runStep,
           hasMoreSteps -> {
-            readMs += state.clock.getTimeMs() - startMs;
             if (hasMoreSteps) {
               readNames(unwritten);
             } else {
@@ -296,11 +290,11 @@ final class Offloader {
         obsoleteObjects = sweep.listObsoleteObjects();
         nextErasureMs = obsoleteObjects.isEmpty() ? 0 : nowMs + settings.erasureStepMs();
       }
-      endSweep(Math.max(getIntervalMs(), PAUSE_PER_READ_RATIO * readMs));
+      endSweep(getIntervalMs());
     }
 
     private long getIntervalMs() {
-      return settings == null ? PASSIVE_SWEEP_INTERVAL_MS : settings.getSweepIntervalMs();
+      return settings == null ? PASSIVE_SWEEP_INTERVAL_MS : settings.getSweepIntervalMs(sweep.getRowCount());
     }
 
     private void abandonSweep(String reason) {

@@ -65,7 +65,10 @@ public final class ReclaimPass {
         deleteOffsets(garbage);
       }
       case OFFLOADED_OFFSETS -> deleteOffsets(garbage);
-      case OFFLOADED_RECORDS -> deleteLocalRecords(stream);
+      case OFFLOADED_RECORDS -> {
+        deleteRange(stream.getCommitsThrough(garbage.to()));
+        deleteRange(stream.getChunksThrough(garbage.from()));
+      }
       case ROLLBACKS -> {
         scanCount += COMMIT_ROWS_PER_STEP;
         if (!RowEraser.tryEraseRollbacks(store, stream, garbage.from())) {
@@ -88,10 +91,6 @@ public final class ReclaimPass {
 
   private void deleteRecords(StreamId stream) {
     deleteRange(RowKind.EXTENT.getStreamRange(stream));
-    deleteLocalRecords(stream);
-  }
-
-  private void deleteLocalRecords(StreamId stream) {
     deleteRange(RowKind.COMMIT.getStreamRange(stream));
     deleteRange(RowKind.CHUNK.getStreamRange(stream));
   }

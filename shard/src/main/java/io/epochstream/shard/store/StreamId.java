@@ -37,6 +37,16 @@ public record StreamId(long hash, long incarnation) {
     return RowKind.COMMIT.getStreamRange(this).startAt(getCommitKey(fromOffset + 1));
   }
 
+  /** Returns the commit rows that end at or before {@code endOffset}. */
+  KeyRange getCommitsThrough(long endOffset) {
+    return new KeyRange(Table.CHUNKS, getCommitKey(0), getCommitKey(endOffset + 1));
+  }
+
+  /** Returns the chunks of the attempts up to {@code attemptNumber}. */
+  KeyRange getChunksThrough(long attemptNumber) {
+    return new KeyRange(Table.CHUNKS, getChunkKey(0, 0), getChunkKey(attemptNumber + 1, 0));
+  }
+
   byte[] getExtentKey(long endOffset) {
     return RowKind.EXTENT.createKey(hash, incarnation, endOffset);
   }

@@ -1,5 +1,7 @@
 package io.epochstream.shard.tier;
 
+import io.epochstream.shard.store.RecordRows;
+
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
@@ -109,15 +111,22 @@ final class NamePlanner {
     return !member.state().exists() || timeMs - member.state().getLastWriteMs() >= durationMs;
   }
 
-  /** A name in use waits for twice the age, so that each offload takes an age's worth of it. */
+  /**
+   * A name in use waits for twice the age, so that each offload takes an age's worth of it. A small
+   * stream waits longer if the age is short, because its extents would cost more than they free.
+   */
   private boolean isOverdue(KeyValueReader snapshot, NamePage.Member member) {
-    long overdueMs = 2 * settings.offloadAfterMs();
     StreamState state = member.state();
-    return member.hasLocalRecords()
-        && !StreamNames.isConversation(state.getName())
-        && (isIdleFor(member, overdueMs)
-            || (!state.hasEnded()
-                && new LocalPartReader(snapshot, member).startsBy(wallClockMs - overdueMs)));
+    if (!member.hasLocalRecords() || StreamNames.isConversation(state.getName())) {
+      return false;
+    }
+    long overdueMs = 2 * settings.offloadAfterMs();
+    if (overdueMs < settings.getSmallStreamDelayMs()
+        && RecordRows.sumRowBytes(snapshot, member.id()) < settings.getSmallStreamBytes()) {
+      overdueMs = settings.getSmallStreamDelayMs();
+    }
+    return isIdleFor(member, overdueMs)
+        || (!state.hasEnded() && new LocalPartReader(snapshot, member).startsBy(wallClockMs - overdueMs));
   }
 
   /**

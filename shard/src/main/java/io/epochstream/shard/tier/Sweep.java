@@ -46,6 +46,7 @@ public final class Sweep {
   private List<NamePlan> plans = new ArrayList<>();
   private long plannedBytes;
   private long nextHash;
+  private long rowCount;
 
   /** Whether an object has filled up within {@link #nextHash}. */
   private boolean isHashStarted;
@@ -119,11 +120,16 @@ public final class Sweep {
         || dueNames.size() >= MAX_RECALLED_NAMES;
   }
 
+  public long getRowCount() {
+    return rowCount;
+  }
+
   public boolean isFinished() {
     return nextHash >= route.endHash();
   }
 
   private void surveyName(NamePage.Name name) {
+    rowCount += name.members().size();
     NameStub stub = name.findStub();
     if (stub != null) {
       stub.offsetCounts().forEach((object, count) -> offsetCounts.merge(object, count, Long::sum));

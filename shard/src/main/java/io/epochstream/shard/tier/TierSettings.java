@@ -11,16 +11,29 @@ package io.epochstream.shard.tier;
 public record TierSettings(
     long offloadAfterMs, int objectBytes, long uploadWindowMs, long erasureStepMs) {
   private static final long MAX_SWEEP_INTERVAL_MS = 3_600_000;
-  private static final int SWEEPS_PER_PERIOD = 4;
+  private static final int SWEEPS_PER_AGE = 4;
+
+  /** Keeps the sweeps of one shard near 1% of a core. */
+  private static final int SWEPT_ROWS_PER_MS = 4;
 
   /** Returns the uncompressed size that ends a block. */
   int getBlockBytes() {
     return objectBytes / 2;
   }
 
-  /** Returns the time between two passes over a shard's names. */
-  public long getSweepIntervalMs() {
+  /** Returns the size below which a stream in use waits for {@link #getSmallStreamDelayMs}. */
+  int getSmallStreamBytes() {
+    return objectBytes / 32;
+  }
+
+  long getSmallStreamDelayMs() {
+    return 5 * uploadWindowMs;
+  }
+
+  /** Returns the time between two passes over a shard with {@code rowCount} stream rows. */
+  public long getSweepIntervalMs(long rowCount) {
     return Math.min(
-        MAX_SWEEP_INTERVAL_MS, Math.min(offloadAfterMs, erasureStepMs / 2) / SWEEPS_PER_PERIOD);
+        Math.min(MAX_SWEEP_INTERVAL_MS, erasureStepMs / (2 * SWEEPS_PER_AGE)),
+        Math.max(offloadAfterMs / SWEEPS_PER_AGE, rowCount / SWEPT_ROWS_PER_MS));
   }
 }
