@@ -51,6 +51,7 @@ that a later one has replaced in whole or in part.
 | [continuations](continuations.md) | A stream and its continuations act as one for fences, order, closes and forks. A fork copies each side of a gap into its own generation |
 | [continuous-backup](continuous-backup.md) | Upload each shard's committed log and snapshots, and restore them as a rebuild |
 | [tiering](tiering.md) | Offload records by name, archive ended names through the log, and collect objects by deadline and bases |
+| [erasure](erasure.md) | Rewrite logs, segments and objects in four passes per deadline |
 | [restore](restore.md) | A restore founds a new cluster id, and ends the streams that may lack commits |
 | [commit-history](commit-history.md) | A replica keeps the positions around each skip of terms, so that no snapshot or removal discards the commits of an undeclared restore |
 | [log-witness](log-witness.md) | A position outside the volume could detect a return to a snapshot. The first implementation was withdrawn |

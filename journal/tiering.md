@@ -36,3 +36,36 @@ What remains outside the argument: a state from before the retention that an ope
 ## What went wrong
 
 - The restore checker read one page of each stream, which had always been the whole stream. A page now ends with a block, so it reported lost commits until it followed the pages.
+- "Off the commit path" held for the threads, but not for the connections. With SeaweedFS stopped by `SIGSTOP`, 400 cold readers filled the send window for 5 s each. Live writes got 429, and their p99 rose from 29 ms to 3.9 s.
+  The simulated test had sent one request at a time. Waiting reads now get a quarter of the window, and the same test has a p99 of 69 ms against 33 ms.
+- The fixed upload window of 120 s kept erased records in objects past a deadline of 60 s. It is now at most one erasure step.
+
+## Measurements
+
+Single runs on a shared host with 32 cores, with three nodes and `file://`. Times vary by a factor of four with the host's load, so compare only within a row.
+
+| Closed streams of 64 KB, and 1,000 recent ones | 4,000 | 40,000 |
+| --- | --- | --- |
+| `store/` of a node, with tiering | 52 MB | 54 MB |
+| `store/` without | 251 MB | 2,039 MB |
+| Whole data directory, with tiering | 373 MB | 760 MB |
+| Whole data directory without | 572 MB | 2,777 MB |
+| Rebuild of a node, with tiering | 3.0 s | 4.8 s |
+| Rebuild without | 5.4 s | 11.8 s |
+| New node with splits and moves, with tiering | 11.0 s | 13.5 s |
+| New node without | 12.2 s | 15.7 s |
+
+The rest of the data directory is the log, which had not reached its limit at 4,000 streams. A second run, at a load average of 80, had 146 and 635 MB, and rebuilds of 12.2 and 11.1 s.
+The index grows by 104 bytes per archived name of 40 bytes. A cold read takes 8 to 15 ms at the median. A cold conversation of 50 turns needs at most five object reads, which `TieringTest` asserts.
+
+| Saltgrove at 30,700 appends/s | CPU per append |
+| --- | --- |
+| No object store | 59 µs |
+| Backup and tiering, with an age of 20 s | 85 and 93 µs |
+
+The target of 1.1 times is missed at that age, at which every active stream is offloaded repeatedly. The deletion of rows took 7% of the CPU, the sweep 5%, packing 2% and the log's upload 2%.
+Since then rows are deleted without reading them, and small active streams wait for 10 minutes. Two clusters side by side at 19,400 appends/s then took 109 and 84 µs, or 1.3 times.
+All these runs missed the latency limits with and without a store, and the generator's lag made the pair invalid. Its tiered cluster had 10 unexplained elections and a commit p99 of 170 ms, against none and 55 ms.
+
+The first of those runs had 5.2 million appends and 240,000 preloaded streams. It wrote 687 MB of log in 301 objects, 485 MB of records in 191, and 237 MB of bases in 84. It had made 1,312 reads after 4.4 million appends.
+The [manual's costs](../docs/tiering.md#cost) divide these by the appends alone. Amazon S3 was never used; the S3 client ran against SeaweedFS.

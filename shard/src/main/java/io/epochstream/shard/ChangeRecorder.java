@@ -342,7 +342,8 @@ final class ChangeRecorder implements StreamEffects {
     StreamId id = getStream().getId();
     writer.addGarbage(
         state.getUndecidedAttemptCount() == 0 && toOffset == state.getNextOffset()
-            ? new Garbage(id, Garbage.Type.OFFLOADED_RECORDS, shard.getLastAttemptNumber(), toOffset)
+            ? new Garbage(
+                id, Garbage.Type.OFFLOADED_RECORDS, shard.getLastAttemptNumber(), toOffset)
             : new Garbage(id, Garbage.Type.OFFLOADED_OFFSETS, fromOffset, toOffset));
   }
 

@@ -151,6 +151,7 @@ final class Leader {
     readExecutor.close();
     bulkReadExecutor.close();
     queryHandler.close();
+    recaller.close();
     retentionEnforcer.close();
     state.cache.discardLeaderState();
     proposer.close();
@@ -542,12 +543,17 @@ final class Leader {
     }
   }
 
-  private static void blockRequest(
+  private void blockRequest(
       CachedStream stream,
       @Nullable Command command,
       RequestContext requestContext,
       Reply reply,
       Runnable action) {
+    Response refusal = recaller.reserveWaitingRead(stream, reply.getRequest());
+    if (refusal != null) {
+      reply.send(refusal);
+      return;
+    }
     if (stream.blockedRequests == null) {
       stream.blockedRequests = new ArrayDeque<>(2);
     }

@@ -7,12 +7,16 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import io.epochstream.core.StreamUpdate;
 import io.epochstream.core.tier.NameStub;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.shard.tier.StateBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +36,11 @@ final class NameRecaller {
 
   /** The streams whose blocked requests wait for a recall. */
   private final Set<CachedStream> waitingStreams = new HashSet<>();
+
+  /** By waiting stream, the bytes that its blocked reads have reserved. */
+  private final Map<CachedStream, Long> reservedBytes = new HashMap<>();
+
+  private boolean closed;
 
   /** The plain names that requests have recalled since {@link #pollRequestedNames}. */
   private Set<String> requestedNames = new HashSet<>();
@@ -63,10 +72,16 @@ final class NameRecaller {
     }
     if (waitingStreams.add(stream)) {
       requestedNames.add(plainName);
+      // The caller may be iterating over the blocked requests.
+      state.context.loop.execute(() -> refuseExcessReads(stream));
       recallName(
           plainName,
           refusal -> {
             waitingStreams.remove(stream);
+            state
+                .context
+                .getBlockFetcher()
+                .releaseBytes(requireNonNullElse(reservedBytes.remove(stream), 0L));
             if (refusal == null) {
               leader.resumeRequests(stream);
             } else {
@@ -75,6 +90,46 @@ final class NameRecaller {
           });
     }
     return false;
+  }
+
+  /** Returns null, or the refusal of a {@code request} that must not wait for a recall. */
+  @Nullable Response reserveWaitingRead(CachedStream stream, Request request) {
+    if (!(request instanceof Query) || !reservedBytes.containsKey(stream)) {
+      return null;
+    }
+    int costBytes = WireProtocol.getCostBytes(request);
+    Response refusal = state.context.getBlockFetcher().reserveBytes(costBytes);
+    if (refusal == null) {
+      reservedBytes.merge(stream, (long) costBytes, Long::sum);
+    }
+    return refusal;
+  }
+
+  /** Applies {@link #reserveWaitingRead} to the requests that were blocked before the recall. */
+  private void refuseExcessReads(CachedStream stream) {
+    if (closed
+        || !waitingStreams.contains(stream)
+        || reservedBytes.putIfAbsent(stream, 0L) != null
+        || stream.blockedRequests == null) {
+      return;
+    }
+    List<Runnable> replies = new ArrayList<>();
+    for (Iterator<Leader.BlockedRequest> requests = stream.blockedRequests.iterator();
+        requests.hasNext(); ) {
+      PendingRequests.Reply reply = requests.next().reply();
+      Response refusal = reserveWaitingRead(stream, reply.getRequest());
+      if (refusal != null) {
+        requests.remove();
+        replies.add(() -> reply.send(refusal));
+      }
+    }
+    replies.forEach(Runnable::run);
+  }
+
+  void close() {
+    closed = true;
+    reservedBytes.values().forEach(bytes -> state.context.getBlockFetcher().releaseBytes(bytes));
+    reservedBytes.clear();
   }
 
   Set<String> pollRequestedNames() {

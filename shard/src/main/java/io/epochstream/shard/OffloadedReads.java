@@ -92,12 +92,14 @@ final class OffloadedReads {
 
     void readBlock(
         ReadScheduler scheduler,
+        int costBytes,
         BlockRead<T> blockRead,
         Consumer<List<T>> callback,
         Consumer<Response> refusalHandler) {
       Extent found = requireNonNull(extent);
       fetchBlock(
           found.block(),
+          costBytes,
           block ->
               scheduler.queueRead(
                   () -> {
@@ -126,6 +128,7 @@ final class OffloadedReads {
     for (NameStub stub : batch) {
       fetchBlock(
           stub.block(),
+          /* costBytes= */ 0,
           block -> {
             ((StateBlock) block)
                 .streams()
@@ -145,15 +148,27 @@ final class OffloadedReads {
   }
 
   private void fetchBlock(
-      BlockLocation location, Consumer<Block> callback, Consumer<Response> refusalHandler) {
+      BlockLocation location,
+      int costBytes,
+      Consumer<Block> callback,
+      Consumer<Response> refusalHandler) {
+    BlockFetcher fetcher = context.getBlockFetcher();
+    int reservedBytes = fetcher.isCached(location) ? 0 : costBytes;
+    Response overload = fetcher.reserveBytes(reservedBytes);
+    if (overload != null) {
+      refusalHandler.accept(overload);
+      return;
+    }
     context.fetchBlock(
         location,
         block -> {
+          fetcher.releaseBytes(reservedBytes);
           if (!closed) {
             callback.accept(block);
           }
         },
         refusal -> {
+          fetcher.releaseBytes(reservedBytes);
           if (!closed) {
             refusalHandler.accept(refusal);
           }

@@ -294,7 +294,9 @@ final class Offloader {
     }
 
     private long getIntervalMs() {
-      return settings == null ? PASSIVE_SWEEP_INTERVAL_MS : settings.getSweepIntervalMs(sweep.getRowCount());
+      return settings == null
+          ? PASSIVE_SWEEP_INTERVAL_MS
+          : settings.getSweepIntervalMs(sweep.getRowCount());
     }
 
     private void abandonSweep(String reason) {

@@ -16,6 +16,7 @@ import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.shard.store.BufferedRecords;
@@ -437,6 +438,7 @@ final class QueryHandler {
         selectScheduler(query),
         stream,
         query.offset(),
+        WireProtocol.getCostBytes(query),
         () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
         (block, incarnation, extent) ->
             block.readCommitted(incarnation, extent, query.offset(), maxBytes),
@@ -485,6 +487,7 @@ final class QueryHandler {
         historyReads,
         stream,
         offset,
+        /* costBytes= */ 0,
         () -> reader.listCommits(offset, storedEndOffset, rows),
         (block, incarnation, extent) ->
             block.listCommits(incarnation, extent, offset, MAX_COMMIT_PAGE_BYTES),
@@ -522,6 +525,7 @@ final class QueryHandler {
       ReadScheduler scheduler,
       CachedStream stream,
       long offset,
+      int costBytes,
       Callable<List<T>> localRead,
       OffloadedReads.BlockRead<T> blockRead,
       Consumer<Response> failureHandler,
@@ -533,7 +537,7 @@ final class QueryHandler {
         read::readLocally,
         items -> {
           if (read.isOffloaded()) {
-            read.readBlock(scheduler, blockRead, callback, failureHandler);
+            read.readBlock(scheduler, costBytes, blockRead, callback, failureHandler);
           } else if (items.isEmpty() && stream.archiveVersion != archiveVersion) {
             failureHandler.accept(RETRY);
           } else {

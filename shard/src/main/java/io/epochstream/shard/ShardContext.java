@@ -210,10 +210,14 @@ public final class ShardContext {
             () -> counters.addCount(ShardCounters.Counter.OBJECT_READS, 1));
   }
 
+  BlockFetcher getBlockFetcher() {
+    return requireNonNull(blockFetcher, "the node has no object tier");
+  }
+
   /** See {@link BlockFetcher#fetchBlock}. */
   void fetchBlock(
       BlockLocation location, Consumer<Block> callback, Consumer<Response> refusalHandler) {
-    requireNonNull(blockFetcher, "the node has no object tier")
+    getBlockFetcher()
         .fetchBlock(
             location,
             callback,

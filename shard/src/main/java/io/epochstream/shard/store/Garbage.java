@@ -30,7 +30,9 @@ public record Garbage(StreamId stream, Type type, long from, long to) {
     RECORDS(7),
     /** Like {@link #OFFSETS}, but the extents stay. */
     OFFLOADED_OFFSETS(8),
-    /** The commit rows up to offset {@code to}, and the chunks of the attempts up to {@code from}. */
+    /**
+     * The commit rows up to offset {@code to}, and the chunks of the attempts up to {@code from}.
+     */
     OFFLOADED_RECORDS(9),
     /** The withdrawn records of the commit at offset {@code from}. */
     ROLLBACKS(10);

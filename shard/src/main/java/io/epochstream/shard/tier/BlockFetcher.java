@@ -5,6 +5,8 @@ import com.google.common.cache.CacheBuilder;
 import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.ResponseSize;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,16 @@ public final class BlockFetcher {
 
   private static final Logger LOG = LoggerFactory.getLogger(BlockFetcher.class);
   private static final int MAX_WAITING_REQUESTS = 4096;
+
+  /**
+   * Bounds the {@code maxBytes} of waiting reads. A read occupies that much of its connection's
+   * send window, which writes need too.
+   */
+  private static final int MAX_RESERVED_BYTES = WireProtocol.WINDOW_BYTES / 4;
+
+  /** If no running fetch ends for this long, the object store counts as unresponsive. */
+  private static final long STALL_NANOS = 1_000_000_000L;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final long WARNING_INTERVAL_NANOS = 60_000_000_000L;
 
@@ -43,6 +56,8 @@ public final class BlockFetcher {
   private final Set<BlockLocation> queuedFetches = new LinkedHashSet<>();
   private final Set<BlockLocation> runningFetches = new HashSet<>();
   private int waitingCount;
+  private long reservedBytes;
+  private long lastProgressNanos;
   private long nextWarningNanos;
 
   /** The requests for one block, which time out together. */
@@ -85,6 +100,28 @@ public final class BlockFetcher {
     }
   }
 
+  /**
+   * Reserves {@code costBytes} for a read that is about to wait for a block, until {@link
+   * #releaseBytes}. Returns null, or the read's refusal if nothing was reserved.
+   */
+  public @Nullable Response reserveBytes(int costBytes) {
+    if (costBytes == 0 || reservedBytes == 0 || reservedBytes + costBytes <= MAX_RESERVED_BYTES) {
+      reservedBytes += costBytes;
+      return null;
+    }
+    return !runningFetches.isEmpty() && loop.nanoTime() - lastProgressNanos >= STALL_NANOS
+        ? createRefusal("earlier reads are still waiting for it")
+        : ResponseSize.BUFFERS_FULL;
+  }
+
+  public void releaseBytes(long costBytes) {
+    reservedBytes -= costBytes;
+  }
+
+  public boolean isCached(BlockLocation location) {
+    return blocks.getIfPresent(location) != null;
+  }
+
   private Wait startWait(BlockLocation location) {
     if (!runningFetches.contains(location)) {
       queuedFetches.add(location);
@@ -104,6 +141,9 @@ public final class BlockFetcher {
     while (runningFetches.size() < MAX_RUNNING_FETCHES && !queuedFetches.isEmpty()) {
       BlockLocation location = queuedFetches.iterator().next();
       queuedFetches.remove(location);
+      if (runningFetches.isEmpty()) {
+        lastProgressNanos = loop.nanoTime();
+      }
       runningFetches.add(location);
       fetchListener.run();
       tier.submit(
@@ -129,6 +169,7 @@ public final class BlockFetcher {
 
   private void finishFetch(BlockLocation location) {
     runningFetches.remove(location);
+    lastProgressNanos = loop.nanoTime();
     startFetches();
   }
 

@@ -1,7 +1,5 @@
 package io.epochstream.shard.tier;
 
-import io.epochstream.shard.store.RecordRows;
-
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
@@ -11,6 +9,7 @@ import io.epochstream.core.tier.Extent;
 import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.NamePage;
+import io.epochstream.shard.store.RecordRows;
 import io.epochstream.storage.KeyValueReader;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -126,7 +125,8 @@ final class NamePlanner {
       overdueMs = settings.getSmallStreamDelayMs();
     }
     return isIdleFor(member, overdueMs)
-        || (!state.hasEnded() && new LocalPartReader(snapshot, member).startsBy(wallClockMs - overdueMs));
+        || (!state.hasEnded()
+            && new LocalPartReader(snapshot, member).startsBy(wallClockMs - overdueMs));
   }
 
   /**

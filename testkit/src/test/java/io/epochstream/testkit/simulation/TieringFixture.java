@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster of three nodes and one shard with an object store, and a blocking client. */
@@ -100,6 +101,10 @@ final class TieringFixture implements AutoCloseable {
     Response response = sendRequest(request);
     assertThat(response).isInstanceOf(type);
     return type.cast(response);
+  }
+
+  void startRequest(Request request, Consumer<Response> callback) {
+    client.loop.execute(() -> channel.send(request, callback));
   }
 
   /** Returns the first change of a subscription, or its refusal. */

@@ -116,6 +116,40 @@ class TieringTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingReadsLeaveTheSendWindowToWrites(boolean isArchived) {
+    startCluster(BackupSettings.DEFAULTS);
+    fixture.createStream("open", 100, /* close= */ false);
+    String archived = createArchivedStreams("ended", 1).get(0);
+    cluster.objectStores.setConditions(1, Duration.ofDays(1).toNanos());
+
+    List<Response> responses = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      fixture.startRequest(
+          new Query.Read(isArchived ? archived : "open", 0, 0, 1 << 20), responses::add);
+    }
+    cluster.runFor(Duration.ofMillis(500));
+
+    List<Response> writeResponses = new ArrayList<>();
+    fixture.startRequest(
+        new Command.PlainAppend(
+            "open",
+            TieringFixture.CONTENT_TYPE,
+            fixture.drawRecords("open", 10),
+            false,
+            null,
+            null),
+        writeResponses::add);
+    cluster.runFor(Duration.ofMillis(200));
+    assertThat(writeResponses).singleElement().isInstanceOf(Response.Written.class);
+
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(responses)
+        .hasSize(92)
+        .allMatch(response -> ((Response.Refused) response).isObjectStoreFailure());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1_000_000})
   void failedOrSilentStoreRefusesOnlyTheRequestsThatNeedIt(int latencySeconds) {
     startCluster(BackupSettings.DEFAULTS);
