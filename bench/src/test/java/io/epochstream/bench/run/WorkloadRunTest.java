@@ -75,7 +75,7 @@ class WorkloadRunTest {
     try (Deployment servers =
         Target.getByName("epochstream")
             .startServers(workload, TOPOLOGY, CpuAllocation.UNLIMITED, directory)) {
-      Instant startTime = Instant.now().plusSeconds(15);
+      Instant startTime = Instant.now().plusSeconds(30);
       List<FutureTask<RunSamples>> runs = new ArrayList<>();
       for (int index = 0; index < 2; index++) {
         RunOptions options =
