@@ -46,3 +46,9 @@ Those windows had a commit p99 of 51 to 169 ms in the two undisturbed runs with 
 In single runs of a retry storm at scale 0.17, on a contended host, the bound on timer actions alone took the storm's two windows from 567 and 619 ms to 198 and 294.
 
 The storm's remaining wait is now in the nodes. Ready sockets of their I/O loops waited 105 to 135 ms, while tasks waited under 45 ms, and `CpuPressure` measures only the latter.
+
+## Not settled
+
+We tried giving acknowledgements and provisional events a sixth of the I/O loop instead of a third while a poll leaves sockets ready. One node on two CPUs carried a half-load node's
+readers and workers with 1.6 times its appends. Its loop reached 94%, but its input waited at most 17 ms. The storm's window had 55 ms without the change, and 45 and 152 ms with it.
+That load does not reproduce the wait, so the change was dropped. It needs a run at half load, and would lengthen provisional delays, which already exceed 500 ms in some windows.

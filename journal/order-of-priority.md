@@ -63,12 +63,13 @@ Each fault's worst second fell into one variant, so these differences are within
 ### Bulk reads
 
 Reads of history and the catch-up of other replicas later joined the level, and the event hold fell from 300 to 150 ms, because it and the merge window had added up to the whole
-limit of 500 ms. A resumed reader's small backlog comes from memory, without a read slot. These were not measured by themselves. With them, on three nodes:
+limit of 500 ms. A resumed reader's small backlog comes from memory, without a read slot. These were not measured by themselves. These single runs had them, with three nodes unless stated:
 
 | Workload | Result |
 | --- | --- |
 | All 21,000 readers of scale 0.14 reconnect within 1 s | The level reached 10. A `prepare` spent at most 23 ms on its node at p99. The commit p99 of the worst half second was 505 ms, of which 442 were the generator's lag. Both were normal 1 s after the last connect |
 | `overload.toml` | The generator's three CPUs were the limit, at 144,000 appends/s and a lag of 2 s. The level stayed at or below 4, so the run does not show an overloaded cluster |
+| `overload.toml` against one node with two CPUs and no replicas, on a contended host | The level was 10 throughout the burst, and a `prepare` spent up to 442 ms on the node at p99. The generator lagged by 1.9 s, which hides the admitted attempts' latency and the goodput. Commits were normal 3 s after the burst |
 
 `AttemptRateLimiter` and `OpenPacer` stay. They are the last step of this order and the clients' half of it, and also serve slow disks and followers, which the level does not see.
 `LeaderDelayMonitor` only logs.
