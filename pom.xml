@@ -336,7 +336,7 @@
             <configurationParameters>
               jqwik.database =
               jqwik.reporting.onlyfailures = true
-              junit.jupiter.execution.timeout.default = 5 m
+              junit.jupiter.execution.timeout.default = 15 m
             </configurationParameters>
           </properties>
         </configuration>

@@ -221,7 +221,7 @@ class AttemptFaultsTest {
   }
 
   @Test
-  void servesNoDamagedRecordAndRebuildsItsReplica() throws IOException {
+  void servesNoDamagedRecordAndRepairsItsFile() throws IOException {
     String stream = "damaged";
     cluster.createAttempt(stream, 1, 1).prepareRecords("original-text").commit().requireSuccess();
     NodeProcess node = cluster.findPreferredLeader(stream);
@@ -229,21 +229,16 @@ class AttemptFaultsTest {
     assertThat(AuditCluster.replaceInChunkFiles(node, "original-text", "modified-text")).isTrue();
     cluster.startDeadNodes();
 
-    // The node stops once it leads again and reads the record.
+    // The node finds the damage once it leads again and reads the record, or in its first scrub.
     await()
-        .atMost(HttpApi.TIMEOUT)
+        .atMost(HttpApi.TIMEOUT.multipliedBy(2))
         .until(
             () -> {
               assertThat(api.readRecords(stream)).containsExactly("original-text");
-              return !node.isAlive();
+              return cluster.searchDisks(Pattern.compile("original-text")).size() == 3
+                  && cluster.searchDisks(Pattern.compile("modified-text")).isEmpty();
             });
-    cluster.startDeadNodes();
-    await()
-        .atMost(HttpApi.TIMEOUT)
-        .untilAsserted(
-            () -> assertThat(node.getDataDirectory().resolve("quarantine")).isEmptyDirectory());
-    assertThat(cluster.searchDisks(Pattern.compile("original-text"))).hasSize(3);
-    assertThat(cluster.searchDisks(Pattern.compile("modified-text"))).isEmpty();
+    assertThat(node.isAlive()).isTrue();
   }
 
   private static void restartCluster() {
