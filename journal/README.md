@@ -163,7 +163,7 @@ that a later one has replaced in whole or in part.
 | [saturated-node](saturated-node.md) | Pin the loops of a saturated node to different CPUs, and reuse write batches for checkpoints |
 | [garbage-collector](garbage-collector.md) | Use ZGC with compact object headers. **Replaced** by [event-loops](event-loops.md), which chooses Shenandoah |
 | [heap-size](heap-size.md) | Size the heap from the live data and the allocation rate. **Replaced** by [event-loops](event-loops.md), which uses a constant soft limit |
-| [jit-warm-up](jit-warm-up.md) | Lower the inlining limits, which halves the compiler's work |
+| [jit-warm-up](jit-warm-up.md) | Lower the inlining limits, and compile the leader's code on a scratch shard |
 | [idle-cpu](idle-cpu.md) | Tick every 100 ms on an idle node |
 | [half-load-faults](half-load-faults.md) | Keep two nodes per machine in the fault run at half load |
 | [huge-pages](huge-pages.md) | Use huge pages for the heap, with less evacuation against the stall of their first touch |

@@ -81,10 +81,36 @@ one run each, on a busy host. The generator lagged in the new run (p99 15 ms), w
 | Before | 1,016, 619, 444, 453, 399, 375, 309, 274, 406 | 406 |
 | After | 375, 447, 136, 141, 178, 149, 381, 239, 186 | 186 |
 
-The new run had no election between the pauses other than planned transfers. The stages within a failover were not timed.
+The new run had no election between the pauses other than planned transfers.
 
-Not built: clients already follow the replicas' pushes, but a follower announces the new leader one round before it serves, so early resends get `NotLeader`.
-A client whose relay fails still waits 300 ms. Ticks at a fixed rate would keep a late loop from stretching the timeout.
+### The seed that delayed it
+
+`75467e12` withdrew both changes for a while, because in simulation seed 246 a resolver's long poll waited over 3.5 s on a starved leader whose connections were reset.
+They had only shifted that seed. The leader held the poll for 2 s, and a starved leader adds up to 1.7 s to any request, so the sum could always exceed the bound. The hold is now 1 s,
+and an overdue poll is answered at once. A script of that fault exceeded the bound in 16 of 20 seeds before, and in 4 of 150 after.
+
+In those four the client switched to a follower and back, and each switch restarted the request at the slow leader. On Linux such a leader [resigns](cpu-starvation.md), but the simulation
+gives nodes no scheduler statistics. `ResolverPollTest` supplies them, and its longest wait in 300 seeds was 2.7 s. The random simulation still runs without them.
+
+## The stages of a failover
+
+Ten pauses of the busiest node, with Saltgrove at scale 0.13 on three nodes with two CPUs. The host stole up to three of its 32 CPUs. Figures are ms from the pause.
+
+| Stage | Least possible | Median | Range | Half load on six nodes, five faults |
+| --- | --- | --- | --- | --- |
+| A follower's timeout | 75 | 102 | 89 to 149 | 84 to 124 |
+| A successor is elected | 77 | 117 | 99 to 179 | 106 to 136 |
+| It serves | 79 | 124 | 103 to 184 | 114 to 141 |
+| Readers have the commits that fell due 10 to 60 ms into the pause | 90 | 205 | 151 to 287 | 232 to 249 in three faults at 70% of that load; 359 and 451 on saturated nodes |
+
+The least time is the promised timeout, a round trip each for the pre-vote, the vote and the first entry, an fsync for the last two, and then a prepare and a commit. The windows of the ten pauses had a
+commit p99 of 36 to 141 ms, with a median of 69. No election fell between them other than planned transfers.
+
+An outage of D ms that hits a share f of the commits puts the p99 of a 5 s window at D - 50 / f. With a sixth of the shards on the failed node, an outage below 300 ms does not reach the p99 at all. The election is
+therefore no longer worth shortening. The last stage is the largest, and is a lack of CPU: the successor takes the resent appends and the gateways' subscriptions while its loops are already 85 to 95% busy.
+
+A follower now announces a new leader only after its first commit, which saves the clients a resend. Its gain was not measured. Not built, because each would save under 25 ms or affect under a sixteenth of the commits:
+ticks at a fixed rate, a pre-vote that ends the other follower's wait, telling clients the successor beforehand, and a timeout below 300 ms for a client's relay.
 
 ## Measured on real processes
 

@@ -71,6 +71,35 @@ includes the compiler and the store. The simulation shows the delays; their gain
 
 The first version took only a pause of over 3 s for one. On real processes leadership then returned 1.5 s after a pause of 2 s, so the limit is now 1 s.
 
+## Planned changes of leader
+
+| Change | Why | Gain by itself |
+| --- | --- | --- |
+| A node [compiles the leader's code](jit-warm-up.md#the-leaders-code) before its first shard | The warm-up above exercises only a follower's code | 283 to 37 ms in that window |
+| After a start under load, `/readyz` waits until the node has led its shards for 3 s, or for 60 s | A rolling restart stopped the next node at once, and handed its shards and readers to a cold JVM | Not measured by itself |
+| A stopping node prefers its designated successors | The first voter may be the busiest, or the one that has just restarted | Not measured |
+| Gateways move 400 subscriptions per second and loop, while the former leader serves the rest as a follower | By arithmetic, 2,500 snapshots and their reads preceded the new leader's first commits at half load | Not measured |
+
+A rolling restart of three nodes with two CPUs at scale 0.13 then took 115 s, and its worst window had 139 ms. The one run before these changes took 70 s and had 5,517 ms, but
+the host stole up to 17 CPUs during it, so it shows no ratio. A node that wins an election after its start is ready at once, so that a cluster which starts cold under load has a ready node.
+
+### At half load
+
+These are single traced runs at `ce144292` on six nodes with two CPUs, which stopped before the read-back and reported no violation. The steady load took 10 of the 12 cores, and 70% of that in the random workloads.
+
+| Workload | The VM's wait for its host, s | Commit p99 of the worst window, ms |
+| --- | --- | --- |
+| A power loss for 20 s, and a pause for 10 s | 155 | Power loss 167, catch-up 222, a window without an event 422, **first handover 67**, pause 428, the catch-up after it 1,419, its handovers 297 |
+| A rolling restart, of which 150 s covered two machines and the third's stop | 147 | 274 at the first stop. 1,640 and 2,076 in two windows in which no loop was late and all shards were slow, which suggests the shared disk |
+| `draw-workload`, seed 14 | 1 | 411, with a generator lag of 437 |
+| Seed 12 | 19 | 340 until two machines were down together. Then 9,121, and over 500 for 25 s, mostly in waits for opens. Which of those windows lacked a majority was not recorded |
+
+The first handover after a restart had cost 893 and 1,229 ms on another VM. The 1,419 ms came from the restarted node, which had inherited a shard at the pause. Its shard loop ran for half of the time and waited for
+the other half, while log reads for the woken node took 19% of the same CPU at full priority. Those reads now run on the bulk read threads. **That change was not measured.**
+
+We first blamed read-ahead for the cost of those reads. In a microbenchmark, direct reads took 0.9 ms of CPU
+per useful MB, against 1.4 ms through the page cache, so they stay buffered.
+
 ## Limits
 
 A slow node still applies every write of its shards, and still serves the readers that are connected to it. Nothing moves
