@@ -194,7 +194,7 @@ public final class Node {
             identity.toStorageOwner(),
             environment.loop(),
             environment.logExecutor(),
-            environment.readExecutor(),
+            environment.bulkReadExecutor(),
             settings.logSegmentBytes(),
             requiredIndexes);
 

@@ -15,8 +15,8 @@ import io.epochstream.storage.KeyValueStore;
  * @param logCopyExecutor writes copies of the log's blocks on a slow disk
  * @param storeWriteExecutor serial; writes to {@code store}
  * @param storeFlushExecutor serial; flushes {@code store}
- * @param readExecutor reads the log, and the rows that commands wait for
- * @param bulkReadExecutor reads records, listings and snapshots from {@code store}
+ * @param readExecutor reads the rows that commands wait for
+ * @param bulkReadExecutor reads old log entries, and records, listings and snapshots from {@code store}
  */
 public record NodeEnvironment(
     EventLoop loop,
