@@ -94,17 +94,17 @@ gives nodes no scheduler statistics. `ResolverPollTest` supplies them, and its l
 
 ## The stages of a failover
 
-Ten pauses of the busiest node, with Saltgrove at scale 0.13 on three nodes with two CPUs. The host stole up to three of its 32 CPUs. Figures are ms from the pause.
+Ten pauses of the busiest node, with Saltgrove at scale 0.13 on three nodes with two CPUs. The host stole up to three of its 32 CPUs. Figures are ms from the pause, for the first of its shards.
 
 | Stage | Least possible | Median | Range | Half load on six nodes, five faults |
 | --- | --- | --- | --- | --- |
 | A follower's timeout | 75 | 102 | 89 to 149 | 84 to 124 |
 | A successor is elected | 77 | 117 | 99 to 179 | 106 to 136 |
 | It serves | 79 | 124 | 103 to 184 | 114 to 141 |
-| Readers have the commits that fell due 10 to 60 ms into the pause | 90 | 205 | 151 to 287 | 232 to 249 in three faults at 70% of that load; 359 and 451 on saturated nodes |
+| Readers have the commits that fell due 10 to 60 ms into the pause | 90 | 205 | 151 to 287 | 232 to 249 in three faults at 70% of that load; 359 to 552 for the shards of saturated nodes |
 
 The least time is the promised timeout, a round trip each for the pre-vote, the vote and the first entry, an fsync for the last two, and then a prepare and a commit. The windows of the ten pauses had a
-commit p99 of 36 to 141 ms, with a median of 69. No election fell between them other than planned transfers.
+commit p99 of 47 to 141 ms, with a median of 95. Every change of leader between them was a return to the preferred voter.
 
 An outage of D ms that hits a share f of the commits puts the p99 of a 5 s window at D - 50 / f. With a sixth of the shards on the failed node, an outage below 300 ms does not reach the p99 at all. The election is
 therefore no longer worth shortening. The last stage is the largest, and is a lack of CPU: the successor takes the resent appends and the gateways' subscriptions while its loops are already 85 to 95% busy.

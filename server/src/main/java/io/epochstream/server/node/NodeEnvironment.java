@@ -16,7 +16,8 @@ import io.epochstream.storage.KeyValueStore;
  * @param storeWriteExecutor serial; writes to {@code store}
  * @param storeFlushExecutor serial; flushes {@code store}
  * @param readExecutor reads the rows that commands wait for
- * @param bulkReadExecutor reads old log entries, and records, listings and snapshots from {@code store}
+ * @param bulkReadExecutor reads old log entries, and records, listings and snapshots from {@code
+ *     store}
  */
 public record NodeEnvironment(
     EventLoop loop,
