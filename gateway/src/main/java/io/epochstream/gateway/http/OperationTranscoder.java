@@ -23,7 +23,7 @@ import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufAllocator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +95,7 @@ final class OperationTranscoder implements Connection {
     templates = new AppendTemplates(account, startNanos);
     this.leadsHash = leadsHash;
     session = sessionFactory.apply(this);
-    encoder = new ClientMessageEncoder(new FrameWriter(this::allocateFrame, session::onFrame));
+    encoder = new ClientMessageEncoder(new FrameWriter(this::allocateFrame, this::deliverFrame));
   }
 
   boolean hasUnansweredOperations() {
@@ -120,9 +120,20 @@ final class OperationTranscoder implements Connection {
       refusals.sendLines();
       close();
       return;
+    } finally {
+      encoder.flush();
     }
-    encoder.flush();
     refusals.sendLines();
+  }
+
+  private void deliverFrame(ByteBuf frame) {
+    try {
+      if (!closed) {
+        session.onFrame(frame);
+      }
+    } finally {
+      frame.release();
+    }
   }
 
   private void encodeOperations(byte[] message, ResultWriter refusals) {
@@ -192,14 +203,18 @@ final class OperationTranscoder implements Connection {
 
   @Override
   public ByteBuf allocateFrame() {
-    return Unpooled.buffer();
+    // The same buffer class as a socket's keeps the codecs' call sites monomorphic.
+    return ByteBufAllocator.DEFAULT.ioBuffer();
   }
 
   @Override
   public void send(ByteBuf frame) {
     ResultWriter results = new ResultWriter();
-    ServerMessageDecoder.decodeFrame(frame, results);
-    frame.release();
+    try {
+      ServerMessageDecoder.decodeFrame(frame, results);
+    } finally {
+      frame.release();
+    }
     results.sendLines();
   }
 

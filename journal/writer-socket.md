@@ -1,0 +1,42 @@
+# One WebSocket for the TypeScript and Python writers
+
+The TypeScript client called `fetch` every 5 ms, which cost five agents 0.4 to 0.5 cores, and the servers about twice the CPU of the binary protocol. The replacement had to pass nginx.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| The binary frames over a WebSocket | Not built. Both clients would need the codecs of refusals, stream descriptions and routes, and a table of error codes |
+| A JSON endpoint beside the batch endpoint | Not built. It would repeat the session's token expiry, memory bounds, advice and batching of acknowledgements |
+| JSON lines that the node converts to relayed requests of a binary session | Chosen. A client sends the same text over the socket and in a request |
+
+An operation above 64 KiB takes a request. So the socket needs no reservation of memory and no upload timeout, and a large record delays no other.
+The node sends keep-alives while a client waits, which lets the client leave after 1.5 s of silence without estimating its upload.
+
+The first version fell back to requests only when the upgrade was refused. A test's proxy forwarded the upgrade and dropped the answer, as a simple Node.js proxy does, and every write failed.
+Now any socket that does not open starts the fallback, and later tries run beside the requests.
+
+## Server CPU
+
+Saltgrove at scale 0.1 on three nodes with two CPUs each, on a shared VM. Each row is one run of each transport, without violations.
+
+| Version | Cores, WebSocket and binary | Ratio |
+| --- | --- | --- |
+| Jackson parses each line, and every operation is relayed | 3.21, 2.20 | 1.46 |
+| Names are parsed once per attempt, and a local append skips the relay | 2.70, 2.23 | 1.21 |
+| With the interval below and later changes of the I/O loop, seven minutes apart on a busier host | 3.40, 2.49 | 1.37 |
+| The same back to back, with a fifth of the idle streams | 3.18, 2.62 | 1.21 |
+
+By the profiles, the templates cut parsing from 7.7 to 3.4 µs per append, and the local path saved about 1.3. The I/O loops still take 15 to 18 µs more than with the binary protocol:
+about 7 for the relay, 5 for parsing and encoding, and 3 for Netty's pipeline and frame codec, which binary connections bypass. One socket was expected to save packets, but the sends cost the same.
+
+The commit p99 was 37 ms against 36 in the second pair, and 89 against 33 in the last. A `prepare` waits for its attempt's last acknowledgement, which the node delays to batch it.
+Sending it behind that append, with a predecessor, would save that round trip. That was not built.
+
+## Client CPU
+
+A message costs a client far more than its records, because each wakes a cold process twice. With one message per record, five agents took 0.11 cores in both languages. The node therefore advises
+at least 15 ms between messages. That raised the median from `write` to the page from 2 ms to 14 to 16 for twenty agents; with 10 ms it was 7 to 8. An attempt's first append does not wait.
+
+Python's `write` took 30 µs per record in a worker. Yielding at most every 0.2 ms first gained nothing, because twenty busy activities made each iteration longer than that. Counting from the end of the yield, and
+bypassing the queue between threads, gave 13 to 17 µs.
