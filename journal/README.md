@@ -106,6 +106,7 @@ that a later one has replaced in whole or in part.
 | [client-batching](client-batching.md) | Let each node advise the clients' linger from its load. **Partly replaced** by [event-loops](event-loops.md), which changes how the linger is computed |
 | [merge-window](merge-window.md) | Merge an attempt's appends for up to 200 ms at high rates |
 | [worker-connections](worker-connections.md) | Connect to leaders directly, replace the least recently used of 16 connections, and relay only as a fallback |
+| [writer-socket](writer-socket.md) | Carry the JSON operations of TypeScript and Python writers over one WebSocket, into a binary session |
 | [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read. **Partly replaced** by [reader-failover](reader-failover.md), which has the reader's timeouts |
 | [ai-sdk-withdrawals](ai-sdk-withdrawals.md) | Show uncommitted output in one step, which `reset-step` removes |
 | [chat-decisions](chat-decisions.md) | Let the answer's workflow decide every Stop, approval and page tool, and let pages only render its stream |

@@ -26,11 +26,12 @@ Saltgrove at scale 0.1 on three nodes with two CPUs each, on a shared VM. Each r
 | Names are parsed once per attempt, and a local append skips the relay | 2.70, 2.23 | 1.21 |
 | With the interval below and later changes of the I/O loop, seven minutes apart on a busier host | 3.40, 2.49 | 1.37 |
 | The same back to back, with a fifth of the idle streams | 3.18, 2.62 | 1.21 |
+| Like that row, with pooled buffers for the session's frames | 2.55, 2.13 | 1.20 |
 
 By the profiles, the templates cut parsing from 7.7 to 3.4 µs per append, and the local path saved about 1.3. The I/O loops still take 15 to 18 µs more than with the binary protocol:
 about 7 for the relay, 5 for parsing and encoding, and 3 for Netty's pipeline and frame codec, which binary connections bypass. One socket was expected to save packets, but the sends cost the same.
 
-The commit p99 was 37 ms against 36 in the second pair, and 89 against 33 in the last. A `prepare` waits for its attempt's last acknowledgement, which the node delays to batch it.
+The commit p99 was 37 ms against 36 in the second pair, 89 against 33 in the fourth, and 34 against 22 in the fifth. A `prepare` waits for its attempt's last acknowledgement, which the node delays to batch it.
 Sending it behind that append, with a predecessor, would save that round trip. That was not built.
 
 ## Client CPU
@@ -40,3 +41,14 @@ at least 15 ms between messages. That raised the median from `write` to the page
 
 Python's `write` took 30 µs per record in a worker. Yielding at most every 0.2 ms first gained nothing, because twenty busy activities made each iteration longer than that. Counting from the end of the yield, and
 bypassing the queue between threads, gave 13 to 17 µs.
+
+## Against Workflow Streams
+
+One worker, three nodes with tokens, Temporal's development server and Chromium shared nine CPUs. Twenty agents wrote 50 tokens/s each. Workflow Streams 1.24.0 used its advised batches of 200 ms and a relay to the page.
+
+| Least interval, and the host's load average | TypeScript, p50 in ms | Python | Workflow Streams |
+| --- | --- | --- | --- |
+| 10 ms, 26 to 35, two runs | 7.9, 7.9 | 8.1, 6.8 | 154, 154 |
+| 15 ms, 77 to 93, one run | 15.8 | 14.3 | 177 |
+
+In that last run, an unpaced worker wrote 94,000 records/s in TypeScript and 57,000 in Python. With five agents, the whole worker took 0.11 and 0.12 cores. Workers without the plugin took 0.10 and 0.04 in a quieter run.
