@@ -46,6 +46,9 @@ and its kernel time 13.6 and 13.3 against 12.8. The shorter delays cause some of
 [Following the chains level by level](page-touches.md#what-failed) had gained nothing. The flat list needs no call or dependent read between its misses, and costs about 11 ns per object.
 That trial also ran on another CPU model.
 
+On a quiet AMD VM at scale 0.25, `c4ff9fe9` took 0.92, 0.93 and 0.94 times the CPU of release 0.3.0 in three pairs, against a target of 0.8. That includes huge pages and the changes to the
+shard loop. Its two undisturbed runs passed all limits, with an acknowledgement p99 of 46 to 47 ms and a provisional p99 of 50 to 53 ms. The release had 49 to 55 and 94 to 97 ms.
+
 ## What failed
 
 | Idea | Result |
