@@ -18,7 +18,7 @@ Now any socket that does not open starts the fallback, and later tries run besid
 
 ## Server CPU
 
-Saltgrove at scale 0.1 on three nodes with two CPUs each, on a shared VM. Each row is one run of each transport, without violations.
+Saltgrove at scale 0.1 on three nodes with two CPUs each, on a shared VM. Each row is one run of each transport, without violations. The generator's lag also made the first WebSocket run and the third binary run invalid.
 
 | Version | Cores, WebSocket and binary | Ratio |
 | --- | --- | --- |
@@ -27,6 +27,7 @@ Saltgrove at scale 0.1 on three nodes with two CPUs each, on a shared VM. Each r
 | With the interval below and later changes of the I/O loop, seven minutes apart on a busier host | 3.40, 2.49 | 1.37 |
 | The same back to back, with a fifth of the idle streams | 3.18, 2.62 | 1.21 |
 | Like that row, with pooled buffers for the session's frames | 2.55, 2.13 | 1.20 |
+| The same again. The generator's lag made the binary run invalid | 2.47, 2.16 | 1.14 |
 
 By the profiles, the templates cut parsing from 7.7 to 3.4 µs per append, and the local path saved about 1.3. The I/O loops still take 15 to 18 µs more than with the binary protocol:
 about 7 for the relay, 5 for parsing and encoding, and 3 for Netty's pipeline and frame codec, which binary connections bypass. One socket was expected to save packets, but the sends cost the same.
