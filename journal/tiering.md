@@ -64,8 +64,15 @@ The index grows by 104 bytes per archived name of 40 bytes. A cold read takes 8 
 | Backup and tiering, with an age of 20 s | 85 and 93 µs |
 
 The target of 1.1 times is missed at that age, at which every active stream is offloaded repeatedly. The deletion of rows took 7% of the CPU, the sweep 5%, packing 2% and the log's upload 2%.
-Since then rows are deleted without reading them, and small active streams wait for 10 minutes. Two clusters side by side at 19,400 appends/s then took 109 and 84 µs, or 1.3 times.
-All these runs missed the latency limits with and without a store, and the generator's lag made the pair invalid. Its tiered cluster had 10 unexplained elections and a commit p99 of 170 ms, against none and 55 ms.
+Since then rows are deleted without reading them, and small active streams wait for 10 minutes. Two clusters then ran side by side at 19,400 appends/s, one without a store:
+
+| The other cluster | CPU per append | Steady commit p99 | Unexplained elections |
+| --- | --- | --- | --- |
+| Backup only | 84 against 75 µs | 45 against 40 ms | 1 against 0 |
+| Tiering | 109 against 84 µs | 170 against 55 ms | 10 against 0 |
+| Tiering, repeated | 98 against 71 µs | 51 against 34 ms | 0 against 0 |
+
+All runs missed latency limits with and without a store, and the generator's lag made both with tiering invalid. The cause of the elections was not examined.
 
 The first of those runs had 5.2 million appends and 240,000 preloaded streams. It wrote 687 MB of log in 301 objects, 485 MB of records in 191, and 237 MB of bases in 84. It had made 1,312 reads after 4.4 million appends.
 The [manual's costs](../docs/tiering.md#cost) divide these by the appends alone. Amazon S3 was never used; the S3 client ran against SeaweedFS.
