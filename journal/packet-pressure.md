@@ -32,3 +32,5 @@ It rose during the preload, and on the restarted node.
 ## Question
 
 Does it lower the commit latency of the full load on 64 machines, together with the [shedding of slow nodes](slow-nodes.md)? One host has no such queues.
+
+[Together they did](where-the-time-goes.md#the-second-table): the steady p99 fell from 1,499 to 365 ms, on other VMs. The level averaged 0.39, and all packets fell from 5.9 to 5.2 per append. Its own share of the gain is unknown.

@@ -41,6 +41,8 @@ The two builds also differ in other commits.
 Beside the busy processes, the node shed both shards within 0.4 s of the verdict. As a follower it no longer looked slow, so it got them back after 12 s and shed them again. **A node that only its own load makes slow
 costs such a window at each retry**, after 12, 48 and 192 s.
 
+[On 64 machines](where-the-time-goes.md#the-second-table) the slowest servers lost nearly all their shards and most readers. But 51 nodes were slow at some time, and 258 shards moved in six and a half minutes, so **it still flaps there**.
+
 ## What failed
 
 - The first version compared the same interval of all peers. Random stalls on all three nodes then moved shards. The reference now covers a second, and includes the observer's own late ticks.

@@ -72,6 +72,50 @@ Each ran once, with all five faults and no machine left out. Both carried 387,00
    who was slow nor who had room.
 3. **Shedding flapped.** Nodes resigned 563 times in A and 339 times in B because their shard loop waited for a CPU, which on these VMs is normal.
 
+## The second table
+
+Run C is `0042cecb` with the [congestion level](packet-pressure.md). Beyond B it has the [shedding of slow nodes](slow-nodes.md), huge pages and other changes, so their separate gains are unknown. It ran once, on
+other VMs with about the same steal. It carried 387,000 appends/s without a violation. **It missed 500 ms in 8 of 66 windows, and is invalid**: the generators' lag p99 was 17 ms.
+
+| | Limit | C | Why the last were last |
+| --- | --- | --- | --- |
+| **Commit visibility:** median; steady p99; worst window, ms | 11 | 44; 365; 1,278 | In each of the eight windows, some server lost over two cores to steal, and some generator about as many |
+| **One request in steady time: median / p99, ms** | | | |
+| `open` | 5.6 | 29 / 276 | It often needs a new connection |
+| Append | 5.6 | 58 / 311 | Includes the merge window |
+| `prepare`; `commit`; delivery | 5.6 each | 22 / 223; 21 / 143; 23 / 161 | `prepare` includes the generator's lag |
+| **Inside the leader: median / p99, ms** | | | |
+| A commit, from its arrival until it is readable | 3.6 | 12 / 63 | |
+| Queue; replication; the log's sync within it; apply | 0; 3.6; 1.6; 0 | 3.5 / 9.9; 8.7 / 46; 1.8 / 19; under 0.25 / 0.4 | |
+| **Phases: half / 90% / all machines, s** | | | |
+| Start | Not counted | 17 / 18 / 20 | Waiting for others |
+| Preload | 6.7 | 18 / 19 / 44 | A slower generator, which lost 1.6 cores to steal and had a lag p99 of 672 ms |
+| Warm-up | 0 | 20 / 48 / 60 | The same generator |
+| Recovery from the loss of workers, whose retries come after 10 s | 0 | 32 / 34 / 40 | The same generator. The worst window had 807 ms |
+| From their pause | 0 | 0 / 57 / 60 | A recovery counts any late commits until 30 s after the fault's end, also those of a slow machine |
+| From the power loss | 0 | 0 / 32 / 50 | No window of the fault exceeded 393 ms |
+| From the server's pause | 0 | 0 / 11 / 39 | 266 ms |
+| From the partition | 0 | 35 / 45 / 45 | 426 ms |
+| Readers' failover: power loss; pause; partition | 2.75; 2.75; 2.2 | 2.9 / 2.9 / 3.8; 2.9 / 3.0 / 3.1; 3.3 / 3.4 / 3.5 | The fault's timeout. The partition was complete 1.2 s late |
+| Drain and read-back | 4.4 | 22 / 22 / 22 | No tail |
+| **The servers' cores: preload / load / read-back, %** | | | |
+| Computing | 4 under load | 27 / 9 / 13 | |
+| Sending: the event loops; the tunnel | | 4 / 5 / 5; 22 / 35 / 23 | |
+| Disk | | 5 / 7 / 7 | |
+| Waiting: steal; idle | | 11 / 13 / 12; 30 / 32 / 42 | |
+| Data packets per append to workers, readers, nodes | 0.33, 0.58, 0 | 0.91, 0.62, 0.23 | Up to 0.21 more were on connections that closed between two samples |
+| All packets per append; connections per worker | ; 16 | 5.2; 17 | The mean includes the workers that hold a resolver's lease |
+
+The slow servers now lost their load: the one with the most steal led no shard, and kept 313 readers on average. The p99 of a commit inside its leader fell from 887 to 63 ms.
+
+### What stands in the way
+
+- **The generators.** 39 of 96 were over 5 ms behind, and the worst three 205 to 672 ms. With a p99 of 63 ms inside the leaders, most of the tail is now outside them, and these runs cannot divide it between the
+  generators and the servers' sockets. A valid run needs generator machines with less steal.
+- **The network's cost per packet** is still a third of the cores, and makes the median four times the limit. The congestion level averaged only 0.39, where appends do not merge yet.
+- **Shedding still moves too much.** 51 of the 64 nodes were slow at some time, 512 times in all, and handed over 258 shards. Readers connected 813,000 times, against 449,000 in B.
+  A machine whose steal comes in bursts looks healthy as soon as it has shed its load.
+
 ## Method
 
 The VMs had AMD EPYC processors, Temurin 25, 16 GiB and a tunnelled network, whose processes use the VM's own cores. 64 ran one node each, with tokens and
