@@ -53,3 +53,8 @@ One worker, three nodes with tokens, Temporal's development server and Chromium 
 | 15 ms, 77 to 93, one run | 15.8 | 14.3 | 177 |
 
 In that last run, an unpaced worker wrote 94,000 records/s in TypeScript and 57,000 in Python. With five agents, the whole worker took 0.11 and 0.12 cores. Workers without the plugin took 0.10 and 0.04 in a quieter run.
+
+## A wrong content type
+
+The node first trusted an append's `contentType`, to save the query that a request needs. A model-run test then appended to a text stream as JSON, and the quotes were committed.
+A socket now describes the stream before an attempt's first append, and again every 10 s. All figures above predate that query.

@@ -120,3 +120,32 @@ test("each line of a message succeeds or fails alone", async () => {
     { status: 200, prepared: [] },
   ]);
 });
+
+test.each([
+  ["text/plain", "application/json"],
+  ["application/json", "text/plain"],
+  ["application/octet-stream", "text/plain"],
+])("a stream of %s refuses an append as %s, and stores nothing", async (streamType, appendType) => {
+  const { socket, lines } = await openSocket(
+    await createToken({ secret, audience: "test", ttlSeconds: 600, grants: GRANTS }),
+  );
+  const id = { stream: `chat/types/${streamType}`, epoch: [0, 1, 1], writer: "w" };
+  let nextIndex = 0;
+  const sendOperation = async (op, fields) => {
+    const index = nextIndex++;
+    socket.send(JSON.stringify({ op, ...id, ...fields }));
+    await expect.poll(() => lines.find((line) => line.index === index)).toBeDefined();
+    return lines.find((line) => line.index === index);
+  };
+  const appendAs = async (contentType, sequence) =>
+    (await sendOperation("append", { contentType, sequence, records: ["1234"] })).code;
+
+  expect(await appendAs(streamType, 0)).toMatch(/^(NOT_OPEN|STREAM_NOT_FOUND)$/);
+  await sendOperation("open", { startedAtMs: Date.now(), contentType: streamType });
+  expect(await appendAs(appendType, 0)).toBe("STREAM_CONFLICT");
+  expect(await appendAs(streamType, 0)).toBeUndefined();
+  expect(await appendAs(appendType, 1)).toBe("STREAM_CONFLICT");
+  await sendOperation("prepare", { recordCount: 1 });
+  expect(await sendOperation("commit")).toMatchObject({ status: 200, recordCount: 1 });
+  socket.terminate();
+});

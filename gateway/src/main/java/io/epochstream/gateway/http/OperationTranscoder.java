@@ -6,6 +6,7 @@ import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
@@ -69,6 +70,7 @@ final class OperationTranscoder implements Connection {
   private final RefusalCounts refusalCounts;
   private final LongPredicate leadsHash;
   private final AppendTemplates templates;
+  private final ContentKindCheck kindCheck;
   private final ConnectionHandler session;
   private final ClientMessageEncoder encoder;
 
@@ -94,6 +96,7 @@ final class OperationTranscoder implements Connection {
     startNanos = loop.nanoTime();
     templates = new AppendTemplates(account, startNanos);
     this.leadsHash = leadsHash;
+    kindCheck = new ContentKindCheck(account, this::sendCheckedRequest, startNanos);
     session = sessionFactory.apply(this);
     encoder = new ClientMessageEncoder(new FrameWriter(this::allocateFrame, this::deliverFrame));
   }
@@ -140,9 +143,8 @@ final class OperationTranscoder implements Connection {
     long nowNanos = loop.nanoTime();
     encoder.setTime(nowNanos);
     templates.removeIfExpired(nowNanos);
-    long deadlineMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) + TIMEOUT_MS;
-    RequestOptions options =
-        RequestOptions.of(/* relayed= */ true, RequestOptions.NO_TIME, deadlineMs, null);
+    kindCheck.removeIfExpired(nowNanos);
+    RequestOptions options = createRelayOptions(nowNanos);
     int operationCount = 0;
     for (int start = 0, end; start < message.length; start = end + 1) {
       if (++operationCount > MAX_OPERATIONS_PER_MESSAGE) {
@@ -160,20 +162,44 @@ final class OperationTranscoder implements Connection {
     }
   }
 
-  /** An append for this node's own shard skips the relay, which costs about 4 µs. */
+  private RequestOptions createRelayOptions(long nowNanos) {
+    long deadlineMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) + TIMEOUT_MS;
+    return RequestOptions.of(/* relayed= */ true, RequestOptions.NO_TIME, deadlineMs, null);
+  }
+
   private void encodeOperation(
       long index, byte[] message, int start, int end, RequestOptions relayOptions) {
     AppendTemplates.Template template = templates.findTemplate(message, start, end);
     Command command = template == null ? null : template.parseAppend(message, start, end);
+    ContentKind kind = ContentKind.JSON;
     if (command == null) {
-      command = parseCommand(Arrays.copyOfRange(message, start, end));
+      JsonFields fields = parseFields(Arrays.copyOfRange(message, start, end));
+      command = parseCommand(fields);
+      kind = command instanceof Command.Append ? getContentKind(fields) : kind;
     }
-    long hash = template == null ? command.getRoutingHash() : template.routingHash();
-    boolean isLocal = command instanceof Command.Append && leadsHash.test(hash);
+    if (command instanceof Command.Open open) {
+      kindCheck.removeKind(open.attempt());
+    }
+    if (!(command instanceof Command.Append append
+        && kindCheck.holdIfUnverified(index, append, kind))) {
+      long hash = template == null ? command.getRoutingHash() : template.routingHash();
+      encodeRequest(index, command, hash, relayOptions);
+    }
+  }
+
+  /** An append for this node's own shard skips the relay, which costs about 4 µs. */
+  private void encodeRequest(long index, Request request, long hash, RequestOptions relayOptions) {
+    boolean isLocal = request instanceof Command.Append && leadsHash.test(hash);
     // The encoder has no size limit here, so it writes every request.
     boolean unused =
         encoder.writeRequest(
-            index, command, hash, WireProtocol.NO_PREDECESSOR, isLocal ? DIRECT : relayOptions);
+            index, request, hash, WireProtocol.NO_PREDECESSOR, isLocal ? DIRECT : relayOptions);
+  }
+
+  /** The session may be sending a frame now, so it gets the request in a later task. */
+  private void sendCheckedRequest(long index, Request request) {
+    encodeRequest(index, request, request.getRoutingHash(), createRelayOptions(loop.nanoTime()));
+    loop.execute(encoder::flush);
   }
 
   private static int findLineEnd(byte[] message, int start) {
@@ -184,14 +210,19 @@ final class OperationTranscoder implements Connection {
     return end;
   }
 
-  /** An append names its content type, which spares the query that a request needs for it. */
-  static Command parseCommand(byte[] line) {
-    JsonFields fields = JsonBody.parseObject(line, AttemptCommandParser.FIELD_NAMES);
+  static JsonFields parseFields(byte[] line) {
+    return JsonBody.parseObject(line, AttemptCommandParser.FIELD_NAMES);
+  }
+
+  static Command parseCommand(JsonFields fields) {
     Command command = AttemptCommandParser.parseCommand(fields.getString("op"), fields);
     return command instanceof Command.Append append
-        ? AttemptCommandParser.decodeRecords(
-            append, ContentKind.of(fields.getString("contentType")))
+        ? AttemptCommandParser.decodeRecords(append, getContentKind(fields))
         : command;
+  }
+
+  private static ContentKind getContentKind(JsonFields fields) {
+    return ContentKind.of(fields.getString("contentType"));
   }
 
   void onTransportClosed() {
@@ -268,8 +299,13 @@ final class OperationTranscoder implements Connection {
 
     @Override
     public void onResponse(long requestId, Response response) {
+      Response result =
+          kindCheck.filterResponse(
+              requestId, response instanceof Response.NotLeader ? LEADER_CHANGED : response);
+      if (result == null) {
+        return;
+      }
       unansweredCount--;
-      Response result = response instanceof Response.NotLeader ? LEADER_CHANGED : response;
       refusalCounts.recordResponse(result);
       AttemptReplies.writeResultLine(
           output, requestId, result instanceof Response.Appended ? DONE : result);

@@ -36,7 +36,7 @@ class AppendTemplatesTest {
       Command append = parseLine(templates, bytes);
       if (append != null) {
         parsedCount++;
-        assertThat(append).as("%s", line).isEqualTo(OperationTranscoder.parseCommand(bytes));
+        assertThat(append).as("%s", line).isEqualTo(parseGenerally(bytes));
       }
     }
     assertThat(parsedCount).isGreaterThan(1000);
@@ -51,11 +51,15 @@ class AppendTemplatesTest {
     AppendTemplates templates = new AppendTemplates(account, 0);
     for (int index = 0; index < 100; index++) {
       byte[] line = LINE.replace("é", "s" + index).getBytes(UTF_8);
-      assertThat(parseLine(templates, line)).isEqualTo(OperationTranscoder.parseCommand(line));
+      assertThat(parseLine(templates, line)).isEqualTo(parseGenerally(line));
     }
     assertThat(chargedBytes.get()).isBetween(9_000L, 10_000L);
     templates.removeIfExpired(TimeUnit.SECONDS.toNanos(10));
     assertThat(chargedBytes).hasValue(0);
+  }
+
+  private static Command parseGenerally(byte[] line) {
+    return OperationTranscoder.parseCommand(OperationTranscoder.parseFields(line));
   }
 
   /** Parses {@code line} at the end of an array, behind another line. */
