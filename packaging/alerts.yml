@@ -73,7 +73,8 @@ groups:
         annotations:
           summary: "The p99 of commit visibility is {{ $value | humanizeDuration }}."
       - alert: EpochstreamFrequentElections
-        expr: max by (job) ((max_over_time(epochstream_shard_term[15m]) - min_over_time((epochstream_shard_term > 0)[15m:])) % 65536) > 10
+        # A term jumps by 64 or more after a restart of all voters, a restore or a rebuild.
+        expr: max by (job) (sum_over_time((((epochstream_shard_term - (epochstream_shard_term offset 1m > 0)) >= 0) < 64)[15m:1m])) > 10
         labels: { severity: warning }
         annotations:
           summary: "A shard had {{ $value }} elections in 15 minutes."
