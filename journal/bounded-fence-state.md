@@ -37,3 +37,5 @@ stream that always has some undecided attempt pays one needless log operation pe
 **Start times may be one hour ahead.** A future start time delays only the reuse of that one name, because a tombstone
 reaches the shard's horizon only after its threshold is a grace period old. A tight bound would instead refuse every
 open while a shard's time lags the engine's clock.
+
+A stream with producers of 0.2.0 or earlier, other than its owner, retains 8 outcomes for each even after a close.

@@ -57,3 +57,10 @@ and a step-down.
 Simulation seeds 1 to 60 had the same trace hashes before and after. A loop of appends to 200 streams on a scripted node allocated 576 bytes
 per append instead of 616. Four alternating runs on shared CPUs took 529, 345, 526 and 424 ns per append before, and 475, 466, 537 and 302 ns
 after, which shows no difference.
+
+## Thresholds in 0.4.0
+
+- A client connects to the other replicas when a request is 50 to 100 ms old. Above 16 nodes, it connects to one after 100 to 500 ms of the leader's silence and to all after 1 s, and stays connected only for readers.
+- Resends back off from 10 to 200 ms, at first with at most 64 commands, and reconnects from 50 ms to 1 s. A client without a route tries its seeds after 1 s.
+- The bytes of an incomplete frame end a silence. A silent connection to a newly announced leader is replaced early, instead of waiting for TCP's retransmission backoff.
+- A `CLOCK` that is over 3.5 s old may hide a failure behind a backlog, so the client then relays its readers' lease renewals through the other replicas.

@@ -18,3 +18,8 @@ idle stream is not mistaken for an outage. A follower has already waited 1 s whe
 
 `CutLinkTest` cuts each direction and both, for a node with and without a replica. In each case every commit arrives, or the
 subscription ends, within 2.6 s of simulated time.
+
+## A relay's timeouts in 0.4.0
+
+A relay waits up to 30 s for a leader that answers its pings. It reports `UNAVAILABLE` after 500 ms without one, and the client tries the next follower. For a request that cannot be resent,
+relay and client wait for 3 s of silence, a closed connection or a deposed leader. Large requests extend these times at 160 KiB/s.

@@ -40,3 +40,5 @@ was not measured; attempts do not pay it.
 An `open` whose attempt started more than the clock skew margin after its stream's close is refused while the stream
 exists, and accepted after the delete. So is a delayed copy of it. The store cannot tell it from a new workflow, and it
 publishes nothing without a commit.
+
+The lookup is a first copy with an incarnation that no stream has, and omits records of over 1 KiB in total. Plain appends cache the incarnations of 16,384 streams.

@@ -82,3 +82,23 @@ At 850,000 appends/s, these did not remove the backlog, in one run each:
 | Collecting requests for 24 ms | 6.9 |
 | That, and limiting new attempts after 4 s of congestion instead of 0.8 s | 5.7 |
 | 24 ms, no uncommon traps, and no reference count checks in Netty | 7.6. In another run, deoptimizations fell from about 230 to 70 per node |
+
+## Thresholds in 0.4.0
+
+| Advice | Grows while the loop receives | Up to |
+| --- | --- | --- |
+| Linger | Any requests, if its node is [busy](../docs/delays.md#budget) | 33 ms, and the delay that the client accepts |
+| Frame interval | More than 5,000 frames per second with commands other than appends | The linger, and the mean time that a commit spends on the node. With a merge window, an eighth to a quarter of it |
+| Merge window | More than its share of 70,000 records per second and node, counting at most ten per append. It is fully open at three times that, or once commits take 25 ms; from 42,000, once they take 100 ms | 200 ms, and the delay that the client accepts |
+
+While the merge window is open, the loop also collects requests for a twentieth of it, which makes log entries larger.
+
+| Message | Sent |
+| --- | --- |
+| Append | After the linger, merged with adjacent appends of its writer. At once after 250 ms of idleness, on `flush`, or when 256 KiB are queued |
+| Append of up to 8 KiB, while the merge window exceeds the linger | Within the window, and not earlier for frames of other streams. Another command of its stream, 16 KiB of merged records, `flush` or a full buffer ends the wait |
+| Any other request | At once, but no sooner than the frame interval after the connection's previous frame |
+| Append acknowledgement | With the connection's last outstanding response, or within half the linger or the frame interval |
+| Any other response | With the last outstanding response, or within the frame interval |
+| Provisional records for a subscription | Within a third of the linger |
+| Everything else | At the end of the event loop iteration |

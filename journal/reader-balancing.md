@@ -61,3 +61,17 @@ No part dominates. Read index requests were already batched, and a resume at the
 - The subscription's snapshot could replace the description, for an estimated 30 µs. The headers could share a write with the first events.
 - Keep-alives cost as much as before. Only a longer interval would cut that, and the timeout of 2.75 s already uses most of the 3 s.
 - Tails of `/v1/stream` and reads of several streams are not moved, and the former are not queued.
+
+## Thresholds in 0.4.0
+
+A node compares its reader count with up to eight others every 2 s, and moves up to 200 readers per second and I/O loop.
+
+| Target | Condition |
+| --- | --- |
+| A replica of the stream, if this node has none | The target has at most 3% more readers per I/O loop |
+| Another replica | This node has 6% more readers than the target, for example after the target's restart |
+| Any other node | This node has 25% more |
+| A replica, or else any other node | This node is [slow](../docs/placement.md#slow-and-restarted-nodes). It then moves up to 1,200 readers per second and I/O loop |
+| The same node: `url` is null | The connection is 4 minutes old, and three quarters of the node's sockets are in use. This frees those of readers that have vanished |
+
+A target must be ready, without [CPU pressure](../docs/delays.md#saturation) and below 90% of its sockets.

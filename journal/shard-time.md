@@ -78,3 +78,5 @@ frame's echo bounds that delay by the round trip, and the estimate is the time i
 
 A node that is behind could have refused all tokens. Clients connect to leaders directly, so one wrong clock would then have
 stopped its shards, and hidden its metrics. It uses the median clock instead.
+
+The tombstones of names that are deleted while a fast and an unknown clock set the wall clock are kept longer by that error, so that the purge horizon fences no other name.

@@ -87,3 +87,10 @@ The first version connected to followers by a request's age. It held 18 to 24 co
 
 **Not solved.** A worker that holds a resolver's lease lists all its shards, and a client above 500 appends/s never relays, so both exceed the limit. Replication does not shrink with the load of a node:
 it cost 0.26 packets per append at 6,000 appends/s per node, and a nearly idle node sends several. Two data packets per append therefore need about that load on each node.
+
+## Thresholds in 0.4.0
+
+- A client replaces at most five connections a second. It relays attempts if that rate is exhausted, or all were used in the last 500 ms. Other requests then exceed the limit.
+- The relay is a node that has just acknowledged an append promptly, chosen again about every 30 s.
+- A connection closes after a minute of the client's activity without it. After a minute without activity, a client keeps five.
+- With over 8 handles, a client checks every 10 s, and resets them if under a quarter had an undecided attempt with a command.
