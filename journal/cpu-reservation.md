@@ -77,3 +77,11 @@ Alone on a quiet VM, `417fb7b` then held the commit limit at scale 0.25 and miss
 [performance.md](../docs/performance.md) has those runs. The fault run there failed at scale 0.15. Its last full-length pass
 was at scale 0.1 and commit `1bee348`, with 213 ms, and was not repeated, so a regression is not excluded.
 [saturation.md](saturation.md) continues from there.
+
+## Thresholds as of 0.4.0
+
+| Share of its CPUs in use | Effect |
+| --- | --- |
+| From 25% | Its collector, C2 compiler, store and bulk read threads run at nice 10 |
+| From 40% | Each I/O loop gets a CPU that only bulk reads share, unless other threads or processes need that CPU |
+| From 65%, if no CPU is reserved | The shard loop stays off the CPUs of the I/O loops and the log |

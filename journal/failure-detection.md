@@ -127,3 +127,11 @@ acknowledged appends were read back in order.
 
 An idle node used 3.5 to 5% of a core between 15 and 35 s after its start, and 1.6 to 4.8% in the next two
 minutes. The shard loop's part fell from 3.3% to between 1.3 and 1.8%, and the rest was the JIT compiler.
+
+## Details as of 0.4.0
+
+- Followers start a pre-vote after `failureTimeout` plus the round-trip time. They wait up to 1.5 times `failureTimeout` longer if that node or their own loop was recently late.
+- Within 1 s of a write, the timeout is half of `failureTimeout`, plus four times the recent wake-up delay of the leader's watchdog thread. The delays of the followers' loops do not lengthen it.
+- Each frame says whether its recipient has timed out at the sender, so a node notices that its own frames are lost.
+- A node sends a heartbeat every 50 ms to the followers of its groups, or every 25 ms while it has writes, and every second to its other peers.
+- After 30 s without a write, it sends heartbeats only every 100 ms. An idle group therefore replaces a silent leader up to 150 ms later than a busy one, but still within about 400 ms.

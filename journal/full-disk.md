@@ -51,3 +51,10 @@ was running again after 1.3 s, and finished all deletes in 37 s. With the last b
 The planner knows no sizes, so a move can fill its target; it then redirects the move. A paused replica that restarts or is needed again may
 lack the space to catch up.
 No commit is possible without a majority that stores the log, so a shard still waits for a replica whose backlog is larger than its disk's free space. The simulation injects no ENOSPC.
+
+## Details as of 0.4.0
+
+- A snapshot that waits for space is closed after 2 to 15 s, so that its source can free deleted records. It starts again once it fits, or after 30 s.
+- A full node shortens its log to half of the space that it could use, and answers `OVERLOADED` to deletes and trims that would take over a sixteenth of the free space within 100 ms.
+- After a write without space, a node postpones the compactions of its index that may not fit.
+- A group without a majority cannot checkpoint its uncommitted entries. Once they leave the retained log, the node appends them again, so that it can delete the old segments. The log can take about three times the size of those entries. More than 64 MiB are copied only if 1 GiB of the disk stays free. A smaller copy waits unless it takes less than half of the remaining space.

@@ -61,3 +61,8 @@ We looked again for a way to remove [that cost](voter-suspension.md#the-cost-is-
 fail. If C has not restarted, it knows that it has forgotten nothing, so it seemed able to reinstate A alone. That is safe at that moment, but
 not later: C can return with an older disk and reach only B, which still holds the suspension. B would have to refuse, and so would refuse
 every restart beside a dead A, which is what suspension exists for. The two scripts that need A to replace B keep suspension disabled.
+
+## Details as of 0.4.0
+
+- A copy's map may be old, so the loss also covers every other group, until its leader confirms that the node is no member. A voter that joined as a learner, but whose log does not name it, counts as lost too.
+- A group's *generation* counts the changes of its voters, and each replica keeps the log positions around the latest 64 skips of terms. It installs no snapshot, and is not deleted, if the group's positions contradict its own.

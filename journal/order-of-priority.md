@@ -87,3 +87,10 @@ limit of 500 ms. A resumed reader's small backlog comes from memory, without a r
   nice 5, and up to 7 s at nice 10, on one node each. The effect on commits is unknown. A pre-touched heap is the other candidate.
 - **Background work had only its thread priority.** Eight bulk read threads at nice 10 together weigh almost as much as a loop, and took up to 48% of a CPU.
   The log reads for a restarted node's catch-up run at full priority, and took 25% on each survivor.
+
+## Details as of 0.4.0
+
+- `epochstream_congestion_share` rises while most round trips to each of its peers take 3 ms longer than usual.
+- Store, compaction and history reads run on threads of lower priority, and get at most a quarter of the shard loop.
+- Once the first attempt in the Java client's queue of refused opens has waited for 1 s, and the queue is too long to drain in 3 s, the newest are sent first, so that the cluster's capacity goes to attempts that their engine has not timed out.
+- An I/O loop starts HTTP batches above 16 KiB for 20 ms at a time, and then serves its timers and other requests. Further such batches wait in arrival order.

@@ -42,3 +42,10 @@ That is stricter than 0.3.0 if the replaced log has lost that term's hard state 
 - Each change of the controller's voters rewrites all plans.
 - Two rebuilds with `--without-majority` on both sides of a partition are not ordered.
 - A node that had not yet stored its id joins a rebuilt controller under a new one. If only a lost node's map has the old id, nothing can prevent that. When that map returns, the controller [removes the unused id](bugs/lost-join.md).
+
+## Details as of 0.4.0
+
+- A leaderless group has failed if it needs a lost node or one that keeps a replaced replica in its range, waits for an operator, or has no replica whose log reaches the checkpoint of a lost store.
+- A group replaces every group with a lower id whose start hash it covers.
+- A store holds one replica per hash. A node that needs a sealed replica's range therefore first saves its rows in a file.
+- Every 5 s, a node compares its map with one voter that takes no part in one of its groups. After a restart it must first ask the sealed voter, unless it had suspended that one.

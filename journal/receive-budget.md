@@ -39,3 +39,8 @@ is read back. These are single runs at idle priority on a busy shared machine, s
 ## Open
 
 Small requests that share a connection with a waiting large frame wait with it. Responses are bounded per connection, not per node.
+
+## Details as of 0.4.0
+
+- In the provisional view, each undecided attempt adds 192 bytes per reader and 160 bytes per I/O loop, both plus twice the length of its producer name. Content types and end reasons add twice their length. In both sums, the first 256 bytes per stream and 3 KiB per connection are not counted. A binary connection holds as many handles as it had attempts at one time, until the client resets them because most are idle.
+- The node reads only the first 2 KiB of a new connection, or its first TLS records, before an I/O loop takes it. While connections of 1/32 of the heap wait for their loop, it accepts no others.

@@ -45,3 +45,7 @@ The copy starts again with another source, after a split, and if compaction has 
 clusters a stream's rows. A source still sends at most 128 MiB/s of uncompressed pages.
 
 **Tests.** `ReplicaCopyTest` replaces an expected failure whose state machine had no records to keep.
+
+## Details as of 0.4.0
+
+- A snapshot's receiver waits for a silent source for as long as the transfer has run, but at least 1 s and at most 30 s. It waits 30 s for a page from a live source, which keeps an unused snapshot for as long. After a timeout, the transfer resumes with these 30 s doubled, up to 16 minutes, and the 1 s doubled too. The source also closes a snapshot whose receiver has abandoned it, has restarted, or has been unreachable for 30 s.

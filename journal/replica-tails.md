@@ -49,3 +49,8 @@ A subscription from a node without a replica could stay with a former leader, wh
 because only the loss of a leader is announced within 200 ms. The TypeScript reader is not steered, so on N nodes only 3 in N of its connections
 are served locally. A browser's `fetch` either follows a redirect and drops `Authorization`, or hides `Location`. Putting the token in the URL
 would put it in proxies' logs, and `urls` may name proxies whose nodes the page cannot reach. Steering that reader needs a hint that is not a redirect.
+
+## Details as of 0.4.0
+
+- While a former leader still serves as a follower, each I/O loop moves 400 subscriptions per second.
+- Every 2 s a follower tells the leader which streams it has readers of, so that resolvers can check those streams first.

@@ -160,3 +160,25 @@ machine. The three loops took 44 to 55 µs per attempt before and 36 to 50 µs a
 
 With 100,000 streams under load, a node still has 1.6 million live objects, and a young collection takes 0.9 to 1.5 s every
 10 s. Eight objects per stream make up half of them.
+
+## Cost per attempt
+
+These figures are from the time of this entry, with ZGC, and were not measured again.
+
+`ShardBenchmark` runs a leader and two followers on one thread, without network, log or store:
+100,000 streams, 20,000 running attempts, and one JSON record of 120 bytes per append.
+
+```sh
+bin/epochstream --version && mvn -q test-compile -pl shard -am
+java -XX:+UseZGC -XX:+UseCompactObjectHeaders -Xms5g -Xmx5g -XX:+AlwaysPreTouch \
+  -cp 'shard/target/test-classes:test-support/target/classes:storage-fakes/target/classes:cli/target/epochstream.jar' io.epochstream.shard.ShardBenchmark 100000 20000 20
+```
+
+The times are the last four rounds of one run each, on JDK 25 and a shared, busy 32-core AMD EPYC. The
+cost is mostly memory latency, so it varies with the machine's other load.
+
+| Appends per attempt | CPU time of the three shard loops per attempt | Log bytes per attempt |
+| --- | --- | --- |
+| 1 | 36 to 41 µs | 236 |
+| 20 | 67 to 99 µs | 2,741 |
+| 60 | 166 to 226 µs | 8,021 |

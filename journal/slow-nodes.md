@@ -53,3 +53,8 @@ costs such a window at each retry**, after 12, 48 and 192 s.
 ## Not built
 
 A slow node keeps its replicas. As a follower it delays no commit, and without replicas no peer would measure it, so its return would need a trial with a full copy.
+
+## Details as of 0.4.0
+
+- A slow leader hands one shard to a follower whose `epochstream_loop_utilization` is below 0.7, and doubles that number every 700 ms.
+- A returning node leads no shard until all its voters have been current for 9 s, with its process below 0.85 of its CPUs. Below 0.7, a saturated leader shortens that to 3 s. A pause of over 1 s adds 3 s.

@@ -54,3 +54,9 @@ The child's election took 17 to 49 ms of that. On one-core machines with three n
 split until the child had a leader was 154 ms at the median and 400 ms at p90, with a maximum of 3 s in 291 splits. Most
 of those nodes ran the code for the first time, which is the likely cause; it was not profiled. Splits for balance now
 wait until the node's moves have finished.
+
+## Details as of 0.4.0
+
+- The child inherits the parent's members, suspensions and generation. It skips recovery only if no earlier boot of the node can have applied that entry, so a split works with one voter down.
+- A replica stores its commit index when it applies a split, and repeats the split after a crash without a leader. A replica whose log holds the split applies it before it installs a later snapshot.
+- After a rebuild of the controller, a returning node can bring plans that the new controller lacks. That controller then loads all plans again, and makes them cover each hash once. Of two splits at one hash, it keeps the one that has happened, or else the later plan.

@@ -79,3 +79,9 @@ collector allowed on both CPUs, and 50 ms with `ShenandoahGarbageThreshold=85`. 
 
 Compression and gathering are proportional to the payload, on each replica. Of the 355 bytes, about 170 are copies of records for readers, and
 130 are the keys, values and mutations of rows. Encoding a batch into one recycled buffer would remove most of the latter.
+
+## Details as of 0.4.0
+
+- A shard writes a batch when the node's unwritten changes exceed a third of the memory budget, and this shard has at least the average amount; or when they exceed a quarter of that budget, and this shard has twice the average amount.
+- Within 10 s of the previous checkpoint, the log must grow by one to two times `retainedLogBytes` instead.
+- A group first writes its state, unless it is a busy shard whose latest write batch is within the newest `retainedLogBytes` and the log's growth caused the checkpoint.
