@@ -176,3 +176,31 @@ the node's interfaces instead.
 - An outbound partition of 10 s showed a reader failover p99 of 14.9 s. Most of those readers kept their connections,
   because their node still heard the other leaders, and were timed until their first keep-alive after the partition. Now
   such a reader gives a sample only if it fell behind. The readers that had to move took 3.9 s at p99.
+
+## Details of the measurement
+
+- Each generator thread schedules its own streams. The total step rate is exact, and so is the Zipf choice of a group
+  on one thread. A group spans only as many threads as leave each about 100 occupied slots, which keeps its hottest
+  streams within 1.5% of the exact choice. A small group whose rate or readers need more threads gets them, and its
+  hottest streams then lose steps to its colder ones: 15% with two occupied slots per thread.
+- A thread with over 2,000 appends/s polls its timers and sockets every 0.5 ms. That delay is part of each latency.
+- A delivery becomes expected when it is due. A reader that is due to leave first waits for its expected deliveries. One
+  that is still missing after 15 s, or after the largest latency limit, is an infinite sample.
+- A provisional record is such a delivery too. The server may skip the records of a withdrawn attempt, so each skipped
+  record is timed until the withdrawal.
+- An append that has no acknowledgement at the end of the run is an infinite sample, even if it was never sent. An append
+  that is fenced after its attempt has failed is timed until that refusal.
+- Commit visibility and catch-up are reduced by the time that the delivered payload takes at 12.5 MB/s. A `commit` notice
+  carries no payload and gets no reduction.
+- Readers have the [TypeScript reader's](../docs/typescript.md#silent-nodes) default keep-alives, timeouts, hedged requests and backoff. Each
+  session is a separate browser: it gets the nodes in a random order that alternates between machines, and learns of no failure
+  from another reader. With `--url`, nodes with the same host count as one machine. A generator process holds at most 1,500 hedged requests, and
+  warns when it omits one. A timeout or a hedge first waits until the thread has read its ready sockets.
+- A reader whose connection fails keeps giving samples, except during a failover. A reader whose connection outlasts an outage gives a failover
+  sample only if it fell behind: a commit or a provisional record reached it over 500 ms late, or it lacks records at
+  the end of the outage.
+- Percentiles are rounded up by less than 1%.
+- An event's recovery in `phases` ends with the last late commit in 5 s that miss `window_p99_ms`, at most 30 s after the event.
+- The bench reads the shards' voters and terms once a second. Part 0 reads the servers' CPU use.
+- After the measured period, a run waits for outstanding deliveries, and drops the steps that an overload has kept from starting.
+- `saltgrove.toml` needs 6 generator processes and 6 local nodes at scale 0.5, and about 15 of each at scale 1. All readers of one stream are in one process.
