@@ -205,3 +205,11 @@ Seeds 400,001 to 404,000, 500,001 to 525,000, about 52,000 from 600,001, and 700
 | 606662 | A removed node was added again, and deleted its replica for the earlier removal while it was promoted. A power loss then erased the new descriptor from all maps, and with one voter suspended the other two were no quorum | A leader confirms no removal of a node in its latest membership, and promotes only a learner that has the entry which added it. `MoveTest` and `MembershipChangeTest` cover one rule each |
 | 611038 | One disk was damaged just after a split that another voter had missed, so the child saw a majority without state | That voter still reported an earlier loss. See [lost-logs](lost-logs.md) |
 | 715459 | A newly promoted voter got an old disk without the replica, while another voter was suspended. It never started the replica again, because power losses had erased the descriptor that names it from all maps | See [unlisted-voters](unlisted-voters.md) |
+
+## Proportions of the load
+
+A quarter of the seeds pipeline plain appends, and another quarter whole attempts. A quarter have attempt timeouts and purges within seconds, and a few have 40 KB
+records or 24 workflows. Log, cache and batch limits go down to about 1 KiB. The trace hash covers the time of every event and the bytes of every frame.
+
+Tiering runs offload within 10 to 400 ms, and a third of them restore or rebuild the cluster from its backup. In backup runs the object store also applies writes after their
+timeout, and the backup may never lack an object that another names. In rebuild runs, early records must survive whenever an intact node had a replica.
