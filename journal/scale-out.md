@@ -214,6 +214,8 @@ command but the start of its nodes.
 | Worst window, during the repair | 352 ms | 565 ms |
 | From the loss until all replicas are rebuilt, with the delay | 33 s | 41 s |
 
+The runs on 100 and 1,000 real machines had 3 and 20 four-core machines among them, each of which also ran a part of `many-machines.toml` with `appends_per_s = 1200`.
+
 ## The controller's work in the simulation
 
 `epochstream simulate-scale --machines N` runs production nodes, three per machine, in virtual time under checked load, with a
@@ -246,7 +248,7 @@ It needs `-Depochstream.largeTests=true`. On one 32-vCPU host, 100 node processe
 | Section of [Scale](../docs/scale.md) | Commit |
 | --- | --- |
 | Throughput | `e4d4e38` for the table, and `ccefe62d` |
-| One slow node | `c362454` |
+| One slow node | See [slow-nodes.md](slow-nodes.md#measurements) |
 | Growth, shrinking and a rolling restart | `07f67ff`; the splits at `ff5fe6a` |
 | Many small machines | 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
 | The controller's work | `22d5ac1` |
