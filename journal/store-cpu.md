@@ -33,7 +33,7 @@ The changes ran together. Each row names the evidence that concerns it alone.
 
 | Change | Effect |
 | --- | --- |
-| [Zstandard level -1](compression.md#cheaper-settings) (`f9a64de`) | 37% less CPU to compress, and 68% less to decompress |
+| [Zstandard level -1](compression.md) (`f9a64de`) | 37% less CPU to compress, and 68% less to decompress |
 | A changing batch stays open for 20 s instead of 5 (`24ab545`) | A node wrote 85, 90 and 75 thousand rows instead of 149, 141 and 133 thousand |
 | Up to 32 segment files stay open (`5aac0cf`) | Opening and closing had taken 0.4% at scale 0.18. Reads across a week of segments will gain little |
 | The listing of tailed streams reads only uncached rows (`722353b`) | Its row above |

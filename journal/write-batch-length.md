@@ -43,7 +43,7 @@ On `ingest.toml` at 400,000 appends/s, the same total fell from 20.9% to 13.2%, 
 | A checkpoint uses each busy shard's latest batch (`d037f87a`) | Followers' batches lasted 20 s. Capture and RocksDB writes took 1.4% instead of 2.6% |
 | Only a current deadline forces a write (`08aae826`) | Not timed alone. The two shards that a node led had written 58% of its rows |
 | Checkpoints 10 s apart, and six flushes per compaction (`c1b5af54`) | Not timed alone. Every 20 s, RocksDB had rewritten all 34 MB of state rows, in 0.3 s of CPU |
-| [Zstandard level -3](compression.md#level--3) (`d9608d43`) | The compression row above |
+| [Zstandard level -3](compression.md) (`d9608d43`) | The compression row above |
 | No prefetch pass before gathering (`60ebd523`) | 137 to 208 ns per record of 260 bytes instead of 204 to 337, in a throwaway program |
 | One copy of a reader's records, and reused block buffers (`296d9144`) | Reads allocate 85 bytes per append instead of 197, and commit notifications 58 instead of 108 |
 
@@ -73,7 +73,7 @@ collector allowed on both CPUs, and 50 ms with `ShenandoahGarbageThreshold=85`. 
 - **Prefetching every cache line of a fragment** took 200 to 330 ns per record.
 - **A link to the previous fragment in front of each fragment,** instead of blocks of slots. Appends then write only sequentially, and took
   about 30 ns less. Gathering must follow the links one miss at a time, and took about 90 ns more.
-- We suspected segment compaction of 2 to 3%. It ran in no profile, except those of the [rejected later compression](compression.md#when-writing-or-later).
+- We suspected segment compaction of 2 to 3%. It ran in no profile, except those of the [rejected later compression](compression.md).
 
 ## Open
 

@@ -8,7 +8,7 @@ stream while the successor ran, and the root's afterwards.
 **Cause.** The lookup inferred where a run had written from the current state of streams and runs. That state changes with each end, delete and reset.
 
 **Fix.** A child's writer id ends with the owner of the stream that it opened, so Temporal stores that owner with the completion. The lookup of a closed run
-[reads its last stamp](../../docs/temporal-formats.md#stream-name). Earlier releases compare writer ids as opaque text, so they still decide these attempts.
+[reads its last stamp](../../docs/temporal-formats.md#stream-and-reference). Earlier releases compare writer ids as opaque text, so they still decide these attempts.
 A stamp of release 0.2.0 has no owner, but shows that the run wrote, so a running successor does not count for it.
 
 **Cost.** A child's writer id has up to 80 bytes. The lookup of a child's closed run reads its history back to the last stamp. Without one, it reads up to 16 more
