@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -116,6 +117,19 @@ class LeadershipBalanceTest {
           .values()
           .forEach(machine -> machine.applyBacklogBytes = backlogBytes);
     }
+  }
+
+  /** Only the scheduler statistics show the starvation: the peers measure no delay. */
+  @Test
+  void starvedNodeShedsAllGroupsWithinASecondEvenToSaturatedPeers() throws Exception {
+    setCpuShares(0.2, 1, 1);
+    utilization = nodeId -> 100;
+    int electionCount = countElections(1);
+
+    KnownIssues.expectFailure(
+        "A starved leader keeps its shards for over 1 s",
+        "expected: 2 but was: 0",
+        () -> assertThat(electionCount).isEqualTo(2));
   }
 
   @Test

@@ -8,10 +8,13 @@ import io.epochstream.protocol.Query.AwaitResolverRequests;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.CpuTimes;
 import io.epochstream.replication.GroupStatus;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -19,6 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ResolverPollTest {
   private static final Duration WAIT_LIMIT = Duration.ofMillis(3500);
   private static final Duration RESET_DELAY = Duration.ofMillis(500);
+  private static final long CPU_DELAY_NANOS = 400_000_000;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, 20);
@@ -27,6 +31,29 @@ class ResolverPollTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void pollEndsWithinTheLimitIfItsConnectionToAStarvedLeaderIsReset(long seed) {
+    assertPollEnded(runPoll(seed, ResolverPollTest::starveNode));
+  }
+
+  /** Of the seeds 1 to 150, this fails with 11, 66, 85, 110 and 112. */
+  @Test
+  void pollEndsWithinTheLimitWithoutSchedulerStatistics() throws Exception {
+    List<Response> responses =
+        runPoll(
+            /* seed= */ 11, (cluster, node) -> node.getProcess().setCpuDelayNanos(CPU_DELAY_NANOS));
+
+    KnownIssues.expectFailure(
+        "A resolver's long poll can wait over 3.5 s on a starved leader",
+        "Expected size: 1 but was: 0",
+        () -> assertPollEnded(responses));
+  }
+
+  private static void assertPollEnded(List<Response> responses) {
+    assertThat(responses).singleElement().isInstanceOf(Response.ResolverRequests.class);
+  }
+
+  /** Applies {@code leaderFault} during a poll, and returns the responses within the limit. */
+  private static List<Response> runPoll(
+      long seed, BiConsumer<SimulatedCluster, SimulatedNode> leaderFault) {
     try (SimulatedCluster cluster = ClusterFixture.startCluster(seed)) {
       SimulatedClient client = cluster.addClient("client");
       ClusterChannel channel = client.openChannel(ChannelOptions.DEFAULT);
@@ -47,12 +74,11 @@ class ResolverPollTest {
               channel.send(
                   new AwaitResolverRequests(0, page.queueId(), page.sequence()), responses::add));
       cluster.runFor(starvationTime);
-      leaders.forEach(node -> starveNode(cluster, node));
+      leaders.forEach(node -> leaderFault.accept(cluster, node));
       cluster.runFor(RESET_DELAY);
       cluster.network.resetConnections("client", 1);
       cluster.runFor(WAIT_LIMIT.minus(starvationTime).minus(RESET_DELAY));
-
-      assertThat(responses).singleElement().isInstanceOf(Response.ResolverRequests.class);
+      return List.copyOf(responses);
     }
   }
 
@@ -65,6 +91,6 @@ class ResolverPollTest {
                   long nowNanos = cluster.scheduler.getNowNanos();
                   return new CpuTimes(nowNanos, /* cpuNanos= */ 0, /* runQueueNanos= */ nowNanos);
                 }));
-    node.getProcess().setCpuDelayNanos(400_000_000);
+    node.getProcess().setCpuDelayNanos(CPU_DELAY_NANOS);
   }
 }
