@@ -49,3 +49,6 @@ An entry waits until the loop has handled its node's items, or `astream_events` 
 
 `"".join(items)` after the graph cannot be traced to its items. The check for writes outside the loop therefore runs when the activity returns. It also refuses a loop that
 only logs the items of a retried node, and then writes something else.
+
+Exempting tasks that a loop body starts was rejected. It would accept a task that writes a title after the graph, but the same task can write the collected items,
+and those of failed tries would then commit without an error. `test_langgraph_loops.py` has both programs.

@@ -95,6 +95,36 @@ async def test_task_from_a_loop_body_outlives_the_failed_node(create_node):
     assert await run_attempts(start_task_in_loop) == ["C", "anberra", "title"]
 
 
+@pytest.mark.parametrize("writes_items", [False, True])
+@pytest.mark.parametrize("stream_mode", ["custom", "updates"])
+async def test_task_from_a_loop_without_records_is_refused_after_items_of_a_failed_try(
+    create_node, stream_mode, writes_items
+):
+    """Only the record's value shows whether it depends on the items, so both cases are refused."""
+    graph = build_graph({"answer": create_node("Canberra", 1)}, retry_policy=RETRY)
+    has_ended = asyncio.Event()
+    items = []
+
+    async def write_title():
+        await has_ended.wait()
+        await write(items if writes_items else "title")
+
+    async def start_task_in_loop():
+        title_task = None
+        async for item in graph.astream({}, stream_mode=stream_mode):
+            items.append(item)
+            title_task = title_task or asyncio.create_task(write_title())
+        has_ended.set()
+        await title_task
+
+    if stream_mode == "custom":
+        with pytest.raises(RuntimeError, match="wrote outside the loop"):
+            await run_attempts(start_task_in_loop)
+    else:
+        expected_record = [{"answer": {"text": "Canberra"}}] if writes_items else "title"
+        assert await run_attempts(start_task_in_loop) == [expected_record]
+
+
 async def test_savepoint_in_a_node_covers_its_items(create_node):
     call_model = create_node("Canberra", 1)
 
