@@ -6,7 +6,8 @@ import { openWebSocket, runAfterCallbacks, type SocketHandle, unrefTimer } from 
 export const MAX_MESSAGE_BYTES = 1 << 16;
 const MAX_OPERATIONS_PER_MESSAGE = 1000;
 
-const TICK_MS = 250;
+/** A timeout is rounded up to the next tick. */
+const TICK_MS = 100;
 /** Below the 60 s after which proxies close a silent connection by default. */
 const IDLE_TIMEOUT_MS = 30_000;
 

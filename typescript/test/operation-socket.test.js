@@ -105,11 +105,11 @@ test("each append ends with its first status other than 503, and only a second 5
   expect(sockets.slice(1).map(({ url }) => new URL(url).origin)).toEqual(URLS);
 });
 
-test("appends that a proxy routes to a silent node three times are acknowledged within 7 s", async () => {
+test("appends that a proxy routes to a silent node three times are acknowledged within 6.5 s", async () => {
   const sockets = mockNodes((_, socket) => (sockets.indexOf(socket) < 3 ? undefined : ACCEPTED));
   for (const { error, durationMs } of await appendTogether(["a", "b"], { urls: URLS[0] })) {
     expect(error).toBeUndefined();
-    expect(durationMs).toBeLessThan(7_000);
+    expect(durationMs).toBeLessThan(6_500);
   }
   expect(sockets).toHaveLength(4);
 });
