@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -107,9 +108,10 @@ class LogSpaceTest {
     assertThat(freeBytes.getAsLong()).isGreaterThan(minFreeMebibytes << 20);
   }
 
+  /** The backlogs of the groups 0 and 1 take 60 and 24 MiB, so 80 MiB hold only one of them. */
   @ParameterizedTest
-  @ValueSource(ints = {50, 60})
-  void restartedNodeRecoversTheGroupsWhoseBacklogsFit(int freeMebibytes) {
+  @CsvSource({"50, 1", "60, 1", "80, 0"})
+  void restartedNodeRecoversTheGroupsWhoseBacklogsFit(int freeMebibytes, int expectedGroupId) {
     TestCluster cluster = startClusterWithBacklogs(30, 12, 0);
     cluster.restartNode(3);
     limitFreeSpace(cluster.getNode(3), freeMebibytes);
@@ -118,7 +120,7 @@ class LogSpaceTest {
 
     cluster.getNode(2).crash();
 
-    assertThat(listCommittingGroups(cluster)).containsExactly(1, 2);
+    assertThat(listCommittingGroups(cluster)).containsExactly(expectedGroupId, 2);
   }
 
   @ParameterizedTest
@@ -139,6 +141,21 @@ class LogSpaceTest {
 
     assertThat(listCommittingGroups(cluster)).containsExactly(0, 1);
     assertThat(freeBytes.getAsLong()).isGreaterThan(3L << 20);
+  }
+
+  @Test
+  void groupCommitsAlthoughItsBacklogDoesNotFit() throws Exception {
+    TestCluster cluster = startClusterWithBacklogs(40, 0);
+    limitFreeSpace(cluster.getNode(3), 70);
+
+    cluster.getNode(2).crash();
+
+    List<Integer> groupIds = listCommittingGroups(cluster);
+    assertThat(groupIds).contains(1);
+    KnownIssues.expectFailure(
+        "A shard waits for a lagging replica whose disk is almost full",
+        "could not find the following element(s): [0]",
+        () -> assertThat(groupIds).contains(0));
   }
 
   @Test
@@ -195,19 +212,20 @@ class LogSpaceTest {
     assertThat(cluster.getChecker(0).installedSnapshotCount).isOne();
   }
 
-  @Test
-  void unappliedEntriesCountAsUsedSpace() {
+  @ParameterizedTest
+  @CsvSource({"60, 1", "75, 2"})
+  void unappliedEntriesCountAsUsedSpace(long freeMebibytes, int expectedGroupCount) {
     TestCluster cluster = startClusterWithBacklogs(12, 12);
     TestNode fullNode = cluster.getNode(3);
     fullNode.stateMachines.values().forEach(machine -> machine.applyBacklogBytes = 9 << 20);
-    // Beside those 18 MiB, both backlogs fit into the log, but only one also into the store.
-    long capacityBytes = fullNode.wal.getSizeBytes() + (60 << 20);
+    // Beside those 18 MiB, both backlogs fit into the log, but into the store too only with 75 MiB.
+    long capacityBytes = fullNode.wal.getSizeBytes() + (freeMebibytes << 20);
     fullNode.service.setFreeSpaceSource(
         () -> true, callback -> callback.accept(capacityBytes - fullNode.wal.getSizeBytes()));
 
     cluster.getNode(2).crash();
 
-    assertThat(listCommittingGroups(cluster)).hasSize(1);
+    assertThat(listCommittingGroups(cluster)).hasSize(expectedGroupCount);
   }
 
   /** The log holds at most the entries, as many bytes of other groups, and the next copy. */
