@@ -230,6 +230,10 @@ class GenerationTest {
     assertThat(shard.describeStream(NAME).name()).isEqualTo(FIRST);
     assertThat(shard.getErrorCode(createOpen(SECOND, SeedPolicy.NONE)))
         .isEqualTo(ErrorCode.NOT_SEEDED);
+    // A query of SECOND would finish the seed, so its offset comes from the log.
+    LogModel model = new LogModel();
+    model.catchUp(shard.log);
+    assertThat(model.streams.get(SECOND).getNextOffset()).isBetween(1L, 39L);
     return records;
   }
 
