@@ -101,6 +101,8 @@ final class BackupSimulation {
       runDisaster(workload);
     }
     workload.stopAndCheck();
+    // The periodic verification exempts the objects that a restored cluster has yet to copy.
+    cluster.pollCondition("a complete backup after the restore", () -> listProblems().isEmpty());
   }
 
   private boolean hasDefaultInterval() {
