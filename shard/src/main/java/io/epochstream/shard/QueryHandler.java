@@ -392,7 +392,12 @@ final class QueryHandler {
         RecordReader.createWithoutStore(
                 stream.getId(), Math.min(query.maxBytes(), MAX_INLINE_READ_BYTES))
             .readCommitted(query.offset(), query.offset(), rows);
-    return ranges.isEmpty() ? null : new Response.Records(getInfo(stream.getState()), ranges);
+    long recordCount = ranges.stream().mapToLong(range -> range.records().getRecordCount()).sum();
+    boolean reachesTail = query.offset() + recordCount == stream.getState().getNextOffset();
+    // Some stock clients read only one page of history, so that must not end early.
+    return recordCount > 0 && (query.live() || reachesTail)
+        ? new Response.Records(getInfo(stream.getState()), ranges)
+        : null;
   }
 
   /** Returns null unless the requested records are in memory, and all buffered ones are small. */
