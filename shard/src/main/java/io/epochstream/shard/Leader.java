@@ -701,7 +701,12 @@ final class Leader {
       return;
     }
     requestContext.onExecuted(response);
-    Consumer<Response> callback = attemptLists.trackResponse(response, originalCallback);
+    Consumer<Response> callback =
+        attemptLists.trackResponse(
+            response,
+            speculative.isContinuation()
+                ? keepOpenReply(response, originalCallback)
+                : originalCallback);
     if (handle != null && command instanceof Command.AttemptCommand attemptCommand) {
       handle.bind(attemptCommand.attempt(), stream);
     }
@@ -731,6 +736,13 @@ final class Leader {
     }
     Reply reply = pendingRequests.trackRequest(command, stream, callback);
     proposer.awaitBarrier(() -> reply.send(response));
+  }
+
+  /** An applied open lists only its own stream's prepared attempts, not its predecessors'. */
+  private static Consumer<Response> keepOpenReply(
+      Response speculativeResponse, Consumer<Response> callback) {
+    return applied ->
+        callback.accept(applied instanceof Response.Opened ? speculativeResponse : applied);
   }
 
   /**

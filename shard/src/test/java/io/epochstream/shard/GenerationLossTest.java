@@ -248,6 +248,23 @@ class GenerationLossTest {
   }
 
   @Test
+  void firstOpenInTheContinuationListsThePreparedAttempt() {
+    TestAttempt child = stageRecord(new TestAttempt(FIRST, "child", 1, 1), START_MS, "child");
+    shard.execute(child.prepare(1));
+    shard.declareRestore();
+    String continuation = shard.describeStream(FIRST).next();
+
+    for (int parentTask = 1; parentTask <= 2; parentTask++) {
+      Response reply =
+          shard.call(createOpen(new TestAttempt(continuation, parentTask, 1), START_MS));
+
+      assertThat(((Response.Opened) reply).prepared())
+          .extracting(AttemptInfo::id)
+          .containsExactly(child.id());
+    }
+  }
+
+  @Test
   void preparedAttemptBlocksNeitherItsRetryNorALowerTask() {
     shard.execute(
         new Command.Open(
