@@ -120,7 +120,7 @@ linger of 10 ms, which a lightly loaded node does not.
 
 ## With steered readers, at `ccefe62d`
 
-All runs used `saltgrove-faults.toml` and [the current method](../docs/performance.md#separate-machines), with the same code. Only the
+All runs used `saltgrove-faults.toml` and [the method below](#runs-d-and-e), with the same code. Only the
 machines and the generators' settings changed. Packets are those of the servers' network interfaces, including bare TCP acknowledgements.
 Runs B and C were stopped once they had failed, so their latencies are the p99 of the median generator in its progress output. No run reported a violation.
 
@@ -141,6 +141,33 @@ Runs B and C were stopped once they had failed, so their latencies are the p99 o
 
 A trial before A was stopped after 30 measured seconds to correct the packet counter. A trial before B missed `--start-at`: the preload on
 cold nodes took 25 s, and the readers' first connects need 31 s more.
+
+### Runs D and E
+
+```sh
+epochstream bench bench/workloads/saltgrove-faults.toml --url $NODES --part $I/$G --start-at $T --threads 1 \
+  --steer-readers --event-hosts $A,$B,$C --samples part-$I.json
+```
+
+- The 128 servers were AMD EPYC VMs of unequal speed, 74 with four cores and 54 with three. Each ran one node with tokens and `JAVA_OPTS="-Xms4g -Xmx4g -XX:+AlwaysPreTouch"`.
+- Each generator had a four-core VM and `GENERATOR_JAVA_OPTS="-Xms1g -XX:SoftMaxHeapSize=1g"`. Its thread ran at real-time priority on two of the CPUs.
+- The network was a tunnel that used the machines' CPUs. Its cost per packet determined the number of machines.
+- The power loss, the pause and the partition each hit one server that was chosen beforehand.
+
+| Figure | Limit | 128 servers, 128 generators | 127 servers, 125 generators |
+| --- | --- | --- | --- |
+| Appends/s | | 388,000 | 388,000 |
+| Commit visibility p99 in the worst window | 500 ms | 639 ms | **465 ms**, in the retry storm |
+| Steady commit visibility p99 | 25 ms | 324 ms | 257 ms |
+| Acknowledgement p99 | 50 ms | 202 ms | 167 ms |
+| Provisional record p99 | 100 ms | 202 ms | 165 ms |
+| Longest unreported outcome | 12 s | 16.3 s | 9.0 s |
+| The failed machine's readers have caught up, p99 | 10 s | 5.7 s | 4.1 s |
+| Cores used by the nodes; by their whole machines | | 73; 273 | 67; 270 |
+| Packets per append that the servers sent; received | | 3.9; 5.3 | 4.0; 5.1 |
+
+The packet counts are from `/proc/net/dev`, and include bare TCP acknowledgements. In a 5 s sample of `ss` on six servers, about 3.2 sent packets per append carried
+data: 1.0 to workers, 0.7 to readers, 1.1 for relayed requests and 0.4 for replication.
 
 ### Where the slow windows waited
 

@@ -54,3 +54,31 @@ Huge pages with that threshold. Both variants collapsed in their first run on th
 - Touching the heap ahead in the background was not built. Java can only do that by allocating garbage, which never reaches the end of the heap that evacuation fills.
 - The collector keeps nice 10. On a saturated node a cycle then took up to 8 s instead of 1 to 2 s, and its extra page faults now cost a third.
 - The documentation had claimed that a node returns unused heap. It did not: Shenandoah turns that off if the initial heap is the maximum, which huge pages need.
+
+## An earlier series against release 0.1.0
+
+Commit `83d2b619`, with huge pages, alternated with release 0.1.0 three times. Two or three clusters ran at a time on separate CPUs, and Saltgrove had
+`--duration 60`. In each version's first run the VM waited over 600 s for its host, and in the others under 4 s.
+
+| Load | Figure | `83d2b619` | Release 0.1.0 |
+| --- | --- | --- | --- |
+| Saltgrove at scale 0.25 | Server CPU per append, µs | 55.8 (invalid), 40.1, 38.9 | Timed out, 55.7, 48.9 |
+| | Commit p99, ms | 133, 20, 19 | Timed out, 27, 18 |
+| | Result | Failed, passed, passed | Timed out, failed, passed |
+| The same with `--steer-readers` | Server CPU per append, µs | 56.6 (invalid), 39.9, 38.6. Each run missed a limit | |
+| `widening/base.toml` | Server cores | 1.14, 0.84, 0.82 | 2.09, 1.77, 1.73 |
+| | Commit p99, ms | 22, 17, 17 | 20, 9, 8 |
+| `widening/one-record-attempts-30k.toml`, with `zipf_s = 0.2` | Server cores | 2.61, 1.92, 1.88 | 3.22, 2.55, 2.55 |
+| | Commit p99, ms | 62, 32, 32 | 43, 19, 22 |
+| `widening/large-records-4mib.toml` | Server cores | 1.34, 0.91, 0.92 | 2.18, 1.85, 1.79 |
+| | Commit p99, ms | 38, 28, 28 | 43, 34, 27 |
+| `bench/run-http plain 14600 appends`, third round | µs per append with a request for each | 311, 238, 236 | 526, 426, 405 |
+| | µs per append from the TypeScript client | 104, 67, 80 | 103, 75, 68 |
+
+Small loads save CPU by [batching more](../docs/delays.md), which adds latency. One-record attempts therefore missed the commit limit of 25 ms.
+
+Fenced Valkey took 51.6, 46.9 and 43.3 µs per append of Saltgrove in that series, without provisional readers or HTTP. Its commit p99 was 305, 54 and 47 ms.
+
+`bench/run-secured tls 14600 bench/workloads/saltgrove.toml --scale 0.03 --warmup 35 --duration 15` carried 10,700 appends/s on 2.55, 1.98 and 1.92 cores, against 4.81, 3.92 and 4.10 for
+release 0.1.0. Fixed costs dominate at this load. In that release, TLS took 1.04 to 1.12 times the CPU of plain connections, and tokens alone added nothing measurable.
+Commit `a7ac559d` stored 1.5 bytes on disk per payload byte, over all replicas.
