@@ -68,3 +68,38 @@ The last three runs had a contended host, so no valid run with the default optio
 
 On an uncontended host, the first window of the power loss was always better than the next three, in which the generator itself lagged by 45 to 164 ms. With the JVM options they were 84, 391, 627 and 311 ms.
 The generator's readers retry and hedge against the stopped machine then, so that part may be the generator's.
+
+## The whole schedule at `a326a130`
+
+The command of the problem ran with default settings on 32-core AMD EPYC VMs. The plan was to alternate three times with release 0.3.0. **Only one run is usable, and there is no comparison.**
+
+Our timeout of 520 s ended the release's first run during its read-back, and our script did not delete its data. The disk then filled. A later run showed that one run takes 55 GiB of a VM's 80 free ones.
+Delete `/tmp/epochstream-bench-*` before each run, and allow more time.
+
+| Run | Version | The VM's wait for its host, s | Result |
+| --- | --- | --- | --- |
+| 1 | 0.3.0 | 22 | Timed out in the read-back, without a report |
+| 2 | `a326a130` | 5 | Valid, no violation. Acknowledgements took up to 59 s from 195 s on, commit latencies were infinite from 260 s on, and 1,524,368 streams could not be read back |
+| 3 | 0.3.0 | 3 | `STORAGE_FULL`, and timed out without a report |
+| 4 | `a326a130` | 2 | `STORAGE_FULL` in the preload |
+| 5 | 0.3.0 | 65 | The preload committed nothing, and connections to the nodes failed |
+| 6 | `a326a130` | 2 | The same |
+| 7, on a new VM | `a326a130` | 87 | Valid, no violation, complete. It missed the window limit and the steady limits |
+| 8 | `a326a130` | | The VM failed, without output. The cause is unknown |
+
+Run 2 probably ran out of disk space too, but neither its log nor its free space was kept. Each figure below is the p99 of the phase's worst 5 s window, in ms.
+
+| Phase | Seconds | Run 7: commit | Provisional | Acknowledgement | Run 2: commit | Provisional | Acknowledgement |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before the faults | 0 to 30 | 29 | 228 | 147 | 27 | 168 | 77 |
+| Retry storm | 30 to 80 | 247 | 518 | 287 | 125 | 319 | 211 |
+| Workers' pause | 80 to 140 | 38 | 206 | 144 | 45 | 226 | 138 |
+| Power loss | 140 to 160 | 181 | 403 | 241 | 140 | 426 | 211 |
+| After the restart | 160 to 210 | 627 | 590 | 438 | 1,712 | 1,303 | 59,000 |
+| Server's pause | 210 to 220 | 754 | 696 | 569 | 1,270 | 999 | 48,000 |
+| After the pause | 220 to 260 | 187 | 606 | 344 | 1,352 | Infinite | Infinite |
+| Partition | 260 to 275 | 281 | 500 | 324 | Infinite | Infinite | Infinite |
+| After the partition | 275 to 330 | 481 | 598 | 440 | Infinite | Infinite | Infinite |
+
+Run 7 carried 193,000 appends/s on 9.3 cores, with one unexplained election. The failed machines' readers needed 3.5 s at p99, and 3.3 s in run 2.
+Seven of its 66 windows exceeded 250 ms, and two exceeded 500. Five of the seven came after a node's return, and were not traced. The generator's lag p99 exceeded 5 ms in three windows, with 54 ms in the retry storm.
