@@ -36,6 +36,9 @@ public final class NodeTier implements ObjectTier {
   private boolean hasCopiedAll;
   private boolean collecting;
 
+  /** Whether all members used this prefix when the last copy began. */
+  private boolean wasSharedAtCopy;
+
   /** {@code store} is null if the node has no object store of its own. */
   public NodeTier(
       ControlContext control, BackupEnvironment environment, @Nullable BackupStore store) {
@@ -122,6 +125,8 @@ public final class NodeTier implements ObjectTier {
   private void collectIfDue(UploadContext uploads) {
     long nowNanos = control.loop().nanoTime();
     BackupSettings settings = environment.settings();
+    // Until every member has restarted with this prefix, some may offload to the previous one.
+    boolean isShared = probe != null && probe.isShared();
     if (nowNanos - collectionDueNanos >= 0) {
       collectionDueNanos = nowNanos + settings.getCheckInterval(MAX_COLLECTION_INTERVAL).toNanos();
       hasCopiedAll = false;
@@ -131,7 +136,11 @@ public final class NodeTier implements ObjectTier {
             collector.deleteExpiredObjects();
             return false;
           });
-    } else if (!hasCopiedAll && nowNanos - copyDueNanos >= 0 && !listPreviousUrls().isEmpty()) {
+    } else if ((!hasCopiedAll || isShared != wasSharedAtCopy)
+        && nowNanos - copyDueNanos >= 0
+        && !listPreviousUrls().isEmpty()) {
+      hasCopiedAll = false;
+      wasSharedAtCopy = isShared;
       copyDueNanos = nowNanos + settings.uploadInterval().toNanos();
       runCollector(uploads, collector -> collector.copyMissingObjects(objects));
     }

@@ -8,6 +8,8 @@ import io.epochstream.server.backup.BackupStore.Kind;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,23 +63,66 @@ final class RecordCollector {
   }
 
   /**
-   * Copies the objects that a base names and only an earlier prefix has. Returns false if a shard
-   * has no base yet.
+   * Copies the objects that a base or a later entry names and only an earlier prefix has. Returns
+   * false if a shard has no base yet.
    */
   boolean copyMissingObjects(RecordObjects objects) {
     List<BaseId> bases = store.listBases();
+    Map<BaseId, Long> shardTimesMs = new HashMap<>();
     for (BaseId base : bases) {
-      List<String> names =
-          store.findReferences(base).map(BaseReferences::recordObjects).orElse(List.of());
-      for (String name : store.listMissingRecords(names)) {
-        if (!objects.copyObject(name)) {
-          LOG.error(
-              "None of {} has an intact copy of the record object {}",
-              objects.getPreviousUrls(),
-              name);
-        }
+      Optional<BaseReferences> references = store.findReferences(base);
+      shardTimesMs.put(base, references.map(BaseReferences::shardTimeMs).orElse(0L));
+      copyObjects(objects, references.map(BaseReferences::recordObjects).orElse(List.of()));
+    }
+    if (!findHashesWithoutBase(bases).isEmpty()) {
+      return false;
+    }
+    for (BackupStore previous : objects.openOwnPreviousStores()) {
+      copyLaterObjects(objects, previous, shardTimesMs);
+    }
+    return true;
+  }
+
+  /**
+   * Copies the objects of {@code previous} whose first reference may follow a base. During a
+   * rolling restart, the nodes that still have that prefix continue to offload to it.
+   */
+  private void copyLaterObjects(
+      RecordObjects objects, BackupStore previous, Map<BaseId, Long> shardTimesMs) {
+    long origin = RecordObjects.computeOrigin(store.getClusterId());
+    String prefix = previous.getKey(Kind.RECORDS, "");
+    for (List<String> keys = previous.objects.listNextKeys(prefix, "");
+        !keys.isEmpty();
+        keys = previous.objects.listNextKeys(prefix, keys.get(keys.size() - 1))) {
+      copyObjects(
+          objects,
+          keys.stream()
+              .map(key -> RecordObjects.parseName(previous.getPath(Kind.RECORDS, key)))
+              .filter(Objects::nonNull)
+              .filter(object -> object.origin() == origin && mayFollowBase(object, shardTimesMs))
+              .map(RecordObjects::formatName)
+              .toList());
+    }
+  }
+
+  private static boolean mayFollowBase(ObjectId object, Map<BaseId, Long> shardTimesMs) {
+    return shardTimesMs.entrySet().stream()
+        .filter(entry -> entry.getKey().startHash() <= object.lastHash())
+        .filter(entry -> object.firstHash() < entry.getKey().endHash())
+        .anyMatch(
+            entry ->
+                entry.getKey().shardId() < object.shardId()
+                    || entry.getValue() <= object.deadlineMs());
+  }
+
+  private void copyObjects(RecordObjects objects, List<String> sortedNames) {
+    for (String name : store.listMissingRecords(sortedNames)) {
+      if (!objects.copyObject(name)) {
+        LOG.error(
+            "None of {} has an intact copy of the record object {}",
+            objects.getPreviousUrls(),
+            name);
       }
     }
-    return findHashesWithoutBase(bases).isEmpty();
   }
 }

@@ -121,6 +121,22 @@ public final class RecordObjects {
     return contents != null;
   }
 
+  /** Returns the earlier prefixes that this cluster itself has written. Blocks. */
+  List<BackupStore> openOwnPreviousStores() {
+    List<BackupStore> stores = new ArrayList<>();
+    for (String url : environment.previousUrls()) {
+      try {
+        BackupStore store = openPreviousStore(url);
+        if (store.getClusterId().equals(requireNonNull(ownStore).getClusterId())) {
+          stores.add(store);
+        }
+      } catch (BackupException e) {
+        // The prefix is deleted, so no node offloads to it.
+      }
+    }
+    return stores;
+  }
+
   /** A cluster may have been restored before its predecessor had copied all objects. */
   private byte @Nullable [] findInPreviousStores(Function<BackupStore, byte @Nullable []> read) {
     List<String> urls = new ArrayList<>(previousUrls);

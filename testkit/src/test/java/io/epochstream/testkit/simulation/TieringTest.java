@@ -361,4 +361,38 @@ class TieringTest {
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(listProblems(fixture.getStore())).isEmpty();
   }
+
+  @Test
+  void rollingChangeOfThePrefixCopiesWhatTheLastNodeOffloaded() {
+    startCluster(BackupSettings.DEFAULTS);
+    List<String> streams = new ArrayList<>(createArchivedStreams("a", 3));
+    SimulatedNode lastNode = ClusterFixture.getVoter(cluster, 1, 0);
+    MemoryObjectStore previousStore = fixture.getStore();
+    cluster.objectStores.setPreviousUrls(List.of(fixture.url));
+    fixture.url = cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    cluster.nodes.stream().filter(node -> !node.equals(lastNode)).forEach(this::restartNode);
+    // The other nodes upload a base meanwhile, and the leadership then returns.
+    ClusterFixture.setIsolated(cluster, lastNode, true);
+    cluster.pollCondition(
+        "a base",
+        () -> fixture.getStore().listAllKeys().stream().anyMatch(key -> key.contains("/bases/")));
+    ClusterFixture.setIsolated(cluster, lastNode, false);
+    cluster.runFor(Duration.ofSeconds(20));
+    streams.addAll(createArchivedStreams("b", 3));
+    assertThat(previousStore.listAllKeys()).filteredOn(key -> key.contains("/records/")).hasSize(2);
+
+    restartNode(lastNode);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(listProblems(fixture.getStore())).isEmpty();
+    previousStore.deleteObjects(previousStore.listAllKeys());
+    fixture.restoreCluster(Long.MAX_VALUE, BackupSettings.DEFAULTS);
+    streams.forEach(stream -> fixture.assertRecords(stream, 0));
+  }
+
+  private void restartNode(SimulatedNode node) {
+    node.kill();
+    node.start();
+    fixture.reconnectWhenReady();
+  }
 }
