@@ -25,6 +25,19 @@ A fork has a gap if any stream from its base run to its predecessor has one, eve
 | Refuse opens until the old stream's prepared attempts are decided | One dead worker stops all parallel activities until its timeout, and an engine without a resolver has no way to decide |
 | Apply the rules of `prepare` to the prepared attempts of all predecessors | Chosen. Writers and resolvers handle `IN_DOUBT` already. An open or a prepare of a continuation loads its predecessors, and no other stream pays |
 
+## Fences
+
+At first only an open that named the old stream met its fences, and a commit withdrew only the attempts of its own stream. A client that committed both a prepared attempt and its retry in the continuation got both.
+
+| Option | Verdict |
+| --- | --- |
+| Copy the fences into the continuation | A stream can have millions of producer rows, and a later commit in the old stream would still have to reach the copy |
+| Refuse a commit if another stream has committed its task | A fence does not tell a committed task from a superseded one, which must still commit, and only eight outcomes are retained. The old stream would also not end |
+| An epoch is fenced if any of the streams fences it, and a commit logs an abort of the task's other attempts in its group | Chosen (`ContinuationFences`). It needs no new format |
+
+An abort of an attempt that can open only in the continuation is forwarded there. A deleted plain name has no fences, so its tombstone's threshold applies to the continuation.
+After a restore, the simulated client opens a retry by the continuation's name and commits both attempts. `RestoreSimulationTest` removes each rule, and expects a violation.
+
 ## Closes
 
 The leader passes a close on to the continuation, so workers, resolvers and operators need not know its name. One that was never written must not become the alias:

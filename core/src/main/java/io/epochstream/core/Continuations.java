@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Relates a continuation to its <em>predecessors</em>: the streams that its writers used before
  * each {@link DataLoss}. Their prepared attempts can still commit, so they order the continuation's
- * attempts as its own do.
+ * attempts as its own do. {@link ContinuationFences} has the rules within one producer.
  */
 public final class Continuations {
   private Continuations() {}
@@ -61,23 +61,6 @@ public final class Continuations {
         Stream.concat(listPreparedAttempts(stream, streams, nowMs), reply.prepared().stream())
             .limit(MAX_LISTED_ATTEMPTS)
             .toList());
-  }
-
-  /** Refuses the prepare of {@code id} while a task that it has superseded is in doubt. */
-  static Response.@Nullable Refused checkPrepare(
-      AttemptId id, StreamState stream, StreamLookup streams, long nowMs) {
-    Attempt attempt = stream.findAttempt(id);
-    if (attempt == null || attempt.isPrepared()) {
-      return null;
-    }
-    TaskFences fences = stream.getProducer(attempt).getFences();
-    List<AttemptInfo> inDoubt =
-        listPreparedAttempts(stream, streams, nowMs)
-            .filter(other -> other.id().producer().equals(id.producer()))
-            .filter(other -> !fences.isTaskWritable(other.id().epoch()))
-            .filter(other -> !fences.isAboveFence(other.id().epoch()))
-            .toList();
-    return inDoubt.isEmpty() ? null : Refusals.refuseInDoubt(id, inDoubt);
   }
 
   private static Stream<AttemptInfo> listPreparedAttempts(

@@ -23,6 +23,7 @@ public final class GenerationCoordinator {
   private final ShardState shard;
   private final StreamStateMachine machine;
   private final ForkRetention forkRetention;
+  private final ContinuationFences continuationFences;
 
   /**
    * One operation of a group: {@code command} on the stream {@code stream}, or its maintenance if
@@ -42,6 +43,7 @@ public final class GenerationCoordinator {
     this.shard = shard;
     this.machine = machine;
     forkRetention = new ForkRetention(shard);
+    continuationFences = new ContinuationFences(shard, machine);
   }
 
   /**
@@ -49,12 +51,11 @@ public final class GenerationCoordinator {
    * #execute}.
    */
   public static boolean isInvolved(@Nullable Command command, StreamState stream) {
-    if (command instanceof Command.Prepare) {
-      return stream.isContinuation();
+    if (ContinuationFences.isInvolved(command, stream)) {
+      return true;
     }
     if (command instanceof Command.Open open) {
       return stream.getNext() != null
-          || stream.isContinuation()
           || stream.header.seedPlan != null
           || (stream.isGeneration() && mayChangeDirectory(open, stream));
     }
@@ -89,8 +90,7 @@ public final class GenerationCoordinator {
    */
   public static boolean loadStreams(
       @Nullable Command command, StreamState stream, StreamLookup streams) {
-    if ((command instanceof Command.Open || command instanceof Command.Prepare)
-        && Continuations.findPredecessors(stream.getName(), streams) == null) {
+    if (!ContinuationFences.loadStreams(command, stream, streams)) {
       return false;
     }
     if (command instanceof Command.Open open && stream.getNext() != null) {
@@ -139,6 +139,9 @@ public final class GenerationCoordinator {
     if (response != null) {
       return new Result(response, List.of());
     }
+    if (command instanceof Command.Commit commit && ContinuationFences.isInvolved(commit, stream)) {
+      return executeChainCommit(commit, stream, streams);
+    }
     StreamUpdate postponement =
         command == null ? forkRetention.findPostponement(stream, streams) : null;
     if (postponement == null) {
@@ -148,6 +151,30 @@ public final class GenerationCoordinator {
     // A fixed expiry may still be due.
     steps.addAll(executeOnStream(null, stream, streams).steps());
     return new Result(StreamStateMachine.DONE, steps);
+  }
+
+  /** Also withdraws the task's attempts in the stream's predecessors and continuations. */
+  private Result executeChainCommit(
+      Command.Commit commit, StreamState stream, StreamLookup streams) {
+    Result result =
+        mayChangeDirectory(commit, stream)
+            ? executeOnStream(commit, stream, streams)
+            : executeStep(commit, stream);
+    if (result.steps().isEmpty()) {
+      return result;
+    }
+    List<Step> steps = new ArrayList<>(result.steps());
+    for (Command abort : continuationFences.listSiblingAborts(commit.attempt(), stream, streams)) {
+      steps.addAll(executeStep(abort, streams.getStream(abort.stream())).steps());
+    }
+    return new Result(result.response(), steps);
+  }
+
+  /** Returns the command that the leader must submit in place of {@code command}, or null. */
+  public @Nullable Command findForwardedCommand(Command command, StreamState stream) {
+    return command instanceof Command.Abort abort
+        ? continuationFences.findForwardedAbort(abort, stream)
+        : null;
   }
 
   private Result executeOnStream(
@@ -209,7 +236,10 @@ public final class GenerationCoordinator {
   private @Nullable Response findResponseWithoutChange(
       @Nullable Command command, StreamState stream, StreamLookup streams) {
     if (command instanceof Command.Open open) {
-      Response refusal = OpenRouter.findRefusal(open.attempt(), open.seed(), stream, streams);
+      Response refusal = continuationFences.checkOpen(open, stream, streams);
+      if (refusal == null) {
+        refusal = OpenRouter.findRefusal(open.attempt(), open.seed(), stream, streams);
+      }
       if (refusal != null || stream.exists() || !stream.isGeneration()) {
         return refusal;
       }
@@ -219,7 +249,7 @@ public final class GenerationCoordinator {
           : Refusals.refuseContentType(plain, open.contentType());
     }
     if (command instanceof Command.Prepare prepare) {
-      return Continuations.checkPrepare(prepare.attempt(), stream, streams, shard.getTimeMs());
+      return continuationFences.checkPrepare(prepare.attempt(), stream, streams);
     }
     if (command instanceof Command.Create create && !stream.isGeneration()) {
       // A new plain stream would hide the alias.

@@ -66,7 +66,6 @@ public final class OpenRouter {
       return redirectAttempt(id, requireNonNull(stream.getNext()), redirection);
     }
     if (stream.hasContinuation()) {
-      // The continuation starts without fences, so it would accept a committed task again.
       ProducerState producer = stream.producers.get(id.producer());
       return producer.getFences().isAboveFence(id.epoch())
           ? refuseWithContinuation(id, stream)

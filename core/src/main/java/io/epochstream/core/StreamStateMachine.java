@@ -138,6 +138,11 @@ public final class StreamStateMachine {
     return attemptWrites.tryStageRecords(stream, attempt, sequence, recordCount, sizeBytes);
   }
 
+  /** See {@link StreamLifecycle#isStartFenced}. */
+  boolean isStartFenced(StreamState stream, long startedAtMs) {
+    return lifecycle.isStartFenced(stream, startedAtMs);
+  }
+
   /** See {@link ShardState#hasArchivedNames}. */
   public boolean hasArchivedNames() {
     return shard.hasArchivedNames();

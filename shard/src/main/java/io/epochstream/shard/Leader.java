@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.Attempt;
+import io.epochstream.core.ContinuationFences;
 import io.epochstream.core.Continuations;
 import io.epochstream.core.GenerationCoordinator;
 import io.epochstream.core.RecordValidator;
@@ -613,9 +614,12 @@ final class Leader {
     if (!GenerationCoordinator.isInvolved(command, speculative)) {
       return true;
     }
-    // An open of a superseded stream is checked against its producer's fences in the successors.
+    // These commands are checked against their producer's fences in the related streams.
     Command fenced =
-        command instanceof Command.Open && speculative.getNext() != null ? command : null;
+        (command instanceof Command.Open && speculative.getNext() != null)
+                || ContinuationFences.isInvolved(command, speculative)
+            ? command
+            : null;
     boolean isLoaded =
         state.loader.tryRun(
             related ->
@@ -675,6 +679,12 @@ final class Leader {
         && Continuations.isClosedByCommit(commit.attempt(), speculative)
         && !attemptsWithClosedContinuation.contains(commit.attempt())) {
       closeContinuationAndCommit(stream, commit, requestContext, originalCallback);
+      return;
+    }
+    Command forwarded = requireNonNull(coordinator).findForwardedCommand(command, speculative);
+    if (forwarded != null) {
+      submitCommand(
+          forwarded, null, /* isValidatedJson= */ false, requestContext, originalCallback);
       return;
     }
     Response overload =

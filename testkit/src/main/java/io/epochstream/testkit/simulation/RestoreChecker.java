@@ -9,6 +9,7 @@ import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,9 +28,23 @@ final class RestoreChecker {
   /** An offset token. */
   record Position(String stream, long incarnation, long offset) {}
 
+  /** A task, which is the same in a stream and in its continuations. */
+  private record Task(String originalStream, String producer, long number) {
+    static Task of(AttemptId attempt) {
+      return new Task(
+          StreamNames.getOriginal(attempt.stream()), attempt.producer(), attempt.epoch().task());
+    }
+  }
+
   private final Map<Position, String> recordsByPosition = new HashMap<>();
   private final Set<Position> tokens = new LinkedHashSet<>();
   private final Map<AttemptId, List<String>> completedAttempts = new LinkedHashMap<>();
+
+  /** Further prepared attempts of completed tasks, which a faulty client also commits. */
+  private final Set<AttemptId> duplicateAttempts = new HashSet<>();
+
+  /** The attempt whose records each task has, in the streams that were checked so far. */
+  private final Map<Task, AttemptId> commitsByTask = new HashMap<>();
 
   private final Set<AttemptId> startedAttempts = new HashSet<>();
   private final Set<AttemptId> undoneAttempts = new HashSet<>();
@@ -56,8 +71,14 @@ final class RestoreChecker {
     completedAttempts.put(attempt, records);
   }
 
+  /** Allows {@code attempt} to commit in place of the completed attempt of its task. */
+  void recordDuplicate(AttemptId attempt, List<String> records) {
+    completedAttempts.put(attempt, records);
+    duplicateAttempts.add(attempt);
+  }
+
   boolean isCompleted(AttemptId attempt) {
-    return completedAttempts.containsKey(attempt);
+    return completedAttempts.containsKey(attempt) && !duplicateAttempts.contains(attempt);
   }
 
   void recordCommit(AttemptId attempt) {
@@ -139,10 +160,12 @@ final class RestoreChecker {
             !undoneAttempts.contains(attempt),
             "violation: %s began after the restored time, and has records",
             attempt);
+        AttemptId sibling = commitsByTask.putIfAbsent(Task.of(attempt), attempt);
+        checkState(sibling == null, "violation: both %s and %s have committed", sibling, attempt);
         unexplained.subList(index, index + entry.getValue().size()).clear();
         continue;
       }
-      lacksCommits = true;
+      lacksCommits |= isCompleted(attempt);
       checkState(
           !durableCommits.contains(attempt),
           "violation: the commit of %s was in the backup or followed the restore, and is lost",

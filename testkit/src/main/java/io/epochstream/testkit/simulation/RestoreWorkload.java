@@ -1,6 +1,7 @@
 package io.epochstream.testkit.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -137,13 +138,17 @@ final class RestoreWorkload {
     usedChannel.send(
         request,
         response -> {
-          if (!usedChannel.equals(channel)
-              || (response instanceof Response.Refused refusal && refusal.code().isRetryable())) {
+          if (mustResend(usedChannel, response)) {
             runLater(() -> send(request, callback));
           } else {
             callback.accept(response);
           }
         });
+  }
+
+  private boolean mustResend(ClusterChannel usedChannel, Response response) {
+    return !usedChannel.equals(channel)
+        || (response instanceof Response.Refused refusal && refusal.code().isRetryable());
   }
 
   private void runLater(Runnable task) {
@@ -204,28 +209,33 @@ final class RestoreWorkload {
       return new AttemptId(firstStream, name, new Epoch(1, task, attempt), "writer");
     }
 
-    private void runAttempt(AttemptId id, boolean closesStream, Runnable callback) {
+    private List<String> drawRecords(AttemptId id) {
+      return IntStream.range(0, random.nextInt(1, 4))
+          .mapToObj(index -> "\"%s %s %d\"".formatted(name, id.epoch(), index))
+          .toList();
+    }
+
+    private List<Command> startAttempt(AttemptId id, List<String> records, boolean closesStream) {
       streams.add(id.stream());
       checker.recordStart(id);
-      List<String> records =
-          IntStream.range(0, random.nextInt(1, 4))
-              .mapToObj(index -> "\"%s %s %d\"".formatted(name, id.epoch(), index))
-              .toList();
-      List<Command> commands =
-          List.of(
-              new Command.Open(
-                  id,
-                  client.loop.currentTimeMillis(),
-                  List.of(),
-                  0,
-                  ContentKind.DEFAULT_CONTENT_TYPE,
-                  "",
-                  SeedPolicy.NONE,
-                  chainStartedAtMs),
-              new Command.Append(id, 0, RecordBatch.ofStrings(records.toArray(String[]::new))),
-              new Command.Prepare(id, records.size(), closesStream));
+      return List.of(
+          new Command.Open(
+              id,
+              client.loop.currentTimeMillis(),
+              List.of(),
+              0,
+              ContentKind.DEFAULT_CONTENT_TYPE,
+              "",
+              SeedPolicy.NONE,
+              chainStartedAtMs),
+          new Command.Append(id, 0, RecordBatch.ofStrings(records.toArray(String[]::new))),
+          new Command.Prepare(id, records.size(), closesStream));
+    }
+
+    private void runAttempt(AttemptId id, boolean closesStream, Runnable callback) {
+      List<String> records = drawRecords(id);
       sendCommands(
-          commands,
+          startAttempt(id, records, closesStream),
           refusal -> {
             cluster.trace.countEvent("restore: a write got " + refusal.code(), 1);
             // A restore has undone the outcomes of these attempts, which block their successors.
@@ -240,7 +250,8 @@ final class RestoreWorkload {
           },
           () -> {
             checker.recordCompletion(id, records);
-            runLater(() -> commitAttempt(id, callback));
+            ClusterChannel usedChannel = channel;
+            runLater(() -> deliverCommit(id, usedChannel, callback));
           });
     }
 
@@ -262,22 +273,80 @@ final class RestoreWorkload {
           });
     }
 
-    /** A refusal means that the prepare was lost, which the checker then requires to show. */
-    private void commitAttempt(AttemptId id, Runnable callback) {
-      send(
+    /** Commits {@code id}, which was prepared through {@code usedChannel}. */
+    private void deliverCommit(AttemptId id, ClusterChannel usedChannel, Runnable callback) {
+      if (!usedChannel.equals(channel)) {
+        commitWithDuplicate(id, callback);
+        return;
+      }
+      usedChannel.send(
           new Command.Commit(id),
           response -> {
-            if (response instanceof Response.Committed) {
-              checker.recordCommit(id);
+            if (mustResend(usedChannel, response)) {
+              runLater(() -> deliverCommit(id, usedChannel, callback));
+            } else {
+              finishCommit(id, response, callback);
             }
-            send(
-                new Query.Read(id.stream(), 0, 0, PAGE_BYTES),
-                page -> {
-                  if (page instanceof Response.Records records) {
-                    var unused = checker.checkPage(records);
-                  }
-                  callback.run();
+          });
+    }
+
+    /**
+     * Acts as a faulty client after a restore: it opens a retry of {@code id} in the continuation,
+     * by that stream's name, and commits both attempts in a random order.
+     */
+    private void commitWithDuplicate(AttemptId id, Runnable callback) {
+      send(
+          new Query.Describe(id.stream()),
+          response -> {
+            if (!(response instanceof Response.Described described)
+                || !described.stream().name().equals(id.stream())
+                || !described.stream().hasContinuation()) {
+              commitAttempt(id, callback);
+              return;
+            }
+            AttemptId duplicate =
+                new AttemptId(
+                    requireNonNull(described.stream().next()),
+                    name,
+                    createId(id.epoch().attempt() + 1).epoch(),
+                    id.writer());
+            List<String> records = drawRecords(duplicate);
+            sendCommands(
+                startAttempt(duplicate, records, /* closesStream= */ false),
+                refusal -> {
+                  cluster.trace.countEvent("restore: a duplicate got " + refusal.code(), 1);
+                  commitAttempt(id, callback);
+                },
+                () -> {
+                  cluster.trace.countEvent("restore: a duplicate was prepared", 1);
+                  checker.recordDuplicate(duplicate, records);
+                  boolean isDuplicateFirst = random.nextBoolean();
+                  commitAttempt(
+                      isDuplicateFirst ? duplicate : id,
+                      () -> commitAttempt(isDuplicateFirst ? id : duplicate, callback));
                 });
+          });
+    }
+
+    private void commitAttempt(AttemptId id, Runnable callback) {
+      send(new Command.Commit(id), response -> finishCommit(id, response, callback));
+    }
+
+    /**
+     * A refusal means that the prepare was lost or that a duplicate has won, which the checker then
+     * requires to show.
+     */
+    private void finishCommit(AttemptId id, Response response, Runnable callback) {
+      if (response instanceof Response.Committed) {
+        checker.recordCommit(id);
+      }
+      send(
+          new Query.Read(id.stream(), 0, 0, PAGE_BYTES),
+          page -> {
+            if (page instanceof Response.Records records) {
+              var unused = checker.checkPage(records);
+            }
+            callback.run();
           });
     }
   }

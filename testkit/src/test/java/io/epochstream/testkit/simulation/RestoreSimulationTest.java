@@ -25,7 +25,17 @@ class RestoreSimulationTest {
             "an old chain recreates its stream",
             "core.AttemptWrites",
             "executeOpen",
-            PlantedBug.removeCalls("mayHaveLostChain")));
+            PlantedBug.removeCalls("mayHaveLostChain")),
+        new PlantedBug(
+            "a continuation ignores the fences of its predecessor",
+            "core.GenerationCoordinator",
+            "findResponseWithoutChange",
+            PlantedBug.removeCalls("checkOpen")),
+        new PlantedBug(
+            "a commit keeps the task's attempts in other streams",
+            "core.ContinuationFences",
+            "listSiblingAborts",
+            PlantedBug.removeCalls("add")));
   }
 
   @ParameterizedTest
