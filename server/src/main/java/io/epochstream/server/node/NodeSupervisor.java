@@ -8,6 +8,7 @@ import io.epochstream.server.security.NodeSecurity;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.FullDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -122,7 +123,14 @@ final class NodeSupervisor implements AutoCloseable {
     while (writeFailure.get() == null && !awaitClose()) {
       reserves.forEach(SpaceReserve::updateFile);
     }
-    stopServer(/* isGraceful= */ writeFailure.get() == null);
+    try {
+      stopServer(/* isGraceful= */ writeFailure.get() == null);
+    } catch (UncheckedIOException e) {
+      // A file system that defers writes, such as NFS, reports the lack of space again on close.
+      if (!FullDisk.isCauseOf(e)) {
+        throw e;
+      }
+    }
   }
 
   /** Answers health checks meanwhile. */

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs one node whose writes of segment files fail while {@link #writeError} is set. */
 class NodeSupervisorTest {
@@ -38,6 +40,7 @@ class NodeSupervisorTest {
   private final URI url = URI.create("http://127.0.0.1:" + port);
   private volatile long freeBytes = AMPLE_FREE_BYTES;
   private volatile String writeError = "";
+  private volatile boolean failsOnClose;
   private NodeSupervisor supervisor;
   private FutureTask<Boolean> run;
 
@@ -73,8 +76,10 @@ class NodeSupervisorTest {
     LoopbackPorts.releasePort(port);
   }
 
-  @Test
-  void nodeWaitsForSpaceAndKeepsItsRecords() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWaitsForSpaceAndKeepsItsRecords(boolean failsOnClose) {
+    this.failsOnClose = failsOnClose;
     Path reserve = directory.resolve(SpaceReserve.FILE_NAME);
     assertThat(reserve).doesNotExist();
     freeBytes = LOW_FREE_BYTES;
@@ -115,6 +120,9 @@ class NodeSupervisorTest {
           }
           try {
             Object result = method.invoke(delegate, arguments);
+            if (method.getName().equals("close") && failsOnClose && !error.isEmpty()) {
+              throw new UncheckedIOException(new IOException(error));
+            }
             return result instanceof DiskFile file ? injectFailures(DiskFile.class, file) : result;
           } catch (InvocationTargetException e) {
             throw e.getCause();

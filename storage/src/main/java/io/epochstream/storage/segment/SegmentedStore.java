@@ -240,12 +240,15 @@ public final class SegmentedStore implements KeyValueStore {
 
   @Override
   public void close() {
-    synchronized (writer) {
-      writer.close();
-      files.close();
-      codec.close();
+    // Closing a file can fail, and the index must still release its lock for the next start.
+    try (index) {
+      synchronized (writer) {
+        try (codec;
+            files) {
+          writer.close();
+        }
+      }
     }
-    index.close();
   }
 
   /** Reads through a view of the index, and holds a pin that is at least as old as that view. */

@@ -127,8 +127,9 @@ record FaultInjectingDisk(Disk delegate, Supplier<NodeFaults> faults) implements
 
     @Override
     public void close() {
-      writeBack();
-      file.close();
+      try (file) {
+        writeBack();
+      }
     }
 
     private synchronized void writeBack() {
