@@ -46,6 +46,14 @@ A failed write of a segment used to be the process's last. Now other threads run
 On a tmpfs of 3 GiB, one node held 60,000 streams with names of 1,000 bytes, and another file left 81 MiB. The deletes of 59,000 still filled that, so pacing alone is no fix. The node released its reserve,
 was running again after 1.3 s, and finished all deletes in 37 s. With the last byte taken, it then waited and answered `/healthz`. It served the checked streams correctly within 3 s after the file was removed.
 
+## One disk for all nodes
+
+A [benchmark run](half-load-faults.md#the-whole-schedule-at-a326a130) stopped committing and could not read back its streams. To test the guess of a full disk, six nodes at scale 0.03 shared a tmpfs, on which
+another file took 25 MiB/s until nothing was left, during a power loss and a pause. That gave the same symptoms, and showed a bug: five nodes exited. The benchmark's disk defers
+unsynced writes until a file is closed, as NFS does. Stopping the failed server thus failed too, and left the index locked.
+
+The supervisor now expects that failure, and the store closes all its parts. In a second run, at scale 0.015, no node exited. The shards took no records while the disk was full, resumed once the file was deleted, and all streams were read back without a violation.
+
 ## Limits
 
 The planner knows no sizes, so a move can fill its target; it then redirects the move. A paused replica that restarts or is needed again may

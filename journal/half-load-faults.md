@@ -87,7 +87,7 @@ Delete `/tmp/epochstream-bench-*` before each run, and allow more time.
 | 7, on a new VM | `a326a130` | 87 | Valid, no violation, complete. It missed the window limit and the steady limits |
 | 8 | `a326a130` | | The VM failed, without output. The cause is unknown |
 
-Run 2 probably ran out of disk space too, but neither its log nor its free space was kept. Each figure below is the p99 of the phase's worst 5 s window, in ms.
+Run 2 probably ran out of disk space too. Neither its log nor its free space was kept, but a [full disk](full-disk.md#one-disk-for-all-nodes) reproduces its symptoms. Each figure below is the p99 of the phase's worst 5 s window, in ms.
 
 | Phase | Seconds | Run 7: commit | Provisional | Acknowledgement | Run 2: commit | Provisional | Acknowledgement |
 | --- | --- | --- | --- | --- | --- | --- | --- |
