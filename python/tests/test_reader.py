@@ -161,3 +161,39 @@ async def test_follows_a_move_only_to_a_listed_node(is_listed):
         assert [url.port for url in requests] == [first.port, (target if is_listed else first).port]
     assert ["movable" in url.query for url in requests] == [True, is_listed]
     assert requests[1].query["lastEventId"] == "7"
+
+
+async def test_reads_backward_by_attempt(client, stream):
+    large_records = [str(index).ljust(100_000) for index in range(15)]
+    await commit_records(client, stream, ["a"], task=1)
+    await commit_records(client, stream, large_records, task=2)
+    await commit_records(client, stream, ["b", "c"], task=3, close=True)
+
+    state = await read_state(client, stream, last_attempts=1)
+    assert state.get_committed_records() == ["b", "c"]
+    assert (await client.read_records(stream, last_attempts=1)).records == ["b", "c"]
+    page = await client.read_history(stream, last_attempts=1, before=16)
+    state.prepend_history(page)
+    assert page.has_earlier
+    assert state.get_committed_records() == [*large_records, "b", "c"]
+    page = await client.read_history(stream, last_attempts=5, before=page.start_offset)
+    state.prepend_history(page)
+    assert not page.has_earlier
+    assert state.get_committed_records() == ["a", *large_records, "b", "c"]
+    assert page.events[0].committed_at_ms > 0
+
+
+async def test_earlier_page_lacks_records_that_a_later_fork_has_discarded(cluster, client, stream):
+    first, second = f"{stream}\x1f1", f"{stream}\x1f2"
+    await commit_records(client, first, ["kept"], task=1)
+    await commit_records(client, first, ["discarded"], task=2)
+    await fork_generation(cluster, client, first, second, 1)
+    await commit_records(client, second, ["new"], task=2, attempt=2)
+
+    state = StreamState()
+    before = None
+    for _ in range(3):
+        page = await client.read_history(stream, last_attempts=1, before=before, conversation=True)
+        state.prepend_history(page)
+        before = page.start_offset
+    assert state.get_committed_records() == ["kept", "new"]

@@ -1,5 +1,6 @@
 import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
+import { type HistoryOptions, type HistoryPage, readHistory } from "./history-page.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
 import { OperationSender } from "./operation-sender.js";
 import { readEvents, type ReadOptions } from "./reader.js";
@@ -32,6 +33,11 @@ export class EpochStreamClient {
   /** Returns one page of a JSON stream's committed records, without waiting for new ones. */
   readRecords<T = unknown>(stream: string, options: PageOptions = {}): Promise<RecordPage<T>> {
     return readRecords(this.#pool, stream, options);
+  }
+
+  /** Returns the last committed attempts of a stream or a conversation, or those below an earlier page. */
+  readHistory<T = unknown>(stream: string, options: HistoryOptions): Promise<HistoryPage<T>> {
+    return readHistory(this.#pool, stream, options);
   }
 
   /**

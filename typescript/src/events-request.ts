@@ -15,13 +15,13 @@ export function createEventsRequest(
   timeouts: ReaderTimeouts,
   isMovable: boolean,
 ): { path: string; body?: string } {
-  const query = createQuery(options, ["view", "offset", "last", "caughtUp", "conversation"]);
+  const query = createQuery(options, ["view", "offset", "last", "lastAttempts", "caughtUp", "conversation"]);
   const streams = position.listPositions().map(({ name, eventId, next }) => ({
     stream: next ?? name,
     name: next && name,
     lastEventId: eventId,
-    // An offset token belongs to the superseded stream.
-    offset: next && options.offset && "-1",
+    // An offset token belongs to the superseded stream, and so do the earlier pages of `readHistory`.
+    offset: next && (options.offset || options.lastAttempts !== undefined) ? "-1" : undefined,
     provisional: eventId === undefined ? undefined : provisional?.listAttempts(name),
   }));
   if (streams.length === 1) {
@@ -35,6 +35,9 @@ export function createEventsRequest(
       movable: isMovable ? "true" : undefined,
       provisional: fits ? json : undefined,
     };
+    if (offset !== undefined) {
+      query.delete("lastAttempts");
+    }
     Object.entries(parameters).forEach(([name, value]) => value !== undefined && query.set(name, value));
   }
   query.set("earlyHeaders", "true");

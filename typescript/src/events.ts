@@ -14,6 +14,11 @@ export interface PreparedAttempt extends AttemptId {
   reference: string;
 }
 
+export interface CommittedAttempt extends AttemptId {
+  /** The cluster's Unix time at the commit. A commit of release 0.3.0 or earlier has none. */
+  committedAtMs?: number;
+}
+
 interface Records<T> {
   records: T[];
   /** The stored records of a text stream, only if one of them is not UTF-8 by itself. */
@@ -25,9 +30,9 @@ interface Records<T> {
  * after the event, on any node.
  */
 export type StreamEvent<T = unknown> = { stream: string; id: string } & (
-  | ({ type: "records"; offset: number; generation?: string } & Records<T> & AttemptId)
+  | ({ type: "records"; offset: number; generation?: string } & Records<T> & CommittedAttempt)
   | ({ type: "provisional"; sequence: number; rollbackCount?: number } & Records<T> & AttemptId)
-  | ({ type: "commit"; offset: number; recordCount: number } & AttemptId)
+  | ({ type: "commit"; offset: number; recordCount: number } & CommittedAttempt)
   // After a rollback, the attempt's remaining records follow from sequence 0.
   | ({ type: "withdraw" } & AttemptId)
   | { type: "reset" }

@@ -23,7 +23,9 @@ export interface ReadOptions {
   offset?: string;
   /** Instead of `offset`: starts with the last N committed records of each stream. */
   last?: number;
-  /** The `id` of an event. It overrides `offset` and `last` for the streams that the earlier read had too. */
+  /** Instead of `offset`: starts with the first record of each stream's Nth last committed attempt. */
+  lastAttempts?: number;
+  /** The `id` of an event. It overrides `offset`, `last` and `lastAttempts` for the streams that the earlier read had too. */
   lastEventId?: string;
   /** Reads the commits of all generations of each name, in the committed view and without an end. */
   conversation?: boolean;

@@ -2,7 +2,7 @@ import { parseJson } from "./json.js";
 import { createQuery, createStreamPath, type NodePool } from "./node-pool.js";
 import type { ReadOptions } from "./reader.js";
 
-export interface PageOptions extends Pick<ReadOptions, "offset" | "last" | "parseNumber"> {
+export interface PageOptions extends Pick<ReadOptions, "offset" | "last" | "lastAttempts" | "parseNumber"> {
   /** The most records to return. A page also ends after about 1 MiB. */
   limit?: number;
 }
@@ -25,7 +25,7 @@ export async function readRecords<T>(
   stream: string,
   options: PageOptions,
 ): Promise<RecordPage<T>> {
-  const query = createQuery(options, ["offset", "last", "limit"]);
+  const query = createQuery(options, ["offset", "last", "lastAttempts", "limit"]);
   const { headers, text } = await pool.sendRequest("GET", `${createStreamPath(stream)}?${query}`);
   const contentType = headers.get("Content-Type") ?? "";
   if (!/^application\/json\s*(;|$)/i.test(contentType)) {

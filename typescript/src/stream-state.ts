@@ -1,4 +1,5 @@
-import { type AttemptId, getAttemptKey, type StreamEvent } from "./events.js";
+import { type AttemptId, type CommittedAttempt, getAttemptKey, type StreamEvent } from "./events.js";
+import type { HistoryPage } from "./history-page.js";
 
 /** The contents of one stream or conversation, built from its events in either view. */
 export class StreamState<T = unknown> {
@@ -11,7 +12,9 @@ export class StreamState<T = unknown> {
   /** The offset of each committed record. */
   #offsets: number[] = [];
   /** The attempt of each committed record, and of each key of `provisional`. */
-  #committedAttempts: AttemptId[] = [];
+  #committedAttempts: CommittedAttempt[] = [];
+  /** What the `superseded` events have discarded, which an earlier page may still contain. */
+  readonly #discardedRanges: [from: number, to: number][] = [];
   readonly #attemptsByRecords = new WeakMap<T[], AttemptId>();
 
   /** Returns the committed records, followed by the provisional ones. */
@@ -20,8 +23,8 @@ export class StreamState<T = unknown> {
   }
 
   /** Like `getRecords`, grouped by attempt, so that a page can show each source's records apart. */
-  getAttempts(): (AttemptId & { isCommitted: boolean; records: T[] })[] {
-    const attempts: (AttemptId & { isCommitted: boolean; records: T[] })[] = [];
+  getAttempts(): (CommittedAttempt & { isCommitted: boolean; records: T[] })[] {
+    const attempts: (CommittedAttempt & { isCommitted: boolean; records: T[] })[] = [];
     this.#committedAttempts.forEach((attempt, index) => {
       const previous = this.#committedAttempts[index - 1];
       if (previous !== attempt && (!previous || getAttemptKey(previous) !== getAttemptKey(attempt))) {
@@ -33,6 +36,17 @@ export class StreamState<T = unknown> {
       attempts.push({ ...this.#attemptsByRecords.get(records)!, isCommitted: false, records: [...records] });
     }
     return attempts;
+  }
+
+  /** Puts the records of a page of `readHistory` before the committed ones. */
+  prependHistory(page: HistoryPage<T>): void {
+    const earlier = new StreamState<T>();
+    page.events.forEach((event) => earlier.applyEvent(event));
+    earlier.#discardRecords([...this.#discardedRanges, [this.#offsets[0] ?? Infinity, Infinity]]);
+    this.#discardedRanges.push(...earlier.#discardedRanges);
+    this.#offsets = earlier.#offsets.concat(this.#offsets);
+    this.#committedAttempts = earlier.#committedAttempts.concat(this.#committedAttempts);
+    earlier.committed.concat(this.committed.splice(0)).forEach((record) => this.committed.push(record));
   }
 
   applyEvent(event: StreamEvent<T>): void {
@@ -56,7 +70,8 @@ export class StreamState<T = unknown> {
         break;
       }
       case "records": {
-        const attempt = { producer: event.producer, epoch: event.epoch };
+        const { producer, epoch, committedAtMs } = event;
+        const attempt = { producer, epoch, ...(committedAtMs !== undefined && { committedAtMs }) };
         event.records.forEach((record, index) => {
           this.committed.push(record);
           this.#offsets.push(event.offset + index);
@@ -72,10 +87,13 @@ export class StreamState<T = unknown> {
       case "reset":
         this.provisional.clear();
         break;
-      case "superseded":
+      case "superseded": {
+        const ranges = event.discarded ?? [[0, Infinity]];
         this.provisional.clear();
-        this.#discardRecords(event.discarded ?? [[0, Infinity]]);
+        this.#discardedRanges.push(...ranges);
+        this.#discardRecords(ranges);
         break;
+      }
       case "end":
         this.provisional.clear();
         this.endReason = event.reason;

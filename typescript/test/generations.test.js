@@ -1,33 +1,12 @@
 // The client's side of stream generations. The tests fork through the HTTP API, as a resolver does.
 import { expect, inject, test } from "vitest";
 import { EpochStreamClient, StreamState } from "../src/index.js";
+import { forkStream, sendRequest } from "./support/forks.js";
 import { commitRecords } from "./support/streams.js";
 
 const urls = inject("nodeUrls");
 const client = new EpochStreamClient({ urls });
 const pinName = (name, generation) => `${name}\u001f${generation}`;
-
-async function sendRequest(operation, fields) {
-  const body = JSON.stringify(fields);
-  const headers = { "Content-Type": "application/json" };
-  const response = await fetch(`${urls[0]}/v1/streams/${operation}`, { method: "POST", headers, body });
-  expect(response.status, await response.text()).toBe(200);
-}
-
-/** Supersedes `stream` with `next`, which keeps its first `keptCount` records. */
-async function forkStream(stream, next, keptCount) {
-  await sendRequest("supersede", { stream, next });
-  const { incarnation } = await client.admin.describeStream(stream);
-  await sendRequest("seed", {
-    stream: next,
-    predecessor: stream,
-    ranges: keptCount === 0 ? [] : [{ stream, incarnation, fromOffset: 0, toOffset: keptCount }],
-    producerPrefixes: [],
-    contentType: "application/json",
-    reference: "",
-    startedAtMs: Date.now(),
-  });
-}
 
 async function closeStream(stream) {
   await client.admin.closeStream(await client.admin.describeStream(stream), "completed");
@@ -39,9 +18,9 @@ async function createForkedName() {
   const [first, second, third] = ["1", "2", "3"].map((generation) => pinName(name, generation));
   await commitRecords(client, first, [0, 1, 1], ["kept"]);
   await commitRecords(client, first, [0, 2, 1], ["discarded"]);
-  await forkStream(first, second, 1);
+  await forkStream(client, urls[0], first, second, 1);
   await commitRecords(client, second, [0, 2, 2], ["second"]);
-  await forkStream(second, third, 2);
+  await forkStream(client, urls[0], second, third, 2);
   await commitRecords(client, third, [0, 3, 3], ["third"]);
   await closeStream(third);
   return { name, first, second, third };
@@ -113,7 +92,7 @@ test("an open waits for its seed, and names the resolver if none comes", async (
   });
 
   const opened = client.openAttempt(options);
-  await forkStream(first, second, 1);
+  await forkStream(client, urls[0], first, second, 1);
 
   expect((await opened).id.stream).toBe(second);
 });
@@ -121,7 +100,7 @@ test("an open waits for its seed, and names the resolver if none comes", async (
 test("an open follows a redirect with its producer and run", async () => {
   const next = crypto.randomUUID();
   const stream = pinName(crypto.randomUUID(), "1");
-  await sendRequest("redirect", {
+  await sendRequest(urls[0], "redirect", {
     stream,
     next,
     ownerProducer: "child/a",

@@ -3,6 +3,7 @@
 from . import events
 from ._client import Client
 from ._errors import EpochStreamError
+from ._history import HistoryPage
 from ._node_pool import ClientOptions
 from ._source import TemporalSource, get_temporal_source
 from ._stream_state import StreamState
@@ -28,6 +29,7 @@ __all__ = [
     "Epoch",
     "EpochStreamError",
     "Grant",
+    "HistoryPage",
     "RecordPage",
     "Savepoint",
     "SeedPolicy",

@@ -13,6 +13,7 @@ from ._encoding import (
     get_record_type,
 )
 from ._errors import EpochStreamError, ignore_deleted_stream
+from ._history import HistoryPage, read_history
 from ._node_pool import ClientOptions, NodePool, add_query, create_stream_path
 from ._operation_sender import OperationSender
 from ._reader import Reader, ReadOptions
@@ -88,6 +89,7 @@ class Client:
         view: Literal["committed", "provisional"] = "committed",
         offset: str | None = None,
         last: int | None = None,
+        last_attempts: int | None = None,
         last_event_id: str | None = None,
         conversation: bool = False,
         caught_up: bool = False,
@@ -100,7 +102,14 @@ class Client:
         byte. Reconnects never stop by themselves: raise in `on_retry` to end the read.
         """
         options = ReadOptions(
-            view, offset, last, conversation, caught_up, idle_timeout_seconds, on_retry
+            view,
+            offset,
+            last,
+            last_attempts,
+            conversation,
+            caught_up,
+            idle_timeout_seconds,
+            on_retry,
         )
         return Reader(self._pool, stream, last_event_id, options).read_events()
 
@@ -110,10 +119,11 @@ class Client:
         *,
         offset: str | None = None,
         last: int | None = None,
+        last_attempts: int | None = None,
         limit: int | None = None,
     ) -> RecordPage:
         """Returns up to `limit` committed records of a JSON stream, and at most about 1 MiB."""
-        query = create_fields(offset=offset, last=last, limit=limit)
+        query = create_fields(offset=offset, last=last, last_attempts=last_attempts, limit=limit)
         reply = await self._pool.send_request("GET", add_query(create_stream_path(stream), query))
         content_type = reply.headers.get("Content-Type", "")
         if get_record_type(content_type) is not object:
@@ -128,6 +138,21 @@ class Client:
             is_last="Stream-Closed" in reply.headers,
             next=unquote(reply.headers.get("Stream-Next", "")) or None,
         )
+
+    async def read_history(
+        self,
+        stream: str,
+        *,
+        last_attempts: int,
+        before: str | int | None = None,
+        conversation: bool = False,
+    ) -> HistoryPage:
+        """Returns all records of the last `last_attempts` committed attempts below `before`.
+
+        `before` is the `start_offset` of a later page or the `offset` of an event. Its default is
+        the tail.
+        """
+        return await read_history(self._pool, stream, last_attempts, before, conversation)
 
     async def create_stream(
         self,

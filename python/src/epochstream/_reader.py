@@ -1,5 +1,4 @@
 import asyncio
-import base64
 import json
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
@@ -7,8 +6,9 @@ from dataclasses import dataclass
 from typing import Any
 
 from . import events
-from ._encoding import create_fields, decode_dataclass, get_record_type
+from ._encoding import create_fields, get_record_type
 from ._errors import EpochStreamError, create_unavailable_error
+from ._event_decoder import decode_event
 from ._event_parser import EventParser
 from ._node_pool import (
     TRANSPORT_ERRORS,
@@ -27,26 +27,13 @@ _MAX_IDLE_TIMEOUT_SECONDS = 300
 _MAX_RESPONSE_TIMEOUT_SECONDS = 16
 _KEEP_ALIVES_PER_TIMEOUT = 1.5
 
-_EVENT_TYPES: dict[str, type[events.Event]] = {
-    "records": events.Records,
-    "provisional": events.Provisional,
-    "commit": events.Commit,
-    "withdraw": events.Withdraw,
-    "reset": events.Reset,
-    "caught-up": events.CaughtUp,
-    "generation": events.Generation,
-    "superseded": events.Superseded,
-    "omitted": events.Omitted,
-    "data-lost": events.DataLost,
-    "end": events.End,
-}
-
 
 @dataclass(frozen=True)
 class ReadOptions:
     view: str
     offset: str | None
     last: int | None
+    last_attempts: int | None
     conversation: bool
     caught_up: bool
     idle_timeout_seconds: float
@@ -147,13 +134,10 @@ class Reader:
         elif name == "end" and data["reason"] == "superseded" and data.get("next"):
             name = "superseded"
             position.start_successor(data["next"])
-        if name not in _EVENT_TYPES:
-            return None
-        if "records" in data and (self._record_type is bytes or data.get("encoding") == "base64"):
-            data["records"] = [base64.b64decode(record) for record in data["records"]]
         data |= {"stream": self._stream, "id": position.format_id()}
-        event = decode_dataclass(_EVENT_TYPES[name], data)
-        position.apply_event(event)
+        event = decode_event(name, data, self._record_type)
+        if event is not None:
+            position.apply_event(event)
         return event
 
     def _create_path(self) -> str:
@@ -170,7 +154,9 @@ class Reader:
             keep_alive_ms=int(options.idle_timeout_seconds * 1000 / _KEEP_ALIVES_PER_TIMEOUT),
         )
         if not position.is_in_successor:
-            query |= create_fields(offset=options.offset, last=options.last)
+            query |= create_fields(
+                offset=options.offset, last=options.last, last_attempts=options.last_attempts
+            )
         if options.view == "provisional":
             query |= create_fields(provisional=position.format_provisional_parameter())
         return add_query("/v1/events", query)

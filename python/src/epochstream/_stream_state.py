@@ -1,6 +1,9 @@
+import sys
+from collections.abc import Sequence
 from typing import Any
 
 from . import events
+from ._history import HistoryPage
 from ._types import Epoch
 
 
@@ -11,12 +14,24 @@ class StreamState:
         self.end_reason: str | None = None
         self._records_by_offset: dict[int, Any] = {}
         self._records_by_attempt: dict[tuple[str, Epoch], list[Any]] = {}
+        # What the `Superseded` events have discarded, which an earlier page may still contain.
+        self._discarded_ranges: list[Sequence[int]] = []
 
     def get_committed_records(self) -> list[Any]:
         return list(self._records_by_offset.values())
 
     def get_provisional_records(self) -> list[Any]:
         return [record for records in self._records_by_attempt.values() for record in records]
+
+    def prepend_history(self, page: HistoryPage) -> None:
+        """Puts the records of a page of `read_history` before the committed ones."""
+        earlier = StreamState()
+        for event in page.events:
+            earlier.apply_event(event)
+        first_offset = next(iter(self._records_by_offset), sys.maxsize)
+        earlier._discard_records([*self._discarded_ranges, (first_offset, sys.maxsize)])
+        self._discarded_ranges += earlier._discarded_ranges
+        self._records_by_offset = earlier._records_by_offset | self._records_by_offset
 
     def apply_event(self, event: events.Event) -> None:
         attempts = self._records_by_attempt
@@ -36,12 +51,17 @@ class StreamState:
             case events.Superseded(discarded=None):
                 attempts.clear()
                 self._records_by_offset.clear()
+                self._discarded_ranges = [(0, sys.maxsize)]
             case events.Superseded(discarded=ranges) if ranges:
-                self._records_by_offset = {
-                    offset: record
-                    for offset, record in self._records_by_offset.items()
-                    if not any(first <= offset < end for first, end in ranges)
-                }
+                self._discarded_ranges += ranges
+                self._discard_records(ranges)
             case events.End():
                 attempts.clear()
                 self.end_reason = event.reason
+
+    def _discard_records(self, ranges: Sequence[Sequence[int]]) -> None:
+        self._records_by_offset = {
+            offset: record
+            for offset, record in self._records_by_offset.items()
+            if not any(first <= offset < end for first, end in ranges)
+        }

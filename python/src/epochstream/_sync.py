@@ -159,6 +159,7 @@ class SyncClient(_Wrapper[Client]):
     open_attempt = _wrap_writer_factory(Client.open_attempt)
     read_events = _wrap_generator(Client.read_events)
     read_records = _wrap_method(Client.read_records)
+    read_history = _wrap_method(Client.read_history)
     create_stream = _wrap_method(Client.create_stream)
     describe_stream = _wrap_method(Client.describe_stream)
     close_stream = _wrap_method(Client.close_stream)

@@ -28,6 +28,8 @@ class Records(AttemptEvent):
     offset: int
     records: list[Any]
     generation: str | None = None
+    committed_at_ms: int | None = None
+    """The cluster's Unix time at the commit. A commit of release 0.3.0 or earlier has none."""
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,7 @@ class Commit(AttemptEvent):
 
     offset: int
     record_count: int
+    committed_at_ms: int | None = None
 
 
 @dataclass(frozen=True)

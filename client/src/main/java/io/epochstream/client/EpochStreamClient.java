@@ -137,6 +137,18 @@ public final class EpochStreamClient implements AutoCloseable {
     return thread.awaitResult(admin.readRecords(stream, start, limit));
   }
 
+  /**
+   * Returns all records of the last {@code attemptCount} committed attempts below {@code before},
+   * in a stream or a conversation.
+   *
+   * @param before {@link TailPosition#NOW}, or the {@link HistoryPage#getStartPosition} of the
+   *     previous call to read further backward
+   * @throws StreamNotFoundException if the stream does not exist
+   */
+  public HistoryPage readHistory(String stream, long attemptCount, TailPosition before) {
+    return thread.awaitResult(admin.readHistory(stream, attemptCount, before));
+  }
+
   public StreamAdmin getAdmin() {
     return admin;
   }

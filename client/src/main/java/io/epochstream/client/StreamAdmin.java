@@ -7,6 +7,7 @@ import io.epochstream.client.cluster.BindingGuard;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.GenerationDeleter;
+import io.epochstream.client.cluster.HistoryRead;
 import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
@@ -156,6 +157,22 @@ public final class StreamAdmin {
             page::complete,
             refusal -> page.completeExceptionally(EpochStreamException.fromRefusal(refusal)));
     return runOnLoop(() -> read.start(start)).thenCompose(sent -> page);
+  }
+
+  CompletableFuture<HistoryPage> readHistory(
+      String stream, long attemptCount, TailPosition before) {
+    CompletableFuture<HistoryPage> page = new CompletableFuture<>();
+    TailPosition start = TailPosition.lastAttempts(attemptCount);
+    Supplier<Caller> caller = Suppliers.memoize(channel::createCaller);
+    var read =
+        new HistoryRead(
+            (request, callback) -> channel.send(request, caller.get(), callback),
+            start,
+            before,
+            /* maxBytes= */ Long.MAX_VALUE,
+            page::complete,
+            refusal -> page.completeExceptionally(EpochStreamException.fromRefusal(refusal)));
+    return runOnLoop(() -> read.start(stream)).thenCompose(sent -> page);
   }
 
   /** Returns one page of the streams whose names start with {@code prefix}. */

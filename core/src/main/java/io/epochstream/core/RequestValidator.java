@@ -370,7 +370,7 @@ public final class RequestValidator {
     } else if (query instanceof Query.Describe describe) {
       checkAtLeast("incarnation", describe.incarnation(), 0);
     } else if (query instanceof Query.ListCommits list) {
-      checkStreamName("stream", list.stream());
+
       checkAtLeast("incarnation", list.incarnation(), 0);
       checkAtLeast("offset", list.offset(), 0);
     } else if (query instanceof Query.ReadStaged read) {

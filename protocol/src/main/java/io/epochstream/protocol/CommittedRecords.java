@@ -6,10 +6,16 @@ package io.epochstream.protocol;
  *
  * @param hasRollbacks whether the attempt had a rollback, so that a reader's provisional copy of it
  *     need not be a prefix of its committed records
+ * @param committedAtMs as in {@link CommitInfo}
  */
 public record CommittedRecords(
-    long offset, String producer, Epoch epoch, RecordBatch records, boolean hasRollbacks) {
+    long offset,
+    String producer,
+    Epoch epoch,
+    RecordBatch records,
+    boolean hasRollbacks,
+    long committedAtMs) {
   public CommittedRecords(long offset, String producer, Epoch epoch, RecordBatch records) {
-    this(offset, producer, epoch, records, /* hasRollbacks= */ false);
+    this(offset, producer, epoch, records, /* hasRollbacks= */ false, /* committedAtMs= */ 0);
   }
 }

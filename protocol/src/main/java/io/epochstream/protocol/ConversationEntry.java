@@ -13,8 +13,18 @@ public sealed interface ConversationEntry {
   /** Returns the id of the generation that the entry concerns. */
   String generation();
 
-  /** Committed records of one attempt or plain append. */
-  record Records(long offset, String generation, String producer, Epoch epoch, RecordBatch records)
+  /**
+   * Committed records of one attempt or plain append.
+   *
+   * @param committedAtMs as in {@link CommitInfo}
+   */
+  record Records(
+      long offset,
+      String generation,
+      String producer,
+      Epoch epoch,
+      RecordBatch records,
+      long committedAtMs)
       implements ConversationEntry {
     @Override
     public long getEndOffset() {

@@ -44,6 +44,9 @@ public sealed interface Query extends Request {
    * Lists commits from {@code offset} or from the trim point, whichever is later, and at least one
    * below the tail. The first commit may start before {@code offset}. Answered by {@link
    * Response.CommitPage}.
+   *
+   * <p>A conversation also lists its notices and omitted ranges. Only those have the {@link
+   * CommitInfo#conversationOffset} {@link CommitInfo#NO_OFFSET}.
    */
   record ListCommits(String stream, long incarnation, long offset) implements StreamQuery {}
 

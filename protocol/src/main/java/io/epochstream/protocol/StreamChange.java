@@ -58,8 +58,22 @@ public sealed interface StreamChange {
    *     then sends {@link Query.Read}
    */
   record Committed(
-      String producer, Epoch epoch, long offset, long recordCount, @Nullable RecordBatch records)
-      implements StreamChange {}
+      String producer,
+      Epoch epoch,
+      long offset,
+      long recordCount,
+      @Nullable RecordBatch records,
+      long committedAtMs)
+      implements StreamChange {
+    public Committed(
+        String producer,
+        Epoch epoch,
+        long offset,
+        long recordCount,
+        @Nullable RecordBatch records) {
+      this(producer, epoch, offset, recordCount, records, /* committedAtMs= */ 0);
+    }
+  }
 
   /** The end marker. {@code next} is {@link StreamInfo#getNextToRead}. */
   record Ended(long offset, String reason, @Nullable String next) implements StreamChange {

@@ -397,7 +397,12 @@ final class ChangeRecorder implements StreamEffects {
     for (; subscription != null; subscription = subscription.next) {
       subscription.subscriber.onChange(
           new StreamChange.Committed(
-              row.producer(), row.epoch(), row.conversationOffset(), row.recordCount(), null));
+              row.producer(),
+              row.epoch(),
+              row.conversationOffset(),
+              row.recordCount(),
+              null,
+              row.committedAtMs()));
     }
   }
 
@@ -416,7 +421,8 @@ final class ChangeRecorder implements StreamEffects {
               row.epoch(),
               row.offset(),
               row.recordCount(),
-              needsRecords ? records : null));
+              needsRecords ? records : null,
+              row.committedAtMs()));
     }
   }
 

@@ -5,9 +5,11 @@ import io.epochstream.core.ForkNotice;
 import io.epochstream.core.NameDirectory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ConversationEntry;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
@@ -35,6 +37,7 @@ final class ConversationReader {
   private static final int MAX_STEP_COUNT = 64;
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
+  private static final int MAX_COMMIT_PAGE_BYTES = 128 << 10;
 
   /**
    * A read of a generation cannot stop at the end of a segment, so a short segment asks for this
@@ -49,6 +52,10 @@ final class ConversationReader {
 
   private final ArrayDeque<Segment> segments = new ArrayDeque<>();
   private final List<ConversationEntry> entries = new ArrayList<>();
+
+  /** Takes the place of {@link #entries} for a {@link Query.ListCommits}. */
+  private final List<CommitInfo> commits = new ArrayList<>();
+
   private long offset;
   private long remainingBytes;
   private int stepCount;
@@ -114,17 +121,16 @@ final class ConversationReader {
   }
 
   void start() {
-    if (query instanceof Query.ReadStaged || query instanceof Query.ListCommits) {
+    if (query instanceof Query.ReadStaged) {
       callback.accept(
           new Refused(
               ErrorCode.INVALID_REQUEST,
               "a conversation has only committed records; name one of its generations"));
       return;
     }
+    Query.Read read = findRead(/* firstOffset= */ 0);
     sender.send(
-        query instanceof Query.Read read
-            ? new Query.Describe(read.stream(), read.incarnation())
-            : query,
+        read != null ? new Query.Describe(read.stream(), read.incarnation()) : query,
         response -> {
           if (response instanceof Response.Described) {
             runWhenLoaded(this::tryAnswer);
@@ -132,6 +138,18 @@ final class ConversationReader {
             callback.accept(response);
           }
         });
+  }
+
+  /** Returns the read with the range of {@link #query}, or null for a description. */
+  private Query.@Nullable Read findRead(long firstOffset) {
+    if (query instanceof Query.ListCommits list) {
+      return new Query.Read(
+          list.stream(),
+          list.incarnation(),
+          Math.max(list.offset(), firstOffset),
+          MAX_COMMIT_PAGE_BYTES);
+    }
+    return query instanceof Query.Read read ? read : null;
   }
 
   private boolean tryAnswer(StreamLookup streams) {
@@ -148,7 +166,11 @@ final class ConversationReader {
       return true;
     }
     StreamInfo info = findInfo(conversation, streams, state.clock.getTimeMs());
-    if (info != null && query instanceof Query.Read read) {
+    if (info == null) {
+      return false;
+    }
+    Query.Read read = findRead(info.firstOffset());
+    if (read != null) {
       startRead(
           read,
           info,
@@ -156,10 +178,10 @@ final class ConversationReader {
               conversation.getNextOffset(),
               info.nextOffset(),
               conversation.getDirectory().openSegment()));
-    } else if (info != null) {
+    } else {
       callback.accept(new Response.Described(info));
     }
-    return info != null;
+    return true;
   }
 
   private void startRead(Query.Read read, StreamInfo info, Segment openSegment) {
@@ -208,12 +230,15 @@ final class ConversationReader {
       segments.remove();
     }
     if (segments.isEmpty() || remainingBytes <= 0 || ++stepCount > MAX_STEP_COUNT) {
-      callback.accept(new Response.ConversationPage(info, List.copyOf(entries)));
+      callback.accept(createPage(info));
       return;
     }
     Segment segment = segments.element();
     NameDirectory.Position start = segment.start();
-    if (start == null) {
+    if (start == null && query instanceof Query.ListCommits) {
+      addRangeWithoutRecords(segment.endOffset() - offset);
+      readNextEntries(info);
+    } else if (start == null) {
       sendRead(
           info,
           new Query.Read(info.name(), info.incarnation(), offset, 1, /* live= */ true),
@@ -243,8 +268,16 @@ final class ConversationReader {
             ? Math.min(recordCount, generation.getFirstOffset() - generationOffset)
             : recordCount;
     if (omittedCount > 0) {
-      addEntry(new ConversationEntry.Omitted(offset, start.generation(), omittedCount), 0);
+      if (query instanceof Query.ListCommits) {
+        addRangeWithoutRecords(omittedCount);
+      } else {
+        addEntry(new ConversationEntry.Omitted(offset, start.generation(), omittedCount), 0);
+      }
       readNextEntries(info);
+      return;
+    }
+    if (query instanceof Query.ListCommits) {
+      listSegmentCommits(info, segment, generation, generationOffset);
       return;
     }
     // The records are applied, so a live read needs no barrier. It also restarts no TTL.
@@ -265,18 +298,70 @@ final class ConversationReader {
           if (offset < segment.endOffset()) {
             addEntry(
                 new ConversationEntry.Records(
-                    offset, start.generation(), range.producer(), range.epoch(), range.records()),
+                    offset,
+                    start.generation(),
+                    range.producer(),
+                    range.epoch(),
+                    range.records(),
+                    range.committedAtMs()),
                 range.records().getSizeBytes());
           }
         });
   }
 
+  private void listSegmentCommits(
+      StreamInfo info, Segment segment, StreamState generation, long generationOffset) {
+    long shift = offset - generationOffset;
+    long firstOffset = Math.max(segment.offset(), info.firstOffset());
+    sendQuery(
+        info,
+        new Query.ListCommits(generation.getName(), generation.getIncarnation(), generationOffset),
+        response -> {
+          for (CommitInfo commit : ((Response.CommitPage) response).commits()) {
+            // After a trim of the generation during the query, the next step omits the gap.
+            if (commit.offset() + shift > offset || offset >= segment.endOffset()) {
+              break;
+            }
+            long commitOffset = commit.offset() + shift;
+            addCommit(
+                new CommitInfo(
+                        commitOffset,
+                        commit.recordCount(),
+                        commit.producer(),
+                        commit.epoch(),
+                        commit.committedAtMs(),
+                        commitOffset)
+                    .slice(firstOffset, segment.endOffset()));
+          }
+        });
+  }
+
+  private void addRangeWithoutRecords(long offsetCount) {
+    addCommit(new CommitInfo(offset, offsetCount, "", new Epoch(0, 0, 0), 0, CommitInfo.NO_OFFSET));
+  }
+
+  private void addCommit(CommitInfo commit) {
+    commits.add(commit);
+    offset = commit.getEndOffset();
+    remainingBytes -= RecordReader.RANGE_OVERHEAD_BYTES + commit.producer().length();
+  }
+
+  private Response createPage(StreamInfo info) {
+    return query instanceof Query.ListCommits
+        ? new Response.CommitPage(info, List.copyOf(commits))
+        : new Response.ConversationPage(info, List.copyOf(entries));
+  }
+
   private void sendRead(StreamInfo info, Query.Read read, Consumer<CommittedRecords> onRange) {
+    sendQuery(info, read, response -> ((Response.Records) response).ranges().forEach(onRange));
+  }
+
+  private void sendQuery(StreamInfo info, Query.StreamQuery read, Consumer<Response> onPage) {
     sender.send(
         read,
         response -> {
-          if (response instanceof Response.Records page) {
-            page.ranges().forEach(onRange);
+          if (response instanceof Response.Records || response instanceof Response.CommitPage) {
+            onPage.accept(response);
             readNextEntries(info);
           } else if (!read.stream().equals(info.name())
               && (SeedCopier.isDeleted(response)
@@ -285,10 +370,7 @@ final class ConversationReader {
             // The generation's applied state now shows what to omit.
             readNextEntries(info);
           } else {
-            callback.accept(
-                entries.isEmpty()
-                    ? response
-                    : new Response.ConversationPage(info, List.copyOf(entries)));
+            callback.accept(entries.isEmpty() && commits.isEmpty() ? response : createPage(info));
           }
         });
   }

@@ -99,7 +99,7 @@ final class SeedCopier {
         });
   }
 
-  /** The commits have the times and the conversation's offsets, which a page of records lacks. */
+  /** The commits have the conversation's offsets, which a page of records lacks. */
   private void listCommits(SeedPlan plan, List<CommittedRecords> ranges) {
     SeedRange range = plan.getPart().range();
     sender.send(

@@ -287,7 +287,7 @@ class GenerationTest {
                 .get(0))
         .isEqualTo(
             new ConversationEntry.Records(
-                1, "run-1", "workflow", new Epoch(1, 1, 1), RecordBatch.ofStrings("b")));
+                1, "run-1", "workflow", new Epoch(1, 1, 1), RecordBatch.ofStrings("b"), START_MS));
     assertThat(shard.getErrorCode(new Command.Trim(CONVERSATION, 0, 6)))
         .isEqualTo(ErrorCode.INVALID_REQUEST);
     var trimmed = (Response.Described) shard.call(new Command.Trim(CONVERSATION, 0, 4));
@@ -366,18 +366,29 @@ class GenerationTest {
         .containsExactly(
             new ConversationEntry.Omitted(0, "m1", 1),
             new ConversationEntry.Records(
-                1, "run-1", "workflow", new Epoch(1, 1, 1), RecordBatch.ofStrings("kept")),
+                1,
+                "run-1",
+                "workflow",
+                new Epoch(1, 1, 1),
+                RecordBatch.ofStrings("kept"),
+                START_MS),
             new ConversationEntry.Records(
-                2, "m2", "", new Epoch(0, 0, 0), RecordBatch.ofStrings("remark")),
+                2, "m2", "", new Epoch(0, 0, 0), RecordBatch.ofStrings("remark"), START_MS),
             new ConversationEntry.Records(
                 3,
                 "run-1",
                 "workflow",
                 new Epoch(1, 2, 1),
-                RecordBatch.ofStrings("wrong-1", "wrong-2")),
+                RecordBatch.ofStrings("wrong-1", "wrong-2"),
+                START_MS),
             new ConversationEntry.Fork(5, "run-1", "run-2", List.of(new OffsetRange(3, 5))),
             new ConversationEntry.Records(
-                6, "run-2", "workflow", new Epoch(1, 2, 1), RecordBatch.ofStrings("right")));
+                6,
+                "run-2",
+                "workflow",
+                new Epoch(1, 2, 1),
+                RecordBatch.ofStrings("right"),
+                START_MS));
     assertThat(page.stream().nextOffset()).isEqualTo(7);
     assertThat(shard.describeStream(NAME).name()).isEqualTo(SECOND);
   }

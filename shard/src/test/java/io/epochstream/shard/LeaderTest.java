@@ -213,7 +213,8 @@ class LeaderTest {
     assertThat(committed.changes)
         .containsExactly(
             new StreamChange.Snapshot(info, List.of()),
-            new StreamChange.Committed(producer, retry.id().epoch(), 0, 1, records),
+            new StreamChange.Committed(
+                producer, retry.id().epoch(), 0, 1, records, TestShard.START_MS),
             ended,
             deleted);
     assertThat(provisional.changes)
@@ -222,7 +223,8 @@ class LeaderTest {
                 info, List.of(new StreamChange.StagedAttempt(producer, first.id().epoch(), 1))),
             new StreamChange.Withdrawn(producer, first.id().epoch()),
             new StreamChange.Staged(producer, retry.id().epoch(), 0, records),
-            new StreamChange.Committed(producer, retry.id().epoch(), 0, 1, null),
+            new StreamChange.Committed(
+                producer, retry.id().epoch(), 0, 1, null, TestShard.START_MS),
             ended,
             deleted);
   }

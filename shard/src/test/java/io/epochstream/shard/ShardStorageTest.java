@@ -293,7 +293,12 @@ class ShardStorageTest {
         .last()
         .isEqualTo(
             new StreamChange.Committed(
-                AttemptId.DEFAULT_PRODUCER, new Epoch(1, 2, 1), 1, 1, RecordBatch.ofStrings("b")));
+                AttemptId.DEFAULT_PRODUCER,
+                new Epoch(1, 2, 1),
+                1,
+                1,
+                RecordBatch.ofStrings("b"),
+                shard.nowMs));
   }
 
   @Test

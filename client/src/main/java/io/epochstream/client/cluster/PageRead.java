@@ -3,6 +3,7 @@ package io.epochstream.client.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import io.epochstream.client.RecordPage;
+import io.epochstream.client.tail.StartLocator;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TtlRenewer;
 import io.epochstream.protocol.CommittedRecords;
@@ -46,7 +47,16 @@ public record PageRead(
   }
 
   private void resolveStart(TailPosition start, StreamInfo info) {
-    long offset = start.resolveOffset(info);
+    StartLocator.locateStart(
+        sender,
+        info,
+        start,
+        info.nextOffset(),
+        offset -> readFromOffset(start, info, offset),
+        refusal -> handleResponse(start, start, refusal));
+  }
+
+  private void readFromOffset(TailPosition start, StreamInfo info, long offset) {
     if (offset == info.nextOffset()) {
       // The leader renews the TTL only for a Query.Read, which this page does not need.
       TtlRenewer.deliverAfterRenewal(

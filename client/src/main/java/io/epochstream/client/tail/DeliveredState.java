@@ -20,6 +20,7 @@ final class DeliveredState {
   private long offset;
   private final int minRetainedRecordCount;
   private @Nullable AttemptKey partialCommit;
+  private long partialCommitTimeMs;
 
   /** A consumer that already holds {@code initialCounts} gets none of those records again. */
   DeliveredState(TailPosition start, Map<AttemptKey, HeldRecords> initialCounts) {
@@ -98,11 +99,16 @@ final class DeliveredState {
     return partialCommit;
   }
 
+  long getPartialCommitTimeMs() {
+    return partialCommitTimeMs;
+  }
+
   /** Makes {@code key} the partial commit, if it is next and its delivered prefix is long. */
-  void offerPartialCommit(AttemptKey key, long commitOffset) {
+  void offerPartialCommit(AttemptKey key, long commitOffset, long committedAtMs) {
     if (offset == commitOffset
         && getProvisionalCount(key.producer(), key.epoch()) >= minRetainedRecordCount) {
       partialCommit = key;
+      partialCommitTimeMs = committedAtMs;
     }
   }
 

@@ -174,16 +174,18 @@ final class StreamFeed implements ClusterChannel.Subscriber {
 
   /** Describes the stream and restarts its TTL, so no cursor starts before a renewal. */
   void describeStream(Query query, Consumer<Response> callback) {
-    pageScheduler.sendQuery(
-        channel,
-        caller,
+    sendQuery(
         query,
-        /* expectedBytes= */ 0,
         response ->
             TtlRenewer.deliverAfterRenewal(
                 (renewal, onRenewal) -> channel.send(renewal, caller, onRenewal),
                 response,
                 callback));
+  }
+
+  /** Sends a query whose response has no records. */
+  void sendQuery(Query query, Consumer<Response> callback) {
+    pageScheduler.sendQuery(channel, caller, query, /* expectedBytes= */ 0, callback);
   }
 
   boolean isReading(Query query) {
@@ -243,7 +245,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     for (CommittedRecords range : ((Response.Records) response).ranges()) {
       events.add(
           new TailEvent.Records(
-              stream, range.offset(), range.producer(), range.epoch(), range.records()));
+              stream,
+              range.offset(),
+              range.producer(),
+              range.epoch(),
+              range.records(),
+              range.committedAtMs()));
       if (range.hasRollbacks()) {
         rolledBackAttempts.add(new AttemptKey(range.producer(), range.epoch()));
       }
@@ -342,7 +349,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
   private void applyCommit(StreamChange.Committed change) {
     var commit =
         new TailEvent.Commit(
-            stream, change.producer(), change.epoch(), change.offset(), change.recordCount());
+            stream,
+            change.producer(),
+            change.epoch(),
+            change.offset(),
+            change.recordCount(),
+            change.committedAtMs());
     boolean hasRollbacks = stagedCounts.getRollbackCount(change.producer(), change.epoch()) > 0;
     stagedCounts.removeAttempt(commit.attemptKey());
     updateCharge();
@@ -355,7 +367,12 @@ final class StreamFeed implements ClusterChannel.Subscriber {
         batch == null
             ? null
             : new TailEvent.Records(
-                stream, change.offset(), change.producer(), change.epoch(), batch);
+                stream,
+                change.offset(),
+                change.producer(),
+                change.epoch(),
+                batch,
+                change.committedAtMs());
     if (batch == null || batch.getSizeBytes() <= ResponseSize.MAX_SMALL_BYTES) {
       getCursors().forEach(cursor -> cursor.onCommitted(commit, records, hasRollbacks));
       return;

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ public final class TailCursor implements Cancellable {
 
   /** The feed of the requested name, until a description shows that the name is an alias. */
   private StreamFeed feed;
+
+  /** The {@link TailPosition#attemptCount} of the start, until it is resolved. */
+  private long startAttemptCount;
 
   private long maxDeletedIncarnation;
   private long initialTailOffset;
@@ -116,6 +120,7 @@ public final class TailCursor implements Cancellable {
             ? provisionalCounts
             : Map.of();
     this.delivered = new DeliveredState(start, retainedCounts);
+    this.startAttemptCount = start.attemptCount();
     this.resumed = resumed;
     this.maxDeletedIncarnation = maxDeletedIncarnation;
     this.resetPending = isProvisional && !retainedCounts.equals(provisionalCounts);
@@ -243,8 +248,45 @@ public final class TailCursor implements Cancellable {
             return;
           }
           pendingRequestCount--;
-          if (!closed) {
+          if (closed) {
+            return;
+          }
+          if (startAttemptCount > 0 && response instanceof Response.Described described) {
+            locateStart(described);
+          } else {
             onDescribed(response);
+          }
+        });
+  }
+
+  private void locateStart(Response.Described described) {
+    pendingRequestCount++;
+    StreamInfo info = described.stream();
+    StartLocator.locateStart(
+        this::sendLocatorQuery,
+        info,
+        TailPosition.lastAttempts(startAttemptCount),
+        info.nextOffset(),
+        offset -> {
+          pendingRequestCount--;
+          delivered.setPosition(new TailPosition(info.incarnation(), offset));
+          onDescribed(described);
+        },
+        this::fail);
+  }
+
+  private void sendLocatorQuery(Query query, Consumer<Response> callback) {
+    if (closed) {
+      return;
+    }
+    feed.sendQuery(
+        query,
+        response -> {
+          if (response instanceof Response.Refused refusal
+              && refusal.code() == ErrorCode.OVERLOADED) {
+            loop.schedule(RETRY_DELAY_NANOS, () -> sendLocatorQuery(query, callback));
+          } else if (!closed) {
+            callback.accept(response);
           }
         });
   }
@@ -252,6 +294,7 @@ public final class TailCursor implements Cancellable {
   private void onDescribed(Response response) {
     TailPosition position = delivered.getPosition();
     StreamInfo info = null;
+    startAttemptCount = 0;
     if (response instanceof Response.Refused refusal) {
       fail(refusal);
       return;
@@ -335,7 +378,7 @@ public final class TailCursor implements Cancellable {
       deliverEvent(records);
     } else if (outcomesDelivered) {
       if (!hasRollbacks) {
-        delivered.offerPartialCommit(commit.attemptKey(), commit.offset());
+        delivered.offerPartialCommit(commit.attemptKey(), commit.offset(), commit.committedAtMs());
       }
       outcomesDelivered = false;
     }
@@ -664,7 +707,7 @@ public final class TailCursor implements Cancellable {
       }
       dropReplacedAttempts(event);
       if (!hasRollbacks) {
-        delivered.offerPartialCommit(event.attemptKey(), event.offset());
+        delivered.offerPartialCommit(event.attemptKey(), event.offset(), event.committedAtMs());
       }
     }
     if (delivered.getPartialCommit() == null) {
@@ -698,7 +741,8 @@ public final class TailCursor implements Cancellable {
               key.producer(),
               key.epoch(),
               offset,
-              delivered.getReadOffset() - offset));
+              delivered.getReadOffset() - offset,
+              delivered.getPartialCommitTimeMs()));
     }
   }
 

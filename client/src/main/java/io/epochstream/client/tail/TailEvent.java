@@ -27,9 +27,22 @@ public sealed interface TailEvent {
   /**
    * Committed records, which replace any provisional copy of their attempt. A large attempt arrives
    * as several events.
+   *
+   * @param committedAtMs the cluster's Unix time at the commit, or 0 for a commit of release 0.3.0
+   *     or earlier
    */
-  record Records(String stream, long offset, String producer, Epoch epoch, RecordBatch records)
-      implements AttemptEvent {}
+  record Records(
+      String stream,
+      long offset,
+      String producer,
+      Epoch epoch,
+      RecordBatch records,
+      long committedAtMs)
+      implements AttemptEvent {
+    public Records(String stream, long offset, String producer, Epoch epoch, RecordBatch records) {
+      this(stream, offset, producer, epoch, records, /* committedAtMs= */ 0);
+    }
+  }
 
   /**
    * The end marker, which is the cursor's last event.
@@ -73,9 +86,23 @@ public sealed interface TailEvent {
     }
   }
 
-  /** All {@code recordCount} records of the attempt were delivered, and are now committed. */
-  record Commit(String stream, String producer, Epoch epoch, long offset, long recordCount)
-      implements AttemptEvent {}
+  /**
+   * All {@code recordCount} records of the attempt were delivered, and are now committed.
+   *
+   * @param committedAtMs as in {@link Records}
+   */
+  record Commit(
+      String stream,
+      String producer,
+      Epoch epoch,
+      long offset,
+      long recordCount,
+      long committedAtMs)
+      implements AttemptEvent {
+    public Commit(String stream, String producer, Epoch epoch, long offset, long recordCount) {
+      this(stream, producer, epoch, offset, recordCount, /* committedAtMs= */ 0);
+    }
+  }
 
   /**
    * The consumer must drop the attempt's provisional records. After a rollback, the remaining ones

@@ -1,6 +1,7 @@
 package io.epochstream.client.tail;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.InternalApi;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation the incarnation that {@code offset} belongs to, or 0 for the current one
  * @param offset the offset of the next record to deliver, or a negative value from {@link #last}
+ * @param attemptCount the argument of {@link #lastAttempts}, and otherwise 0
  */
-public record TailPosition(long incarnation, long offset) {
+public record TailPosition(long incarnation, long offset, long attemptCount) {
   /** The earliest retained record. */
   public static final TailPosition START = new TailPosition(0, 0);
 
@@ -28,6 +30,15 @@ public record TailPosition(long incarnation, long offset) {
         "incarnation %s and offset %s must not be negative",
         incarnation,
         offset);
+    checkArgument(
+        attemptCount == 0 || (attemptCount > 0 && offset == -1),
+        "attemptCount is %s with offset %s, expected 0, or a positive count with offset -1",
+        attemptCount,
+        offset);
+  }
+
+  public TailPosition(long incarnation, long offset) {
+    this(incarnation, offset, /* attemptCount= */ 0);
   }
 
   /**
@@ -39,20 +50,40 @@ public record TailPosition(long incarnation, long offset) {
     return new TailPosition(0, NOW.offset - recordCount);
   }
 
-  /** Returns whether this is {@link #NOW} or a result of {@link #last}. */
+  /**
+   * Returns the position of the first record of the last {@code attemptCount} committed attempts
+   * when a read starts, or of the earliest retained record if there are fewer. A plain append
+   * counts as an attempt, and an attempt without records does not.
+   */
+  public static TailPosition lastAttempts(long attemptCount) {
+    checkArgument(attemptCount >= 0, "attemptCount is %s, but must not be negative", attemptCount);
+    return new TailPosition(0, NOW.offset, attemptCount);
+  }
+
+  /**
+   * Returns whether this is {@link #NOW}, or a result of {@link #last} or {@link #lastAttempts}.
+   */
   @InternalApi
   public boolean isRelativeToTail() {
     return offset < 0;
   }
 
-  /** Returns the offset that this position denotes in {@code stream}. */
+  /**
+   * Returns the offset that this position denotes in {@code stream}. {@link #lastAttempts} needs a
+   * {@link StartLocator} instead.
+   */
   @InternalApi
   public long resolveOffset(StreamInfo stream) {
+    return resolveOffset(stream, stream.nextOffset());
+  }
+
+  long resolveOffset(StreamInfo stream, long tailOffset) {
+    checkState(attemptCount == 0, "attemptCount is %s, expected 0", attemptCount);
     if (equals(START)) {
       return stream.firstOffset();
     }
     return isRelativeToTail()
-        ? Math.max(stream.firstOffset(), stream.nextOffset() - (NOW.offset - offset))
+        ? Math.max(stream.firstOffset(), tailOffset - (NOW.offset - offset))
         : offset;
   }
 

@@ -233,7 +233,8 @@ final class FakeStream implements ClusterChannel, EventLoop {
                 PRODUCER,
                 committedEpochs.get(i),
                 createBatch(committed, i, 1),
-                getRollbackCount(committedEpochs.get(i)) > 0));
+                getRollbackCount(committedEpochs.get(i)) > 0,
+                /* committedAtMs= */ 0));
       }
       Response refusal = new TailPosition(read.incarnation(), read.offset()).findRefusal(getInfo());
       return refusal != null ? refusal : new Response.Records(getInfo(), ranges);

@@ -2,10 +2,10 @@ package io.epochstream.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstream.client.HistoryPage;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
-import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 
@@ -30,12 +30,17 @@ final class ConversationFormat {
     if (entry instanceof ConversationEntry.DataLost) {
       return;
     }
-    startField(output, "generation").writeSingleLineString(entry.generation());
+    if (!entry.generation().isEmpty()) {
+      startField(output, "generation").writeSingleLineString(entry.generation());
+    }
     if (entry instanceof ConversationEntry.Records records) {
       Epoch epoch = records.epoch();
       startField(output, "producer").writeSingleLineString(records.producer());
       startField(output, "epoch")
           .writeRaw(JsonReplies.serialize(List.of(epoch.run(), epoch.task(), epoch.attempt())));
+      if (records.committedAtMs() != 0) {
+        startField(output, "committedAtMs").writeNumber(records.committedAtMs());
+      }
       RecordFormats.writeRecordsField(output, records.records(), kind);
     } else if (entry instanceof ConversationEntry.Fork fork) {
       startField(output, "next").writeSingleLineString(fork.next());
@@ -50,12 +55,12 @@ final class ConversationFormat {
     }
   }
 
-  static byte[] encodePage(Response.ConversationPage page, long startOffset) {
+  static byte[] encodePage(HistoryPage page) {
     StreamInfo stream = page.stream();
     JsonOutput output = new JsonOutput(0).writeRaw("{\"entries\":[".getBytes(UTF_8));
-    long nextOffset = startOffset;
+    long nextOffset = page.offset();
     for (ConversationEntry entry : page.entries()) {
-      if (nextOffset > startOffset) {
+      if (nextOffset > page.offset()) {
         output.writeAscii(',');
       }
       output.writeRaw("{\"type\":".getBytes(UTF_8)).writeString(getType(entry));
@@ -65,6 +70,11 @@ final class ConversationFormat {
     }
     output.writeAscii(']');
     startField(output, "contentType").writeSingleLineString(stream.contentType());
+    startField(output, "startOffset")
+        .writeString(TextValues.formatOffset(stream.incarnation(), page.offset()));
+    startField(output, "endOffset")
+        .writeString(TextValues.formatOffset(stream.incarnation(), page.endOffset()));
+    startField(output, "hasEarlier").writeRaw(JsonReplies.serialize(page.hasEarlier()));
     startField(output, "nextOffset")
         .writeString(TextValues.formatOffset(stream.incarnation(), nextOffset));
     startField(output, "upToDate")

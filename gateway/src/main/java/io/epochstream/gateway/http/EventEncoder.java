@@ -29,6 +29,7 @@ final class EventEncoder {
   private static final byte[] OFFSET = encodeFieldStart("offset");
   private static final byte[] RECORD_COUNT = encodeFieldStart("recordCount");
   private static final byte[] ROLLBACK_COUNT = encodeFieldStart("rollbackCount");
+  private static final byte[] COMMITTED_AT = encodeFieldStart("committedAtMs");
   private static final byte[] EVENT_END = "}\n".getBytes(UTF_8);
   private static final byte[] DEFAULT_PRODUCER = JsonReplies.serialize(AttemptId.DEFAULT_PRODUCER);
 
@@ -141,12 +142,14 @@ final class EventEncoder {
       output.writeRaw(RECORDS_EVENT).writeRaw(quotedName);
       writeNumber(OFFSET, records.offset());
       writeAttempt(records.producer(), records.epoch());
+      writeCommitTime(records.committedAtMs());
       RecordFormats.writeRecordsField(output, records.records(), kind);
     } else if (event instanceof TailEvent.Commit commit) {
       output.writeRaw(COMMIT_EVENT).writeRaw(quotedName);
       writeAttempt(commit.producer(), commit.epoch());
       writeNumber(OFFSET, commit.offset());
       writeNumber(RECORD_COUNT, commit.recordCount());
+      writeCommitTime(commit.committedAtMs());
     } else if (event instanceof TailEvent.Withdraw withdraw) {
       output.writeRaw(encodeEventStart("withdraw")).writeRaw(quotedName);
       writeAttempt(withdraw.producer(), withdraw.epoch());
@@ -179,6 +182,12 @@ final class EventEncoder {
     }
     output.writeRaw(EPOCH).writeAscii('[').writeNumber(epoch.run()).writeAscii(',');
     output.writeNumber(epoch.task()).writeAscii(',').writeNumber(epoch.attempt()).writeAscii(']');
+  }
+
+  private void writeCommitTime(long committedAtMs) {
+    if (committedAtMs != 0) {
+      writeNumber(COMMITTED_AT, committedAtMs);
+    }
   }
 
   private void writeNumber(byte[] fieldStart, long value) {

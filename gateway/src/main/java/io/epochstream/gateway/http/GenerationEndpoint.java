@@ -2,7 +2,6 @@ package io.epochstream.gateway.http;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
@@ -15,10 +14,8 @@ import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamInfo;
 import java.util.List;
 
-/** Serves the operations that fork a stream, and the pages of a conversation. */
+/** Serves the operations that fork a stream, and the listing of its commits. */
 final class GenerationEndpoint {
-  private static final int PAGE_BYTES = 1 << 20;
-
   private GenerationEndpoint() {}
 
   static void supersedeStream(HttpExchange exchange) {
@@ -117,33 +114,6 @@ final class GenerationEndpoint {
           }
           exchange.sendJson(200, reply);
         });
-  }
-
-  static void readConversation(HttpExchange exchange) {
-    String name = TextValues.toConversation(getStreamParameter(exchange));
-    TailPosition start = TextValues.parseStart(exchange.getRequest());
-    if (start.isRelativeToTail() || start.equals(TailPosition.START)) {
-      exchange.forwardRequest(
-          new Query.Describe(name),
-          Response.Described.class,
-          described ->
-              sendPage(
-                  exchange,
-                  name,
-                  new TailPosition(
-                      described.stream().incarnation(), start.resolveOffset(described.stream()))));
-    } else {
-      sendPage(exchange, name, start);
-    }
-  }
-
-  private static void sendPage(HttpExchange exchange, String name, TailPosition start) {
-    exchange.forwardRequest(
-        new Query.Read(name, start.incarnation(), start.offset(), PAGE_BYTES),
-        Response.ConversationPage.class,
-        page ->
-            exchange.sendBytes(
-                200, "application/json", ConversationFormat.encodePage(page, start.offset())));
   }
 
   private static String getStreamParameter(HttpExchange exchange) {

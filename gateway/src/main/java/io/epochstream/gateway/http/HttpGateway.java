@@ -104,7 +104,7 @@ public final class HttpGateway {
     putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
     putRoute(HttpMethod.GET, "/v1/retention/preview", AdminEndpoint::previewRetention);
     putRoute(HttpMethod.GET, "/v1/streams/commits", GenerationEndpoint::listCommits);
-    putRoute(HttpMethod.GET, "/v1/streams/conversation", GenerationEndpoint::readConversation);
+
     putRoute(HttpMethod.POST, "/v1/streams/supersede", GenerationEndpoint::supersedeStream);
     putRoute(HttpMethod.POST, "/v1/streams/seed", GenerationEndpoint::seedStream);
     putRoute(HttpMethod.POST, "/v1/streams/redirect", GenerationEndpoint::redirectStream);
@@ -122,7 +122,16 @@ public final class HttpGateway {
         exchange -> new EventsResponse(exchange, sseContext, encoder).start(tails));
 
     String streamPath = StreamHeaders.PATH_PREFIX;
-    putRoute(HttpMethod.GET, streamPath, new StreamReadEndpoint(tails, sseContext)::readStream);
+    StreamReadEndpoint reads = new StreamReadEndpoint(tails, sseContext);
+    putRoute(
+        HttpMethod.GET,
+        "/v1/streams/history",
+        exchange -> reads.readHistory(exchange, /* isConversation= */ false));
+    putRoute(
+        HttpMethod.GET,
+        "/v1/streams/conversation",
+        exchange -> reads.readHistory(exchange, /* isConversation= */ true));
+    putRoute(HttpMethod.GET, streamPath, reads::readStream);
     putRoute(HttpMethod.HEAD, streamPath, StreamReadEndpoint::describeStream);
     putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
     putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);

@@ -3,6 +3,7 @@ package io.epochstream.gateway.http;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.epochstream.client.RecordPage;
+import io.epochstream.client.cluster.HistoryRead;
 import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailListener;
@@ -19,9 +20,14 @@ import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** Serves GET and HEAD of the Durable Streams protocol, over the committed view. */
+/**
+ * Serves GET and HEAD of the Durable Streams protocol, and the other pages of the committed view.
+ */
 final class StreamReadEndpoint {
   private static final long MAX_LONG_POLL_TIMEOUT_MS = 300_000;
+
+  /** The first read of the shard completes a page, so a request holds no page while it waits. */
+  private static final long HISTORY_PAGE_BYTES = 1;
 
   private final TailRegistry tails;
   private final SseContext sseContext;
@@ -58,7 +64,8 @@ final class StreamReadEndpoint {
     String mode = request.getChoiceParameter("live", "long-poll", "sse");
     if (!mode.isEmpty()
         && request.getParameter("offset") == null
-        && request.getParameter("last") == null) {
+        && request.getParameter("last") == null
+        && request.getParameter("lastAttempts") == null) {
       throw RefusalException.invalidRequest("live=%s needs an offset parameter or last", mode);
     }
     TailPosition start = TextValues.parseStart(request);
@@ -90,6 +97,25 @@ final class StreamReadEndpoint {
             new LongPoll(exchange, page.stream()).start(timeoutMs);
           }
         });
+  }
+
+  /** Serves a page of a stream or a conversation, whose entries name their attempts. */
+  void readHistory(HttpExchange exchange, boolean isConversation) {
+    IncomingRequest request = exchange.getRequest();
+    String name =
+        TextValues.checkStreamName(request.getParameter("stream"), exchange.getSettings().limits());
+    String before = request.getParameter("before");
+    new HistoryRead(
+            exchange::forwardRequest,
+            TextValues.parseRangeStart(request),
+            before == null ? TailPosition.NOW : TextValues.parseOffset("before", before),
+            HISTORY_PAGE_BYTES,
+            page -> {
+              exchange.getResponseHeaders().add("Vary", "Accept-Encoding");
+              sendBody(exchange, "application/json", ConversationFormat.encodePage(page));
+            },
+            exchange::sendRefusal)
+        .start(isConversation ? TextValues.toConversation(name) : name);
   }
 
   private static void readPage(
@@ -155,12 +181,18 @@ final class StreamReadEndpoint {
         return;
       }
     }
-    if (body.length >= GzipBody.MIN_COMPRESSED_BYTES
-        && ContentKind.of(contentType) != ContentKind.BINARY
-        && GzipBody.isAccepted(exchange.getRequest())) {
-      body = GzipBody.begin(exchange, sseContext.deflater).encodeBody(body);
-    }
-    exchange.sendBytes(200, contentType, body);
+    sendBody(exchange, contentType, body);
+  }
+
+  private void sendBody(HttpExchange exchange, String contentType, byte[] body) {
+    boolean isCompressed =
+        body.length >= GzipBody.MIN_COMPRESSED_BYTES
+            && ContentKind.of(contentType) != ContentKind.BINARY
+            && GzipBody.isAccepted(exchange.getRequest());
+    exchange.sendBytes(
+        200,
+        contentType,
+        isCompressed ? GzipBody.begin(exchange, sseContext.deflater).encodeBody(body) : body);
   }
 
   private static void setPosition(HttpExchange exchange, RecordPage page) {

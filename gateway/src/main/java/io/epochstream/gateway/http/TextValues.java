@@ -26,10 +26,29 @@ final class TextValues {
     return value;
   }
 
-  /** Parses the parameter {@code offset} or {@code last}. */
+  /** Like {@link #parseRangeStart}, for a read that has no end position. */
   static TailPosition parseStart(IncomingRequest request) {
+    if (request.getParameter("before") != null) {
+      throw RefusalException.invalidRequest(
+          "before applies only to /v1/streams/history and /v1/streams/conversation");
+    }
+    return parseRangeStart(request);
+  }
+
+  /** Parses the parameter {@code offset}, {@code last} or {@code lastAttempts}. */
+  static TailPosition parseRangeStart(IncomingRequest request) {
     String offset = request.getParameter("offset");
     String last = request.getParameter("last");
+    String lastAttempts = request.getParameter("lastAttempts");
+    if (lastAttempts != null) {
+      if (offset != null || last != null) {
+        throw RefusalException.invalidRequest(
+            "%s and lastAttempts both set the start; remove one of them",
+            offset != null ? "offset" : "last");
+      }
+      return TailPosition.lastAttempts(
+          parseInteger("lastAttempts", lastAttempts, 0, Epoch.MAX_COMPONENT));
+    }
     if (last == null) {
       return parseOffset(offset);
     }
@@ -49,6 +68,10 @@ final class TextValues {
 
   /** Parses an offset token, {@code -1} or {@code now}. No text means the start. */
   static TailPosition parseOffset(@Nullable String text) {
+    return parseOffset("offset", text);
+  }
+
+  static TailPosition parseOffset(String name, @Nullable String text) {
     if (text == null || text.equals("-1")) {
       return TailPosition.START;
     }
@@ -58,7 +81,7 @@ final class TextValues {
     Matcher token = OFFSET_TOKEN.matcher(text);
     if (!token.matches()) {
       throw RefusalException.invalidRequest(
-          "offset is \"%s\", expected -1, now or <16 digits>_<16 digits>", text);
+          "%s is \"%s\", expected -1, now or <16 digits>_<16 digits>", name, text);
     }
     return new TailPosition(Long.parseLong(token.group(1)), Long.parseLong(token.group(2)));
   }

@@ -51,6 +51,7 @@ final class ChangeCodec {
       writeVarLong(output, committed.offset());
       writeVarLong(output, committed.recordCount());
       writeOptional(output, committed.records(), (buffer, records) -> records.writeTo(buffer));
+      writeVarLong(output, committed.committedAtMs());
     } else if (change instanceof StreamChange.Withdrawn withdrawn) {
       output.writeByte(WITHDRAWN);
       writeString(output, withdrawn.producer());
@@ -87,7 +88,8 @@ final class ChangeCodec {
               readEpoch(input),
               readVarLong(input),
               readVarLong(input),
-              readOptional(input, RecordBatch::readFrom));
+              readOptional(input, RecordBatch::readFrom),
+              readVarLong(input));
       case WITHDRAWN -> new StreamChange.Withdrawn(readString(input), readEpoch(input));
       case ROLLED_BACK -> new StreamChange.RolledBack(readStagedAttempt(input));
       case SNAPSHOT, REPLACING_SNAPSHOT ->

@@ -212,6 +212,7 @@ public final class ResponseCodec {
     if (hasFlag) {
       output.writeBoolean(range.hasRollbacks());
     }
+    writeVarLong(output, range.committedAtMs());
   }
 
   private static CommittedRecords readRange(ByteBuf input, boolean hasFlag) {
@@ -220,7 +221,8 @@ public final class ResponseCodec {
         readString(input),
         readEpoch(input),
         RecordBatch.readFrom(input),
-        hasFlag && readBoolean(input));
+        hasFlag && readBoolean(input),
+        readVarLong(input));
   }
 
   private static void writeEntry(ByteBuf output, ConversationEntry entry) {
@@ -230,6 +232,7 @@ public final class ResponseCodec {
       writeString(output.writeByte(RECORDS_ENTRY), records.producer());
       writeEpoch(output, records.epoch());
       records.records().writeTo(output);
+      writeVarLong(output, records.committedAtMs());
     } else if (entry instanceof ConversationEntry.Fork fork) {
       writeString(output.writeByte(FORK_ENTRY), fork.next());
       writeList(output, fork.discarded(), ValueCodec::writeOffsetRange);
@@ -248,7 +251,12 @@ public final class ResponseCodec {
     return switch (tag) {
       case RECORDS_ENTRY ->
           new ConversationEntry.Records(
-              offset, generation, readString(input), readEpoch(input), RecordBatch.readFrom(input));
+              offset,
+              generation,
+              readString(input),
+              readEpoch(input),
+              RecordBatch.readFrom(input),
+              readVarLong(input));
       case FORK_ENTRY ->
           new ConversationEntry.Fork(
               offset, generation, readString(input), readList(input, ValueCodec::readOffsetRange));

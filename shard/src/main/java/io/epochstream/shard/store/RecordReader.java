@@ -186,7 +186,8 @@ public final class RecordReader {
               commit.producer(),
               commit.epoch(),
               records,
-              !commit.withdrawn().isEmpty()));
+              !commit.withdrawn().isEmpty(),
+              commit.committedAtMs()));
       nextOffset += records.getRecordCount();
       remainingBytes -= RANGE_OVERHEAD_BYTES + commit.producer().length();
     }

@@ -98,7 +98,8 @@ public final class RecordBlock implements Block {
               commit.producer(),
               commit.epoch(),
               RecordBatch.concat(batches),
-              first.hasRollbacks()));
+              first.hasRollbacks(),
+              commit.committedAtMs()));
       remainingBytes -= RecordReader.RANGE_OVERHEAD_BYTES + commit.producer().length();
     }
     return ranges;

@@ -9,6 +9,7 @@ import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
 import io.epochstream.client.FencedException;
+import io.epochstream.client.HistoryPage;
 import io.epochstream.client.Outcome;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.RecordPage;
@@ -22,6 +23,7 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
@@ -86,6 +88,34 @@ class EpochStreamClientTest {
   @AfterEach
   void closeClient() {
     client.close();
+  }
+
+  @Test
+  void readsBackwardByAttemptWithCommitTimes() {
+    long startMs = System.currentTimeMillis();
+    for (int task = 1; task <= 5; task++) {
+      AttemptWriter writer = client.openAttempt("history", new Epoch(0, task, 1), Instant.now());
+      IntStream.range(0, task).forEach(index -> writer.append(Integer.toString(index)));
+      writer.prepare();
+      writer.commit();
+    }
+
+    HistoryPage last = client.readHistory("history", 2, TailPosition.NOW);
+    HistoryPage earlier = client.readHistory("history", 9, last.getStartPosition());
+
+    assertThat(last.entries()).extracting(ConversationEntry::offset).containsExactly(6L, 10L);
+    assertThat(earlier.entries()).extracting(ConversationEntry::offset).containsExactly(0L, 1L, 3L);
+    assertThat(List.of(last.hasEarlier(), earlier.hasEarlier())).containsExactly(true, false);
+    assertThat(client.readRecords("history", TailPosition.lastAttempts(3), 1).offset())
+        .isEqualTo(3);
+    try (StreamReader reader =
+        client.openReader("history", TailView.COMMITTED, TailPosition.lastAttempts(2))) {
+      var event = (TailEvent.Records) reader.next();
+      assertThat(event.offset()).isEqualTo(6);
+      assertThat(event.committedAtMs())
+          .isGreaterThan(startMs - 60_000)
+          .isEqualTo(((ConversationEntry.Records) last.entries().get(0)).committedAtMs());
+    }
   }
 
   @Test

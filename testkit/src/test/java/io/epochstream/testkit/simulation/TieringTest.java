@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.epochstream.client.tail.StartLocator;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Expiry;
@@ -16,6 +18,7 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.server.backup.BackupSettings;
@@ -57,6 +60,39 @@ class TieringTest {
     streams.forEach(stream -> fixture.createStream(stream, 100, /* close= */ true));
     cluster.runFor(OFFLOAD_TIME);
     return streams;
+  }
+
+  @Test
+  void lastAttemptsCountOffloadedAndLocalCommits() {
+    startCluster(BackupSettings.DEFAULTS);
+    List<Long> offsets = new ArrayList<>(List.of(0L));
+    fixture.createStream("chat", 30, /* close= */ false);
+    for (int index = 1; index < 24; index++) {
+      if (index % 8 == 0) {
+        cluster.runFor(OFFLOAD_TIME);
+      }
+      offsets.add(fixture.describeStream("chat").nextOffset());
+      fixture.appendRecords("chat", 1 + index * index % 90);
+    }
+    StreamInfo stream = fixture.describeStream("chat");
+
+    List<Long> locatedOffsets = new ArrayList<>();
+    for (int attemptCount = offsets.size(); attemptCount > 0; attemptCount--) {
+      StartLocator.locateStart(
+          (query, callback) -> callback.accept(fixture.sendRequest(query)),
+          stream,
+          TailPosition.lastAttempts(attemptCount),
+          stream.nextOffset(),
+          locatedOffsets::add,
+          refusal -> {
+            throw new AssertionError(refusal);
+          });
+    }
+
+    assertThat(locatedOffsets).isEqualTo(offsets);
+    assertThat(fixture.sumCounter(Counter.OBJECT_READS)).isPositive();
+    var page = fixture.sendRequest(new Query.Read("chat", 0, 0, 1024), Response.Records.class);
+    assertThat(page.ranges().get(0).committedAtMs()).isPositive();
   }
 
   @Test
