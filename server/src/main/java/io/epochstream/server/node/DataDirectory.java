@@ -1,5 +1,8 @@
 package io.epochstream.server.node;
 
+import io.epochstream.storage.wal.CorruptLogException;
+import io.epochstream.storage.wal.ScannedLog;
+
 import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
@@ -68,9 +71,14 @@ final class DataDirectory implements AutoCloseable {
 
   /** Durably moves single files, because {@code store/} may be a mount point or a symbolic link. */
   static void moveLogAndStore(Path source, Path target) throws IOException {
+    moveStore(source, target);
+    moveLog(source, target);
+  }
+
+  /** Like {@link #moveLogAndStore}, for only the store. */
+  static void moveStore(Path source, Path target) throws IOException {
     Path sourceStore = source.resolve(STORE_NAME);
     moveFiles(new FileDisk(sourceStore).listFiles(), sourceStore, target.resolve(STORE_NAME));
-    moveLog(source, target);
   }
 
   /** Like {@link #moveLogAndStore}, for only the log. */
@@ -112,21 +120,36 @@ final class DataDirectory implements AutoCloseable {
     return new Quarantine(path);
   }
 
-  /** Moves the log and the store into quarantine. */
-  void quarantineReplicas(CorruptStorageException damage) {
-
+  /**
+   * Moves the store into quarantine. The log follows unless {@code mayKeepLog} and it is intact. A
+   * node that keeps its log has lost no acknowledged write, so it blocks no shard's recovery.
+   */
+  void quarantineDamage(CorruptStorageException damage, boolean mayKeepLog) {
+    boolean keepsLog = mayKeepLog && !(damage instanceof CorruptLogException) && isLogIntact();
     new SpaceReserve(new FileDisk(path.resolve(STORE_NAME))).releaseSpace();
+    String reason = String.valueOf(damage.getMessage());
     Path entry;
     try {
       entry =
-          getQuarantine().addEntry(Quarantine.Kind.DAMAGED, String.valueOf(damage.getMessage()));
+          keepsLog
+              ? getQuarantine().addStoreEntry(reason)
+              : getQuarantine().addEntry(Quarantine.Kind.DAMAGED, reason);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot quarantine the files of " + path + ": " + e, e);
     }
     LOG.error(
-        "Moved the log and the store to {}, to recover all replicas from peers or by 'epochstream cluster rebuild': {}",
+        "Moved {} to {}, to recover all replicas from peers or by 'epochstream cluster rebuild': {}",
+        keepsLog ? "the store" : "the log and the store",
         entry,
-        damage.getMessage());
+        reason);
+  }
+
+  private boolean isLogIntact() {
+    try (ScannedLog log = new ScannedLog(disk, readIdentity().toStorageOwner())) {
+      return !log.getGroupIds().isEmpty() && log.getGapCount() == 0 && !log.hasDamagedHeader();
+    } catch (StorageOwner.ForeignStampException e) {
+      return false;
+    }
   }
 
   /** Records a possible loss of entries if the files were copied since the last start. Blocks. */

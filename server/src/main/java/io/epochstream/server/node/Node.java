@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import io.epochstream.storage.wal.CorruptLogException;
+
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -196,18 +198,31 @@ public final class Node {
             environment.logExecutor(),
             environment.bulkReadExecutor(),
             settings.logSegmentBytes(),
-            requiredIndexes);
+            requiredIndexes,
+            (groupId, marker) ->
+                appliedIndexes.getOrDefault(groupId, 0L) >= marker.index()
+                    || (!appliedIndexes.isEmpty() && !hostsShard(map, groupId, identity.nodeId())));
 
     if (log.getGroupIds().isEmpty()
         && appliedIndexes.values().stream().anyMatch(index -> index > 0)) {
       log.close();
-      throw new CorruptStorageException("the log is missing, but store/ has shards");
+      throw new CorruptLogException("the log is missing, but store/ has shards");
     }
     log.enableBlockCopies(environment.logCopyExecutor(), settings.slowSyncNanos());
     if (identity.previousStamp() != null) {
       identity.withPreviousStamp(null).initializeDisk(environment.disk(), map.listRecords());
     }
     return log;
+  }
+
+  /** The controller's state is not in the store, and a removed replica has none. */
+  private static boolean hostsShard(ClusterMap map, int groupId, int nodeId) {
+    return map.getShards().stream()
+        .anyMatch(
+            shard ->
+                shard.id() == groupId
+                    && !shard.isController()
+                    && shard.membership().contains(nodeId));
   }
 
   /** An empty log is a lost one, unless the node is new. */

@@ -22,13 +22,16 @@ import java.util.Objects;
 
 /**
  * The subdirectory {@code quarantine/} of a data directory, which keeps damaged logs and stores.
- * Each of its entries holds one log, its store and a file with the reason. All methods block, and
+ * Each of its entries holds a store, a file with the reason, and the log unless that was intact. All methods block, and
  * require the data directory's lock.
  */
 final class Quarantine {
   private static final String INCOMPLETE_SUFFIX = ".incomplete";
 
   private static final String RETAINED_FILE_NAME = "retained";
+
+  /** Marks an entry whose log has stayed in the data directory. */
+  private static final String LOG_KEPT_FILE_NAME = "log-kept";
 
   private final Path dataDirectory;
   private final Path path;
@@ -88,12 +91,32 @@ final class Quarantine {
 
   /** Moves the log and the store, which must be closed, to a new entry and returns it. */
   Path addEntry(Kind kind, String reason) throws IOException {
+    return completeEntry(createEntry(kind, reason));
+  }
+
+  /** Like {@link #addEntry}, for only a damaged store. */
+  Path addStoreEntry(String reason) throws IOException {
+    Path entry = createEntry(Kind.DAMAGED, reason);
+    new FileDisk(entry).replaceFile(LOG_KEPT_FILE_NAME, new byte[0]);
+    return completeEntry(entry);
+  }
+
+  /** Returns whether an entry may hold the only copy of an acknowledged write. */
+  boolean mayHoldLastCopy() {
+    return !listEntries().stream().allMatch(Quarantine::isLogKept);
+  }
+
+  private static boolean isLogKept(Path entry) {
+    return Files.exists(entry.resolve(LOG_KEPT_FILE_NAME));
+  }
+
+  private Path createEntry(Kind kind, String reason) {
     int number = 1 + listEntries().stream().mapToInt(Quarantine::parseNumber).max().orElse(0);
     Path entry =
         path.resolve(
             String.format(Locale.ROOT, "%s%04d%s", kind.getPrefix(), number, INCOMPLETE_SUFFIX));
     new FileDisk(entry).replaceFile("reason.txt", (reason + "\n").getBytes(UTF_8));
-    return completeEntry(entry);
+    return entry;
   }
 
   /** Finishes an {@link #addEntry} that a crash interrupted, so that no part of a log remains. */
@@ -150,7 +173,10 @@ final class Quarantine {
     if (identity != null && !hasValidIdentity(entryDisk)) {
       entryDisk.replaceFile(NodeIdentity.FILE_NAME, identity);
     }
-    DataDirectory.moveLogAndStore(dataDirectory, entry);
+    DataDirectory.moveStore(dataDirectory, entry);
+    if (!isLogKept(entry)) {
+      DataDirectory.moveLog(dataDirectory, entry);
+    }
     return renameEntry(entry, MoreFiles.getNameWithoutExtension(entry));
   }
 

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * Deletes a node's damaged files once its replicas have recovered from peers that had no damage.
  * Owned by the shard loop.
  *
- * <p>Recovery alone proves too little: if two members of a group were damaged, an acknowledged
+ * <p>Recovery alone proves too little: if two members of a group had damaged logs, an acknowledged
  * write may exist only in their quarantines. Both then keep their files, and report it.
  */
 final class QuarantineMonitor {
@@ -48,10 +48,10 @@ final class QuarantineMonitor {
   /** Answers {@link ControlMessage.ConfirmIntact}. */
   void confirmIntact(Consumer<ControlMessage> callback) {
     executor.submit(
-        () -> quarantine.listEntries().isEmpty(),
-        isEmpty ->
+        () -> !quarantine.mayHoldLastCopy(),
+        isIntact ->
             callback.accept(
-                isEmpty
+                isIntact
                     ? new ControlMessage.Accepted()
                     : new ControlMessage.Refused(
                         "node "

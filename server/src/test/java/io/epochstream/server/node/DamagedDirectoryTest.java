@@ -182,6 +182,56 @@ class DamagedDirectoryTest {
     assertThat(nodes).noneMatch(node -> Files.exists(node.resolve("quarantine")));
   }
 
+  /** Only the two logs have the late stream. */
+  @Test
+  void damagedIndexesOnTwoNodesStopNoShard() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      URI url = cluster.getUrls().get(0);
+      cluster.stopNode(2);
+      DirectoryFixtures.createStream(url, "/v1/stream/late", "acknowledged");
+      for (int i = 0; i < 2; i++) {
+        cluster.stopNode(i);
+        flipBit(nodes.get(i).resolve("store/CURRENT"), 0);
+      }
+      for (int i = 0; i < 3; i++) {
+        cluster.startNode(i);
+      }
+
+      cluster.waitUntilReady();
+      assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
+      assertThat(sendRequest(url, "GET", "/v1/stream/late", "").body()).isEqualTo("acknowledged");
+      for (Path node : nodes.subList(0, 2)) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(() -> assertThat(node.resolve("quarantine")).isEmptyDirectory());
+      }
+    }
+  }
+
+  @Test
+  void damageBeforeTheLastCheckpointOfEveryLogStopsNoShard() throws IOException {
+    List<Path> nodes = copyCluster(ownNodes, "own");
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      // The next start follows a segment of this size with a new one.
+      for (int i = 0; i < 4; i++) {
+        DirectoryFixtures.createStream(
+            cluster.getUrls().get(0), "/v1/stream/large" + i, "x".repeat(512 << 10));
+      }
+      DirectoryFixtures.waitForFollowers(cluster);
+    }
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      DirectoryFixtures.waitForFollowers(cluster);
+    }
+    for (Path node : nodes) {
+      flipBit(node.resolve(LOG_FILE), formatRecord("own", 7));
+    }
+
+    assertAllRecordsAreServed(nodes);
+    assertThat(nodes).noneMatch(node -> Files.exists(node.resolve("quarantine")));
+    assertThat(nodes).noneMatch(node -> Files.exists(node.resolve(LOG_FILE)));
+  }
+
   /** Each source has damage in every shard, in other streams than the other source. */
   @Test
   void emptyNodeCopiesFromTwoDamagedSources() throws IOException {

@@ -47,11 +47,7 @@ final class DirectoryFixtures {
       for (int i = 0; i < STREAM_COUNT; i++) {
         createStream(cluster.getUrls().get(0), "/v1/stream/s" + i, formatRecord(text, i));
         // Gives each record its own block in every log, so that one flipped bit loses one record.
-        await()
-            .pollInterval(Duration.ofMillis(2))
-            .atMost(Duration.ofMinutes(1))
-            .until(
-                () -> cluster.getUrls().stream().noneMatch(DirectoryFixtures::hasLaggingFollower));
+        waitForFollowers(cluster);
       }
       copyDirectories(nodeDirectories, directory.resolve("crashed"));
     }
@@ -79,6 +75,13 @@ final class DirectoryFixtures {
         .atMost(Duration.ofMinutes(1))
         .until(
             () -> sendRequest(url, method, target, body), response -> response.statusCode() != 503);
+  }
+
+  static void waitForFollowers(EmbeddedCluster cluster) {
+    await()
+        .pollInterval(Duration.ofMillis(2))
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> cluster.getUrls().stream().noneMatch(DirectoryFixtures::hasLaggingFollower));
   }
 
   private static boolean hasLaggingFollower(URI url) {

@@ -1,5 +1,7 @@
 package io.epochstream.storage.wal;
 
+import org.jspecify.annotations.Nullable;
+
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.storage.CorruptStorageException;
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * it is a <em>torn tail</em>, which was never reported durable, and is removed. Damage with any
  * later write behind it is corruption, and so is a log that ends before the position in its {@link
  * LogEndFile}. No file of a corrupt log is changed.
+ *
+ * <p>Each segment starts with the state of every group. So damage in an earlier segment is harmless
+ * if the store has all entries that the later ones lack, and the log then starts after it.
  */
 final class LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
@@ -39,19 +44,26 @@ final class LogRecovery {
   /** The offset of the last intact block in its segment. */
   private long lastBlockOffset;
 
+  /** The segments through the last damaged one, oldest first. */
+  private List<String> skippedFileNames = List.of();
+
+  /** The finding in the last of {@link #skippedFileNames}. */
+  private @Nullable RuntimeException skippedDamage;
+
   private LogRecovery(Disk disk, StorageOwner owner) {
     this.disk = disk;
     this.owner = owner;
   }
 
-  static LogRecovery recoverLog(Disk disk, StorageOwner owner, Map<Integer, Long> requiredIndexes) {
+  static LogRecovery recoverLog(Disk disk, StorageOwner owner, Map<Integer, Long> requiredIndexes, StoredStates storedStates) {
     LogRecovery recovery = new LogRecovery(disk, owner);
     try {
-      Segment.listFileNames(disk).forEach(recovery::replaySegment);
+      recovery.replaySegments(Segment.listFileNames(disk));
+      recovery.verifySkippedEntries(storedStates);
       long expectedEndPosition = LogEndFile.readPosition(disk, owner);
       if (expectedEndPosition < 0
           && recovery.segments.values().stream().anyMatch(Segment::requiresEndFile)) {
-        throw new CorruptStorageException(
+        throw new CorruptLogException(
             LogEndFile.FILE_NAME + " is missing or damaged, so the log may have lost its end");
       }
       recovery.verifyEndPosition(expectedEndPosition);
@@ -63,14 +75,74 @@ final class LogRecovery {
       if (!recovery.segments.isEmpty()) {
         recovery.prepareForWriting();
       }
+      recovery.deleteSkippedSegments();
       disk.syncDirectory();
       return recovery;
     } catch (RuntimeException e) {
-      recovery.openFiles.forEach(DiskFile::close);
-      recovery.segments.values().forEach(Segment::closeFiles);
+      recovery.closeFiles();
       throw e instanceof UnreadableFileException
-          ? new CorruptStorageException("the log is unreadable: " + e.getMessage(), e)
+          ? new CorruptLogException("the log is unreadable: " + e.getMessage(), e)
           : e;
+    }
+  }
+
+  private void closeFiles() {
+    openFiles.forEach(DiskFile::close);
+    segments.values().forEach(Segment::closeFiles);
+  }
+
+  private void replaySegments(List<String> fileNames) {
+    for (int index = 0; index < fileNames.size() - 1; index++) {
+      try {
+        replaySegment(fileNames.get(index));
+        verifySuccessor(fileNames.get(index + 1));
+      } catch (CorruptLogException | UnreadableFileException e) {
+        closeFiles();
+        openFiles.clear();
+        segments.clear();
+        groups.clear();
+        skippedFileNames = fileNames.subList(0, index + 1);
+        skippedDamage = e;
+      }
+    }
+    if (!fileNames.isEmpty()) {
+      replaySegment(fileNames.get(fileNames.size() - 1));
+    }
+  }
+
+  private void verifySuccessor(String fileName) {
+    long basePosition = Segment.parseBasePosition(fileName);
+    if (basePosition != endPosition) {
+      throw createException(
+          fileName,
+          "it starts at position %d, but the preceding segments end at %d"
+              .formatted(basePosition, endPosition));
+    }
+  }
+
+  private void verifySkippedEntries(StoredStates storedStates) {
+    RuntimeException damage = skippedDamage;
+    if (damage != null
+        && !groups.entrySet().stream()
+            .allMatch(
+                entry ->
+                    entry.getValue().getFirstIndex() <= entry.getValue().marker.index() + 1
+                        && storedStates.hasState(entry.getKey(), entry.getValue().marker))) {
+      throw damage;
+    }
+  }
+
+  /** A crash leaves the later of them, which still end in the damage. */
+  private void deleteSkippedSegments() {
+    if (skippedDamage != null) {
+      LOG.warn(
+          "Deleting the first {} segments of the log, whose entries the store has: {}",
+          skippedFileNames.size(),
+          skippedDamage.getMessage());
+      for (String fileName : skippedFileNames) {
+        disk.deleteFile(fileName);
+        disk.syncDirectory();
+      }
     }
   }
 
@@ -83,14 +155,6 @@ final class LogRecovery {
       throw createException(fileName, "its header is damaged");
     }
     owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
-    if (!segments.isEmpty() && segment.basePosition != endPosition) {
-      throw createException(
-          fileName,
-          "it starts at position "
-              + segment.basePosition
-              + ", but the preceding segments end at "
-              + endPosition);
-    }
     segments.put(segment.basePosition, segment);
 
     long offset = Segment.HEADER_BYTES;
@@ -107,7 +171,7 @@ final class LogRecovery {
 
   private void verifyEndPosition(long durablePosition) {
     if (endPosition < durablePosition) {
-      throw new CorruptStorageException(
+      throw new CorruptLogException(
           "the log is truncated or damaged at position "
               + endPosition
               + ", but was durable up to "
@@ -185,7 +249,7 @@ final class LogRecovery {
   private void verifyLastIndex(int groupId, long requiredIndex) {
     long lastIndex = groups.getOrDefault(groupId, new GroupIndex()).getLastIndex();
     if (lastIndex < requiredIndex) {
-      throw new CorruptStorageException(
+      throw new CorruptLogException(
           "the log of group %d ends at index %d, but the store has applied index %d"
               .formatted(groupId, lastIndex, requiredIndex));
     }
@@ -193,7 +257,7 @@ final class LogRecovery {
 
   private static void verifyGroup(int groupId, GroupIndex group) {
     if (group.getFirstIndex() > group.marker.index() + 1) {
-      throw new CorruptStorageException(
+      throw new CorruptLogException(
           "a log segment is missing: group "
               + groupId
               + " has a snapshot at index "
@@ -203,7 +267,7 @@ final class LogRecovery {
     }
   }
 
-  private static CorruptStorageException createException(String fileName, String reason) {
-    return new CorruptStorageException("log segment " + fileName + " is corrupt: " + reason);
+  private static CorruptLogException createException(String fileName, String reason) {
+    return new CorruptLogException("log segment " + fileName + " is corrupt: " + reason);
   }
 }

@@ -128,7 +128,7 @@ public final class WriteAheadLog implements AutoCloseable {
    * @param writeExecutor a serial executor for writes and fsyncs
    * @param readExecutor reads entries and deletes segments, so that neither delays an fsync
    * @param segmentBytes the size after which the next group commit starts a new segment
-   * @throws CorruptStorageException if durable data is damaged or missing
+   * @throws CorruptLogException if durable data is damaged or missing
    * @throws IllegalStateException if a segment does not belong to {@code owner}
    */
   public static WriteAheadLog open(
@@ -138,10 +138,13 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
       long segmentBytes) {
-    return open(disk, owner, loop, writeExecutor, readExecutor, segmentBytes, Map.of());
+    return open(disk, owner, loop, writeExecutor, readExecutor, segmentBytes, Map.of(), StoredStates.NONE);
   }
 
-  /** Also reports corruption if a group's log ends before its index in {@code requiredIndexes}. */
+  /**
+   * Also reports corruption if a group's log ends before its index in {@code requiredIndexes}, and
+   * deletes damaged segments that {@code storedStates} make redundant.
+   */
   public static WriteAheadLog open(
       Disk disk,
       StorageOwner owner,
@@ -149,7 +152,7 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
       long segmentBytes,
-      Map<Integer, Long> requiredIndexes) {
+      Map<Integer, Long> requiredIndexes, StoredStates storedStates) {
     checkArgument(
         segmentBytes > Segment.HEADER_BYTES,
         "segmentBytes must exceed %s: %s",
@@ -162,7 +165,7 @@ public final class WriteAheadLog implements AutoCloseable {
         writeExecutor,
         readExecutor,
         segmentBytes,
-        LogRecovery.recoverLog(disk, owner, requiredIndexes));
+        LogRecovery.recoverLog(disk, owner, requiredIndexes, storedStates));
   }
 
   /** Returns the names of the files on {@code disk} that belong to a log. Blocks. */

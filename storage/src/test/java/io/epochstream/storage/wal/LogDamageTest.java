@@ -1,5 +1,7 @@
 package io.epochstream.storage.wal;
 
+import java.util.Map;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -126,6 +128,45 @@ class LogDamageTest {
     assertThatThrownBy(() -> openLog(crashed)).hasMessageContaining("wal.end");
   }
 
+  /** Each block is a segment, so entry N is in the Nth file. The marker is at entry 4. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, Segment.HEADER_BYTES, Segment.HEADER_BYTES + Segment.BLOCK_HEADER_BYTES})
+  void damagedSegmentIsDeletedOnlyIfTheStoreHasItsEntries(int offset) {
+    BlockingExecutor executor = loop.createExecutor(loop);
+    WriteAheadLog log = WriteAheadLog.open(disk, OWNER, loop, executor, executor, 64);
+    for (long index = 1; index <= 8; index++) {
+      log.appendEntry(1, createEntry(index));
+      loop.runUntilIdle();
+    }
+    log.saveHardState(1, new HardState(3, 2));
+    log.saveSnapshotMarker(1, new SnapshotMarker(4, 1, new byte[0]));
+    loop.runUntilIdle();
+    List<String> fileNames = Segment.listFileNames(disk);
+
+    for (int damagedIndex = 1; damagedIndex <= fileNames.size(); damagedIndex++) {
+      MemoryDisk damaged = disk.copy();
+      flipBit(damaged, fileNames.get(damagedIndex - 1), offset);
+      assertThatThrownBy(() -> openLog(damaged, 3)).isInstanceOf(CorruptLogException.class);
+      if (damagedIndex > 4) {
+        assertThatThrownBy(() -> openLog(damaged, 4)).isInstanceOf(CorruptLogException.class);
+        assertThat(Segment.listFileNames(damaged)).isEqualTo(fileNames);
+        continue;
+      }
+      assertThat(Segment.listFileNames(damaged)).isEqualTo(fileNames);
+      openLog(damaged, 4).close();
+      WriteAheadLog reopened = openLog(damaged);
+      assertThat(reopened.getFirstIndex(1)).isEqualTo(damagedIndex + 1);
+      assertThat(reopened.getLastIndex(1)).isEqualTo(8);
+      assertThat(reopened.getHardState(1)).isEqualTo(new HardState(3, 2));
+    }
+  }
+
+  private WriteAheadLog openLog(Disk logDisk, long storedIndex) {
+    BlockingExecutor executor = loop.createExecutor(loop);
+    return WriteAheadLog.open(
+        logDisk, OWNER, loop, executor, executor, 64, Map.of(), (groupId, marker) -> storedIndex >= marker.index());
+  }
+
   /** Returns the files as of the acknowledgement of a second block, which is damaged in them. */
   private MemoryDisk damageAcknowledgedBlock() {
     WriteAheadLog log = openLog(disk);
@@ -149,7 +190,10 @@ class LogDamageTest {
   }
 
   private static void flipBit(Disk target, int offset) {
-    String fileName = Segment.listFileNames(target).get(0);
+    flipBit(target, Segment.listFileNames(target).get(0), offset);
+  }
+
+  private static void flipBit(Disk target, String fileName, int offset) {
     byte[] contents = target.readFile(fileName);
     contents[offset] ^= 1;
     target.replaceFile(fileName, contents);
