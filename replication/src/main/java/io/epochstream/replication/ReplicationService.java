@@ -117,7 +117,7 @@ public final class ReplicationService {
             loop,
             wal,
             transport,
-            new CatchUpThrottle(loop, settings.catchUpBytesPerSecond()),
+            new CatchUpThrottle(loop, settings.catchUpBytesPerSecond(), settings.idleCopyBytesPerSecond(), wal::getSyncDelayNanos),
             new PressureExchange(localNodeId, loop, transport),
             new SlowNodeDetector(loop, transport, settings.balanceWindow()),
             groupId -> publishedVoterSource.apply(groupId),
@@ -197,6 +197,11 @@ public final class ReplicationService {
   /** Sets the source of the share, from 0 to 1, by which sending backlogs yields to commits. */
   public void setDeferralShareSource(DoubleSupplier source) {
     node.throttle().setDeferralShareSource(source);
+  }
+
+  /** Sets the source of this node's load, from 0 to 1. Below 1, it sends snapshots faster. */
+  public void setLoadShareSource(DoubleSupplier source) {
+    node.throttle().setLoadShareSource(source);
   }
 
   /** Sets the source of the pressure that this node reports to its leaders. */

@@ -23,6 +23,8 @@ import java.time.Duration;
  * @param logCacheBytes the limit on entries that a group keeps on the heap to apply or send, beside
  *     a leader's unapplied proposals
  * @param catchUpBytesPerSecond limit on the snapshots and on-disk log that this node sends
+ * @param idleCopyBytesPerSecond replaces {@code catchUpBytesPerSecond} for snapshots while this
+ *     node has little load and its log's syncs are fast
  */
 public record ReplicationSettings(
     Duration failureTimeout,
@@ -33,7 +35,8 @@ public record ReplicationSettings(
     long retainedLogBytes,
     long outageLogBytes,
     long logCacheBytes,
-    long catchUpBytesPerSecond) {
+    long catchUpBytesPerSecond,
+    long idleCopyBytesPerSecond) {
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(
           Duration.ofMillis(150),
@@ -44,7 +47,8 @@ public record ReplicationSettings(
           512L << 20,
           4L << 30,
           32L << 20,
-          128L << 20);
+          128L << 20,
+          2L << 30);
 
   public ReplicationSettings {
     checkArgument(
@@ -72,6 +76,11 @@ public record ReplicationSettings(
         catchUpBytesPerSecond > 0,
         "catchUpBytesPerSecond %s is not positive",
         catchUpBytesPerSecond);
+    checkArgument(
+        idleCopyBytesPerSecond >= catchUpBytesPerSecond,
+        "idleCopyBytesPerSecond %s is below catchUpBytesPerSecond %s",
+        idleCopyBytesPerSecond,
+        catchUpBytesPerSecond);
   }
 
   public ReplicationSettings withSuspensionDelay(Duration suspensionDelay) {
@@ -84,7 +93,8 @@ public record ReplicationSettings(
         retainedLogBytes,
         outageLogBytes,
         logCacheBytes,
-        catchUpBytesPerSecond);
+        catchUpBytesPerSecond,
+ idleCopyBytesPerSecond);
   }
 
   public ReplicationSettings withBalanceWindow(Duration balanceWindow) {
@@ -97,7 +107,8 @@ public record ReplicationSettings(
         retainedLogBytes,
         outageLogBytes,
         logCacheBytes,
-        catchUpBytesPerSecond);
+        catchUpBytesPerSecond,
+ idleCopyBytesPerSecond);
   }
 
   /** Returns settings that retain no more log during an outage than otherwise. */
@@ -117,6 +128,7 @@ public record ReplicationSettings(
         retainedLogBytes,
         outageLogBytes,
         logCacheBytes,
-        catchUpBytesPerSecond);
+        catchUpBytesPerSecond,
+ idleCopyBytesPerSecond);
   }
 }

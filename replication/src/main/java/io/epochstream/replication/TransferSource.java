@@ -261,7 +261,7 @@ final class TransferSource {
               send(peerId, reply);
             } else {
               node.throttle()
-                  .submit(
+                  .submitPage(
                       page.length,
                       () -> {
                         latestPage = reply;

@@ -95,6 +95,7 @@ class RebuildTest {
             base.retainedLogBytes(),
             base.outageLogBytes(),
             base.logCacheBytes(),
+            COPY_BYTES_PER_SECOND,
             COPY_BYTES_PER_SECOND);
     cluster.start().runMillis(5000);
     cluster.getNode(1).crash();

@@ -60,6 +60,7 @@ class ReplicaCopyTest {
             1 << 20,
             1 << 20,
             base.logCacheBytes(),
+            COPY_BYTES_PER_SECOND,
             COPY_BYTES_PER_SECOND);
     NodeSettings node =
         new NodeSettings(
