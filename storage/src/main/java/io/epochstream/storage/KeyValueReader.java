@@ -1,5 +1,7 @@
 package io.epochstream.storage;
 
+import java.util.List;
+
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +11,13 @@ public interface KeyValueReader {
 
   /** Visits the rows in {@code [fromKey, toKey)} in ascending key order. */
   void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor);
+
+  /** Visits all rows of {@code ranges}, which are disjoint and ascending, with their range's index. */
+  default void scanRanges(Table table, List<KeyBounds> ranges, RangeVisitor visitor) {
+    for (int index = 0; index < ranges.size(); index++) {
+      scan(table, ranges.get(index).fromKey(), ranges.get(index).toKey(), visitor.bindRange(index));
+    }
+  }
 
   /**
    * Visits the chunk rows within {@code bounds} in key order, while {@code visitor} returns true.
@@ -26,5 +35,18 @@ public interface KeyValueReader {
   interface RowVisitor {
     /** Returns false to end the scan. */
     boolean visitRow(byte[] key, byte[] value);
+  }
+
+  /** Receives the rows of {@link #scanRanges}. */
+  @FunctionalInterface
+  interface RangeVisitor {
+    void visitRow(int rangeIndex, byte[] key, byte[] value);
+
+    default RowVisitor bindRange(int rangeIndex) {
+      return (key, value) -> {
+        visitRow(rangeIndex, key, value);
+        return true;
+      };
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.epochstream.storage;
 
+import java.util.Arrays;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -37,6 +39,9 @@ import org.rocksdb.WriteOptions;
  */
 public final class RocksDbStore implements KeyValueStore {
   private static final byte[] UNUSED_KEY = {};
+
+  /** Skipping this many deleted rows costs about as much as a new iterator. */
+  private static final int MAX_SKIPPED_ROWS = 64;
 
   private final Path directory;
   private final RocksDbOptions options;
@@ -123,6 +128,65 @@ public final class RocksDbStore implements KeyValueStore {
   @Override
   public void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor) {
     scanRows(latestReadOptions, table, fromKey, toKey, visitor);
+  }
+
+  /** Shares one iterator, whose creation and first seek cost more than a short range's rows. */
+  @Override
+  public void scanRanges(Table table, List<KeyBounds> ranges, RangeVisitor visitor) {
+    if (ranges.isEmpty()) {
+      return;
+    }
+    callDatabase(
+        () -> {
+          try (Slice upperBound = new Slice(ranges.get(ranges.size() - 1).toKey());
+              ReadOptions readOptions =
+                  new ReadOptions(latestReadOptions)
+                      .setIterateUpperBound(upperBound)
+                      .setMaxSkippableInternalKeys(MAX_SKIPPED_ROWS);
+              RocksIterator iterator = database.newIterator(getFamily(table), readOptions)) {
+            visitRanges(iterator, table, ranges, visitor);
+            return true;
+          }
+        });
+  }
+
+  private void visitRanges(
+      RocksIterator iterator, Table table, List<KeyBounds> ranges, RangeVisitor visitor)
+      throws RocksDBException {
+    byte[] key = null;
+    for (int index = 0; index < ranges.size(); index++) {
+      byte[] fromKey = ranges.get(index).fromKey();
+      byte[] toKey = ranges.get(index).toKey();
+      if (key == null || Arrays.compareUnsigned(key, fromKey) < 0) {
+        iterator.seek(fromKey);
+        key = iterator.isValid() ? iterator.key() : null;
+      }
+      while (key != null && Arrays.compareUnsigned(key, toKey) < 0) {
+        visitor.visitRow(index, key, iterator.value());
+        fromKey = KeyBounds.getSuccessor(key);
+        iterator.next();
+        key = iterator.isValid() ? iterator.key() : null;
+      }
+      if (key == null) {
+        if (!hasSkippedTooManyRows(iterator)) {
+          return;
+        }
+        // This scan ends with the range, however many deleted rows follow it.
+        scan(table, fromKey, toKey, visitor.bindRange(index));
+      }
+    }
+  }
+
+  private static boolean hasSkippedTooManyRows(RocksIterator iterator) throws RocksDBException {
+    try {
+      iterator.status();
+      return false;
+    } catch (RocksDBException e) {
+      if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Incomplete) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private byte @Nullable [] getRow(ReadOptions readOptions, Table table, byte[] key) {

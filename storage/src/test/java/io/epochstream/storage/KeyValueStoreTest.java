@@ -1,5 +1,7 @@
 package io.epochstream.storage;
 
+import java.util.stream.IntStream;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,6 +59,47 @@ class KeyValueStoreTest {
         assertThat(scanKeys(store, Table.STATE, "ab", "ü", 9)).isEqualTo("ab,b,é");
         assertThat(scanKeys(store, Table.CHUNKS, "", "z", 2)).isEqualTo("a,ab");
         assertThat(scanKeys(store, Table.STATE, "b", "a", 9)).isEmpty();
+      }
+    }
+
+    /** Runs of up to 300 deleted rows lie within and between the ranges. */
+    @Test
+    void scansSeveralRangesLikeEachAlone() {
+      SplittableRandom random = new SplittableRandom(1);
+      try (KeyValueStore store = openStore()) {
+        for (int number = 10_000; number < 15_000; number++) {
+          store.write(List.of(createPut(Table.STATE, "" + number, "value")));
+        }
+        for (int round = 0; round < 30; round++) {
+          int firstNumber = random.nextInt(10_000, 15_000);
+          store.write(
+              IntStream.range(firstNumber, firstNumber + random.nextInt(300))
+                  .<Mutation>mapToObj(number -> new Mutation.Delete(Table.STATE, toBytes("" + number)))
+                  .toList());
+          if (round % 10 == 5) {
+            store.flush();
+          }
+          List<KeyBounds> ranges = new ArrayList<>();
+          List<String> expected = new ArrayList<>();
+          for (int start = 10_000, end; start < 15_500; start = end + random.nextInt(3) * 20) {
+            end = start + random.nextInt(1, 150);
+            int rangeIndex = ranges.size();
+            ranges.add(new KeyBounds(toBytes("" + start), toBytes("" + end)));
+            store.scan(
+                Table.STATE,
+                toBytes("" + start),
+                toBytes("" + end),
+                (key, value) -> expected.add(rangeIndex + ":" + new String(key, ISO_8859_1)));
+          }
+
+          List<String> visited = new ArrayList<>();
+          store.scanRanges(
+              Table.STATE,
+              ranges,
+              (rangeIndex, key, value) -> visited.add(rangeIndex + ":" + new String(key, ISO_8859_1)));
+
+          assertThat(visited).isNotEmpty().isEqualTo(expected);
+        }
       }
     }
 

@@ -1,5 +1,8 @@
 package io.epochstream.storage.segment;
 
+import io.epochstream.storage.KeyBounds;
+import java.util.List;
+
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
@@ -56,6 +59,16 @@ enum IndexSpace {
         addPrefix(fromKey),
         addPrefix(toKey),
         (key, value) -> visitor.visitRow(removePrefix(key), value));
+  }
+
+  void scanRanges(
+      KeyValueReader index, List<KeyBounds> ranges, KeyValueReader.RangeVisitor visitor) {
+    index.scanRanges(
+        Table.CHUNKS,
+        ranges.stream()
+            .map(range -> new KeyBounds(addPrefix(range.fromKey()), addPrefix(range.toKey())))
+            .toList(),
+        (rangeIndex, key, value) -> visitor.visitRow(rangeIndex, removePrefix(key), value));
   }
 
   byte @Nullable [] findKey(KeyValueStore index, byte[] fromKey, byte[] toKey, int skippedCount) {

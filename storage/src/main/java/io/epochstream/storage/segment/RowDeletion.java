@@ -1,5 +1,7 @@
 package io.epochstream.storage.segment;
 
+import io.epochstream.storage.KeyBounds;
+
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Mutation;
 import java.util.ArrayList;
@@ -18,12 +20,17 @@ final class RowDeletion {
 
   private static final byte[] NO_BYTES = {};
 
-  private final KeyValueReader index;
+  private final List<KeyBounds> ranges;
   private final List<Mutation> indexChanges;
   private final TreeMap<Integer, Long> bytesBySegment = new TreeMap<>();
 
-  private RowDeletion(KeyValueReader index, List<Mutation> indexChanges) {
-    this.index = index;
+  /** The point deletes of the range at {@link #currentIndex}. */
+  private final List<Mutation> deletes = new ArrayList<>();
+
+  private int currentIndex;
+
+  private RowDeletion(List<KeyBounds> ranges, List<Mutation> indexChanges) {
+    this.ranges = ranges;
     this.indexChanges = indexChanges;
   }
 
@@ -32,7 +39,7 @@ final class RowDeletion {
    */
   static Map<Integer, Long> deleteRanges(
       KeyValueReader index, List<Mutation.DeleteRange> ranges, List<Mutation> indexChanges) {
-    RowDeletion deletion = new RowDeletion(index, indexChanges);
+    List<KeyBounds> disjointRanges = new ArrayList<>();
     ranges.sort(Comparator.comparing(Mutation.DeleteRange::fromKey, Arrays::compareUnsigned));
     byte[] nextKey = NO_BYTES;
     for (Mutation.DeleteRange range : ranges) {
@@ -40,10 +47,13 @@ final class RowDeletion {
         nextKey = range.fromKey();
       }
       if (Arrays.compareUnsigned(nextKey, range.toKey()) < 0) {
-        deletion.deleteRange(nextKey, range.toKey());
+        disjointRanges.add(new KeyBounds(nextKey, range.toKey()));
         nextKey = range.toKey();
       }
     }
+    RowDeletion deletion = new RowDeletion(disjointRanges, indexChanges);
+    IndexSpace.LOCATIONS.scanRanges(index, disjointRanges, deletion::deleteRow);
+    deletion.finishRange();
     return deletion.bytesBySegment;
   }
 
@@ -59,28 +69,28 @@ final class RowDeletion {
     return locations;
   }
 
-  private void deleteRange(byte[] fromKey, byte[] toKey) {
-    List<Mutation> deletes = new ArrayList<>();
-    IndexSpace.LOCATIONS.scan(
-        index,
-        fromKey,
-        toKey,
-        (key, value) -> {
-          RowLocation location = RowLocation.decode(value);
-          bytesBySegment.merge(
-              location.block().segmentId(), (long) location.sizeBytes(), Long::sum);
-          indexChanges.add(IndexSpace.DELETIONS.createPut(value, NO_BYTES));
-          if (deletes.size() <= MAX_POINT_DELETES) {
-            deletes.add(IndexSpace.LOCATIONS.createDelete(key));
-            SizeSample.removeRow(key, location.sizeBytes(), deletes);
-          }
-          return true;
-        });
+  private void deleteRow(int rangeIndex, byte[] key, byte[] value) {
+    if (rangeIndex != currentIndex) {
+      finishRange();
+      currentIndex = rangeIndex;
+    }
+    RowLocation location = RowLocation.decode(value);
+    bytesBySegment.merge(location.block().segmentId(), (long) location.sizeBytes(), Long::sum);
+    indexChanges.add(IndexSpace.DELETIONS.createPut(value, NO_BYTES));
+    if (deletes.size() <= MAX_POINT_DELETES) {
+      deletes.add(IndexSpace.LOCATIONS.createDelete(key));
+      SizeSample.removeRow(key, location.sizeBytes(), deletes);
+    }
+  }
+
+  private void finishRange() {
     if (deletes.size() <= MAX_POINT_DELETES) {
       indexChanges.addAll(deletes);
     } else {
-      indexChanges.add(IndexSpace.LOCATIONS.createDeleteRange(fromKey, toKey));
-      indexChanges.add(IndexSpace.SAMPLES.createDeleteRange(fromKey, toKey));
+      KeyBounds range = ranges.get(currentIndex);
+      indexChanges.add(IndexSpace.LOCATIONS.createDeleteRange(range.fromKey(), range.toKey()));
+      indexChanges.add(IndexSpace.SAMPLES.createDeleteRange(range.fromKey(), range.toKey()));
     }
+    deletes.clear();
   }
 }
