@@ -1,5 +1,9 @@
 package io.epochstream.server.backup;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import com.github.luben.zstd.ZstdCompressCtx;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.luben.zstd.Zstd;
@@ -30,7 +34,20 @@ final class BlockFormat {
   private static final int HEADER_BYTES = 9;
   private static final int BLOCK_HEADER_BYTES = 12;
 
+  /** Creating a context costs more than compressing a small block. */
+  private static final Queue<ZstdCompressCtx> IDLE_COMPRESSORS = new ConcurrentLinkedQueue<>();
+
   private BlockFormat() {}
+
+  private static byte[] compressBlock(byte[] block) {
+    ZstdCompressCtx compressor = IDLE_COMPRESSORS.poll();
+    if (compressor == null) {
+      compressor = new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL);
+    }
+    byte[] body = compressor.compress(block);
+    IDLE_COMPRESSORS.add(compressor);
+    return body;
+  }
 
   /** Builds an object, whose blocks have their final offsets as soon as they are added. */
   static final class Writer {
@@ -47,7 +64,7 @@ final class BlockFormat {
     }
 
     void addBlock(byte[] block) {
-      byte[] body = Zstd.compress(block, COMPRESSION_LEVEL);
+      byte[] body = compressBlock(block);
       int offset = output.writerIndex();
       output.writeInt(0).writeInt(body.length).writeInt(block.length).writeBytes(body);
       output.setInt(

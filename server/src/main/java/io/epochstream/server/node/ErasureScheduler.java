@@ -89,20 +89,24 @@ final class ErasureScheduler {
   }
 
   /**
-   * Empties the log whenever it has been almost idle for {@code offloadAfter}, because only further
-   * writes would remove its copy of the offloaded records.
+   * Releases the entries that are older than {@code offloadAfter}, because only further writes
+   * would remove the log's copy of the offloaded records. An almost idle log is emptied.
    */
-  void releaseIdleLog(Duration offloadAfter) {
+  void releaseOldLog(Duration offloadAfter) {
     long startPosition = log.getAppendedPosition();
     schedule(
         Comparators.max(MIN_IDLE_TIME, offloadAfter),
         () -> {
-          if (log.getAppendedPosition() - startPosition < IDLE_LOG_BYTES
-              && log.getSizeBytes() > 2 * IDLE_LOG_BYTES
-              && replication.areVotersAlive()) {
-            log.startCleanSegment(replication::expireLog);
+          long recentBytes = log.getAppendedPosition() - startPosition;
+          long oldBytes = log.getSizeBytes() - recentBytes;
+          if (replication.areVotersAlive()) {
+            if (recentBytes < IDLE_LOG_BYTES && log.getSizeBytes() > 2 * IDLE_LOG_BYTES) {
+              log.startCleanSegment(replication::expireLog);
+            } else if (oldBytes > WriteAheadLog.DEFAULT_SEGMENT_BYTES) {
+              replication.expireLog(startPosition);
+            }
           }
-          releaseIdleLog(offloadAfter);
+          releaseOldLog(offloadAfter);
         });
   }
 

@@ -111,6 +111,7 @@ public final class Node {
             shardContext
                 .getCpuPressure()
                 .getDeferralShare(DeferrableWork.BULK_READS, environment.loop().nanoTime()));
+    replication.setLoadShareSource(shardContext::getDelayShare);
     replication.setOperationCountSource(shardContext::getAppliedOperationCount);
     replication.setSpareDiskSource(shardContext::getSpareDiskBytes);
     replication.setDiskExhaustionCheck(shardContext::isDiskExhausted);
@@ -156,7 +157,7 @@ public final class Node {
             replication,
             shardContext,
             backupEnvironment.settings().getErasureStep());
-    Optional.ofNullable(backupEnvironment.offloadAfter()).ifPresent(erasure::releaseIdleLog);
+    Optional.ofNullable(backupEnvironment.offloadAfter()).ifPresent(erasure::releaseOldLog);
     controlPlane =
         new ControlPlane(
             context,

@@ -13,8 +13,8 @@ public record TierSettings(
   private static final long MAX_SWEEP_INTERVAL_MS = 3_600_000;
   private static final int SWEEPS_PER_AGE = 4;
 
-  /** Keeps the sweeps of one shard near 1% of a core. */
-  private static final int SWEPT_ROWS_PER_MS = 4;
+  /** Keeps the sweeps of one shard below 0.5% of a core. */
+  private static final int SWEPT_ROWS_PER_MS = 1;
 
   /** Returns the uncompressed size that ends a block. */
   int getBlockBytes() {
