@@ -1,5 +1,7 @@
 package io.epochstream.tools;
 
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
@@ -80,6 +82,11 @@ final class DevCommand implements Callable<Integer> {
       description = "Found the cluster from the continuous backup at this URL.")
   @Nullable String backupUrl;
 
+  @Option(
+      names = "--no-object-store",
+      description = "Do not back up to the directory 'objects' in --data-dir.")
+  boolean omitsObjectStore;
+
   @Mixin RestoreOptions restore = new RestoreOptions();
 
   @Parameters(paramLabel = "SERVER_OPTIONS", description = "Options for every node, after '--'.")
@@ -131,18 +138,17 @@ final class DevCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Supplies a directory as the object store if {@code options} need one and name none. */
+  /** Supplies a directory as the object store, unless {@code options} may name another one. */
   private List<String> addEmbeddedStore(List<String> options) {
-    Set<String> names =
-        options.stream().map(option -> option.replaceFirst("=.*", "")).collect(Collectors.toSet());
-    if (names.contains("--object-store")
-        || System.getenv("EPOCHSTREAM_OBJECT_STORE") != null
-        || Collections.disjoint(names, Set.of("--offload-after-ms", "--backup-retention-ms"))) {
+    if (omitsObjectStore
+        || options.stream().anyMatch(option -> option.matches("--(object-store|config)(=.*)?"))
+        || Stream.of("EPOCHSTREAM_OBJECT_STORE", "EPOCHSTREAM_CONFIG")
+            .anyMatch(System.getenv()::containsKey)) {
       return options;
     }
-    String url = dataDirectory.toAbsolutePath().normalize().resolve("objects").toUri().toString();
-    System.out.println("object store  " + url);
-    return ImmutableList.<String>builder().addAll(options).add("--object-store=" + url).build();
+    EmbeddedObjectStore store = EmbeddedObjectStore.selectIn(dataDirectory, nodeCount);
+    System.out.println("object store  " + store.url());
+    return ImmutableList.<String>builder().addAll(options).addAll(store.listServerOptions()).build();
   }
 
   private void runResolver(LocalCluster cluster) throws IOException, InterruptedException {

@@ -47,6 +47,9 @@ class DevCommandTest {
           .until(() -> Files.exists(directory.resolve("cluster.json")));
       nodes.addAll(command.children().toList());
       assertThat(nodes).hasSize(1).allMatch(DevCommandTest::isRunning);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> Files.exists(directory.resolve("objects/cluster.json")));
       try (URLClassLoader loader = createNodeClassLoader(directory.resolve("cluster.json"))) {
         assertThat(loader.findResource("logback.xml")).isNotNull();
         assertThat(List.of("io/epochstream/testkit/", "io/epochstream/bench/"))

@@ -67,7 +67,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Starts a node in each of {@code nodeDirectories}, on the port that the directory names. */
-  static EmbeddedCluster startNodes(List<Path> nodeDirectories, String... serverOptions)
+  public static EmbeddedCluster startNodes(List<Path> nodeDirectories, String... serverOptions)
       throws IOException {
     EmbeddedCluster cluster = new EmbeddedCluster();
     try {

@@ -170,6 +170,11 @@ public record RestoreRequest(RestorePlan plan, List<Integer> lostNodeIds) {
     }
   }
 
+  /** Returns whether {@code disk} is marked, so that its next start changes the cluster id. */
+  public static boolean existsOn(Disk disk) {
+    return disk.readFile(FILE_NAME) != null;
+  }
+
   /** Returns the node of the marked {@code disk}, with its new address. */
   public NodeInfo readNode(Disk disk) {
     return plan.relocateNode(readSourceIdentity(disk).node());
