@@ -159,7 +159,7 @@ public final class ControlPlane {
             ? null
             : new ScrubScheduler(context.loop(), environment.bulkReadExecutor(), scrubber);
     rowRepairer =
-        scrubber == null ? null : new RowRepairer(context, replicas, environment, scrubber);
+        scrubber == null ? null : new RowRepairer(context, replicas, environment, scrubber, backup);
     if (rowRepairer != null) {
       shardContext.setTickListener(rowRepairer::runTick);
     }

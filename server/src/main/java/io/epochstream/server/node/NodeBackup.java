@@ -13,10 +13,14 @@ import io.epochstream.storage.object.ObjectStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** A node's uploads, and its access to backups for a rebuild. Owned by the shard loop. */
+/** A node's uploads, and its access to backups for a rebuild or a repair. Owned by the shard loop. */
 final class NodeBackup {
   final BackupRestorer restorer;
   final BackupSourceFinder sourceFinder;
+
+  /** A search keeps the result for one caller, so repairs have their own. */
+  final BackupSourceFinder repairSourceFinder;
+
   final NodeTier tier;
   private final @Nullable BackupUploader uploader;
   private final @Nullable ObjectStore objects;
@@ -35,10 +39,12 @@ final class NodeBackup {
     tier = new NodeTier(salvage.context(), environment, store);
     if (store == null) {
       sourceFinder = BackupSourceFinder.NONE;
+      repairSourceFinder = BackupSourceFinder.NONE;
       uploader = null;
       return;
     }
     sourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
+    repairSourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
     uploader = new BackupUploader(salvage.context(), environment, store, tier, replicas::findShard);
   }
 

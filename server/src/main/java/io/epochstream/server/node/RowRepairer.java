@@ -1,5 +1,9 @@
 package io.epochstream.server.node;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.MetadataCodec;
@@ -26,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces this node's damaged rows with the records of other replicas, and answers their requests.
- * A replica keeps serving meanwhile. If a reader needs a row that no replica has, the node stops,
+ * A replica keeps serving meanwhile. If a reader needs a row that neither a replica nor the backup has, the node stops,
  * so that its next start quarantines the files for a rebuild. Owned by the shard loop.
  */
 final class RowRepairer {
@@ -46,8 +50,14 @@ final class RowRepairer {
   private final BlockingExecutor executor;
   private final Scrubber scrubber;
 
-  /** By shard id, the stored applied index after the current sweep listed its rows. */
-  private final Map<Integer, Long> storedIndexes = new HashMap<>();
+  private final BackupRowRepairer backupRepairer;
+
+  /** By shard id, the shard's stored row after the current sweep listed its damaged rows. */
+  private final Map<Integer, ShardRow> storedShards = new HashMap<>();
+
+  /** By shard id, the rows of the current sweep that no replica has. */
+  private final ListMultimap<Integer, DamagedRow> unreplicatedRows =
+      MultimapBuilder.treeKeys().arrayListValues().build();
 
   private boolean sweeping;
   private long pauseNanos = MIN_PAUSE_NANOS;
@@ -58,7 +68,9 @@ final class RowRepairer {
       ControlContext context,
       LocalReplicas replicas,
       NodeEnvironment environment,
-      Scrubber scrubber) {
+      Scrubber scrubber,
+      NodeBackup backup) {
+    backupRepairer = new BackupRowRepairer(context, environment, scrubber, backup);
     this.context = context;
     this.replicas = replicas;
     this.scrubber = scrubber;
@@ -72,7 +84,7 @@ final class RowRepairer {
   }
 
   long getRepairedRowCount() {
-    return repairedRowCount;
+    return repairedRowCount + backupRepairer.getRepairedRowCount();
   }
 
   /** Must be called several times a second. */
@@ -84,10 +96,10 @@ final class RowRepairer {
       executor.submit(
           () -> Map.entry(scrubber.listDamagedRows(), ShardRow.readAll(store)),
           found -> {
-            storedIndexes.clear();
-            found
-                .getValue()
-                .forEach(shard -> storedIndexes.put(shard.route().id(), shard.appliedIndex()));
+            storedShards.clear();
+            found.getValue().stream()
+                .filter(shard -> shard.appliedIndex() > 0)
+                .forEach(shard -> storedShards.put(shard.route().id(), shard));
             repairNextRow(found.getKey().iterator());
           });
     }
@@ -103,6 +115,11 @@ final class RowRepairer {
         return;
       }
     }
+    for (int shardId : unreplicatedRows.keySet()) {
+      backupRepairer.startRepair(
+          requireNonNull(storedShards.get(shardId)), unreplicatedRows.get(shardId));
+    }
+    unreplicatedRows.clear();
     sweeping = false;
     dueNanos = context.loop().nanoTime() + pauseNanos;
     pauseNanos = Math.min(MAX_PAUSE_NANOS, 2 * pauseNanos);
@@ -113,7 +130,7 @@ final class RowRepairer {
       ShardReplica shard = replicas.findShard(status.shardId());
       if (shard != null
           && shard.getRoute().containsHash(hash)
-          && storedIndexes.getOrDefault(status.shardId(), 0L) > 0) {
+          && storedShards.containsKey(status.shardId())) {
         return status;
       }
     }
@@ -177,6 +194,9 @@ final class RowRepairer {
       Integer peerId = peerIds.poll();
       if (peerId != null) {
         askPeer(peerId, List.of());
+      } else if (!mayBeRepairable && status.takesPartInRaft() && backupRepairer.mayHaveRow(row)) {
+        unreplicatedRows.put(status.shardId(), row);
+        callback.run();
       } else if (mayBeRepairable || !row.isRequested()) {
         callback.run();
       } else {
@@ -194,7 +214,7 @@ final class RowRepairer {
         handleReply(peerId, new ControlMessage.Unavailable("the node is unreachable"), false);
         return;
       }
-      long minIndex = storedIndexes.getOrDefault(status.shardId(), 0L);
+      long minIndex = requireNonNull(storedShards.get(status.shardId())).appliedIndex();
       executor.submit(
           () ->
               MetadataCodec.encodeValue(

@@ -1,5 +1,9 @@
 package io.epochstream.server.salvage;
 
+import io.epochstream.controller.rebuild.BackupSource;
+import java.util.function.BiConsumer;
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.Rebuild;
@@ -61,6 +65,47 @@ public final class BackupRestorer {
   public Runnable retainRows() {
     retained = true;
     return () -> closeReplay();
+  }
+
+  /**
+   * Restores {@code source} for a repair, after any running replay. {@code consumer} gets the rows,
+   * and the task that deletes them.
+   */
+  public void restoreTemporarily(
+      BackupSource source, BiConsumer<Salvage.Rows, Runnable> consumer, Runnable failureHandler) {
+    if (replay != null || closing) {
+      loop.schedule(
+          CHECK_INTERVAL_NANOS, () -> restoreTemporarily(source, consumer, failureHandler));
+      return;
+    }
+    Rebuild.Group group =
+        new Rebuild.Group(
+            source.groupId(),
+            source.startHash(),
+            source.endHash(),
+            List.of(),
+            List.of(),
+            0,
+            source.toSource(environment.context().nodeId()),
+            /* lossless= */ false);
+    BackupReplay started =
+        new BackupReplay(
+            environment, backup, files, group, failure -> handleFailure(group.id(), failure));
+    replay = started;
+    started.start();
+    awaitRows(started, consumer, failureHandler);
+  }
+
+  private void awaitRows(
+      BackupReplay awaited, BiConsumer<Salvage.Rows, Runnable> consumer, Runnable failureHandler) {
+    Salvage.Rows rows = awaited.findRows();
+    if (!awaited.equals(replay)) {
+      failureHandler.run();
+    } else if (rows != null) {
+      consumer.accept(rows, retainRows());
+    } else {
+      loop.schedule(CHECK_INTERVAL_NANOS, () -> awaitRows(awaited, consumer, failureHandler));
+    }
   }
 
   private void closeWhenReplaced(BackupReplay checked) {

@@ -1,5 +1,10 @@
 package io.epochstream.server.node;
 
+import io.epochstream.server.backup.BackupException;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
+import io.epochstream.server.backup.RestorePlanner;
+
 import static io.epochstream.server.node.DirectoryFixtures.copyDirectories;
 import static io.epochstream.server.node.DirectoryFixtures.flipBit;
 import static io.epochstream.server.node.DirectoryFixtures.formatRecord;
@@ -259,6 +264,53 @@ class DamagedDirectoryTest {
         .until(() -> Files.exists(node.resolve("store").resolve(CorruptionMarker.FILE_NAME)));
 
     assertThatThrownBy(cluster::close).hasStackTraceContaining("fails its checksum");
+  }
+
+  /** The backup has the first damaged record in a base, and the second in its log. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recordsThatNoReplicaHasAreRepairedFromTheBackup(int nodeCount) throws IOException {
+    List<Path> nodes = copyCluster(nodeCount == 1 ? singleNode : ownNodes, "own");
+    String[] options = {
+      "--io-threads=1", "--compression=false", "--object-store=" + directory.resolve("objects").toUri()
+    };
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, options)) {
+      waitForBackup(directory.resolve("objects"));
+      DirectoryFixtures.createStream(cluster.getUrls().get(0), "/v1/stream/late", "acknowledged");
+      DirectoryFixtures.waitForFollowers(cluster);
+    }
+    for (Path node : nodes) {
+      flipBit(node.resolve(RECORD_FILE), formatRecord("own", 7));
+      flipBit(node.resolve(RECORD_FILE), "acknowledged");
+    }
+
+    try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, options)) {
+      URI url = cluster.getUrls().get(0);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> {
+                assertThat(readStreams(url)).isEqualTo(listExpectedRecords("own"));
+                assertThat(sendRequest(url, "GET", "/v1/stream/late", "").body())
+                    .isEqualTo("acknowledged");
+              });
+    }
+    assertThat(nodes)
+        .noneMatch(node -> Files.exists(node.resolve("store").resolve(CorruptionMarker.FILE_NAME)));
+  }
+
+  private static void waitForBackup(Path objects) {
+    String url = objects.toUri().toString();
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptionsInstanceOf(BackupException.class)
+        .until(
+            () -> {
+              try (ObjectStore store = ObjectStoreUrl.parse(url).openStore()) {
+                return RestorePlanner.planRestore(store, url, Long.MAX_VALUE, false, Runnable::run);
+              }
+            },
+            plan -> !plan.sources().isEmpty());
   }
 
   @Test
