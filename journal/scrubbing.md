@@ -24,11 +24,24 @@ If it has only a suffix, it has applied a trim, and the local store must reach t
 A damaged header hides the later blocks of its file. So the node finds that file's rows through the index, moves the intact ones, and deletes the file once the others are repaired or deleted. A snapshot's scan does
 the same for one range, and waits for a repair, so a copy completes from two sources that are both damaged.
 
-A row that no replica has stops the node only once a reader needs its file. A rebuild then finds the files in quarantine, as before, and can use the log or the backup.
+A row that no replica has comes from the backup. Its log objects are not indexed by stream, so the node restores the whole shard to a temporary store, which then answers like a peer. The backup's commit history takes the place of the common term.
+Without a backup, the node stops only once a reader needs the row's file, and a rebuild finds the files in quarantine.
+
+## The index and the log
+
+Any other damage quarantined the log and the store together, so that the node counted as lost in every shard. But only a lost *log entry* can lose a commit.
+
+| Damage | Choice |
+| --- | --- |
+| The index, with an intact log | Only the store goes to quarantine. That is the existing case of a deleted `store/`, so recovery needs no new rule. The node still copies all its replicas, because they share the index |
+| A log segment whose entries the store has | The log starts after it, as after an ordinary release. Each segment repeats every group's term, vote and marker |
+| Entries after the last checkpoint, or the last segment | Unchanged. One block has entries of all busy shards, and the group id in a record that fails its checksum proves nothing, so a loss per shard would mostly be a loss of all. The remedy is to fetch single entries from peers by index and term, which was not built |
+
+A new segment at each graceful stop would make all damage to a stopped node's log harmless. It was left out because the restarted node would then write to a file that is not preallocated.
 
 ## Limits
 
-The index and the log are not scrubbed, and their damage still quarantines the node, as does that of a segment's last 8 bytes. Scrubbing checks checksums, so only a read finds a valid block at a wrong address.
-No repair uses the object store. A trim deletes a damaged commit row without knowing its chunks, which remain until the stream is deleted.
+The index and the log are not scrubbed. Damage to a segment's last 8 bytes counts as damage to the index. Scrubbing checks checksums, so only a read finds a valid block at a wrong address.
+A trim deletes a damaged commit row without knowing its chunks, which remain until the stream is deleted.
 
 **Tests.** `RecordDamageTest` flips a bit about every 500 bytes of one node's record files after a simulated run, and compares all replicas after the scrub. `DamagedDirectoryTest` has the cases on real files.

@@ -39,6 +39,8 @@ What remains outside the argument: a state from before the retention that an ope
 - "Off the commit path" held for the threads, but not for the connections. With SeaweedFS stopped by `SIGSTOP`, 400 cold readers filled the send window for 5 s each. Live writes got 429, and their p99 rose from 29 ms to 3.9 s.
   The simulated test had sent one request at a time. Waiting reads now get a quarter of the window, and the same test has a p99 of 69 ms against 33 ms.
 - The fixed upload window of 120 s kept erased records in objects past a deadline of 60 s. It is now at most one erasure step.
+- A rolling change of the prefix left objects behind. A node with the old prefix still saw every probe there and kept offloading, after the others had written the new prefix's bases, and the copy took only what bases name.
+  It now also takes the old prefix's objects whose deadline follows a base, and runs again once all members have probes in the new one.
 
 ## Measurements
 

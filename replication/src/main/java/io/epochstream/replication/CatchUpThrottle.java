@@ -1,12 +1,11 @@
 package io.epochstream.replication;
 
-import java.util.function.LongSupplier;
-
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /** Limits the rate at which a node reads snapshots and old log entries for its peers. */
 final class CatchUpThrottle {
@@ -70,7 +69,8 @@ final class CatchUpThrottle {
     long now = loop.nanoTime();
     long delayNanos = Math.max(0, nextReadNanos - now);
     double slowdownFactor = 1 + (MAX_SLOWDOWN_FACTOR - 1) * deferralShare.getAsDouble();
-    nextReadNanos = now + delayNanos + (long) ((double) byteCount * chargedNanosPerByte * slowdownFactor);
+    nextReadNanos =
+        now + delayNanos + (long) ((double) byteCount * chargedNanosPerByte * slowdownFactor);
     loop.schedule(delayNanos, task);
   }
 

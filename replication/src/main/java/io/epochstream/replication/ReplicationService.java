@@ -117,7 +117,11 @@ public final class ReplicationService {
             loop,
             wal,
             transport,
-            new CatchUpThrottle(loop, settings.catchUpBytesPerSecond(), settings.idleCopyBytesPerSecond(), wal::getSyncDelayNanos),
+            new CatchUpThrottle(
+                loop,
+                settings.catchUpBytesPerSecond(),
+                settings.idleCopyBytesPerSecond(),
+                wal::getSyncDelayNanos),
             new PressureExchange(localNodeId, loop, transport),
             new SlowNodeDetector(loop, transport, settings.balanceWindow()),
             groupId -> publishedVoterSource.apply(groupId),

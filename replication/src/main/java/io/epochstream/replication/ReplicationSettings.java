@@ -94,7 +94,7 @@ public record ReplicationSettings(
         outageLogBytes,
         logCacheBytes,
         catchUpBytesPerSecond,
- idleCopyBytesPerSecond);
+        idleCopyBytesPerSecond);
   }
 
   public ReplicationSettings withBalanceWindow(Duration balanceWindow) {
@@ -108,7 +108,7 @@ public record ReplicationSettings(
         outageLogBytes,
         logCacheBytes,
         catchUpBytesPerSecond,
- idleCopyBytesPerSecond);
+        idleCopyBytesPerSecond);
   }
 
   /** Returns settings that retain no more log during an outage than otherwise. */
@@ -129,6 +129,6 @@ public record ReplicationSettings(
         outageLogBytes,
         logCacheBytes,
         catchUpBytesPerSecond,
- idleCopyBytesPerSecond);
+        idleCopyBytesPerSecond);
   }
 }

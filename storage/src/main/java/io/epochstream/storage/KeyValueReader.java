@@ -1,7 +1,6 @@
 package io.epochstream.storage;
 
 import java.util.List;
-
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,9 @@ public interface KeyValueReader {
   /** Visits the rows in {@code [fromKey, toKey)} in ascending key order. */
   void scan(Table table, byte[] fromKey, byte[] toKey, RowVisitor visitor);
 
-  /** Visits all rows of {@code ranges}, which are disjoint and ascending, with their range's index. */
+  /**
+   * Visits all rows of {@code ranges}, which are disjoint and ascending, with their range's index.
+   */
   default void scanRanges(Table table, List<KeyBounds> ranges, RangeVisitor visitor) {
     for (int index = 0; index < ranges.size(); index++) {
       scan(table, ranges.get(index).fromKey(), ranges.get(index).toKey(), visitor.bindRange(index));

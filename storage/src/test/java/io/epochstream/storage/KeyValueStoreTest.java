@@ -1,7 +1,5 @@
 package io.epochstream.storage;
 
-import java.util.stream.IntStream;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,7 +73,8 @@ class KeyValueStoreTest {
           int firstNumber = random.nextInt(10_000, 15_000);
           store.write(
               IntStream.range(firstNumber, firstNumber + random.nextInt(300))
-                  .<Mutation>mapToObj(number -> new Mutation.Delete(Table.STATE, toBytes("" + number)))
+                  .<Mutation>mapToObj(
+                      number -> new Mutation.Delete(Table.STATE, toBytes("" + number)))
                   .toList());
           if (round % 10 == 5) {
             store.flush();
@@ -96,7 +96,8 @@ class KeyValueStoreTest {
           store.scanRanges(
               Table.STATE,
               ranges,
-              (rangeIndex, key, value) -> visited.add(rangeIndex + ":" + new String(key, ISO_8859_1)));
+              (rangeIndex, key, value) ->
+                  visited.add(rangeIndex + ":" + new String(key, ISO_8859_1)));
 
           assertThat(visited).isNotEmpty().isEqualTo(expected);
         }

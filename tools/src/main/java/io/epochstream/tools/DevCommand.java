@@ -1,7 +1,5 @@
 package io.epochstream.tools;
 
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.server.node.OptionRanges.checkAtLeast;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
@@ -18,11 +16,10 @@ import io.epochstream.testkit.cluster.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -148,7 +145,10 @@ final class DevCommand implements Callable<Integer> {
     }
     EmbeddedObjectStore store = EmbeddedObjectStore.selectIn(dataDirectory, nodeCount);
     System.out.println("object store  " + store.url());
-    return ImmutableList.<String>builder().addAll(options).addAll(store.listServerOptions()).build();
+    return ImmutableList.<String>builder()
+        .addAll(options)
+        .addAll(store.listServerOptions())
+        .build();
   }
 
   private void runResolver(LocalCluster cluster) throws IOException, InterruptedException {

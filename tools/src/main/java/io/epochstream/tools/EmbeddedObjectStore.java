@@ -1,19 +1,18 @@
 package io.epochstream.tools;
 
-import java.util.ArrayList;
-import io.epochstream.server.backup.BackupStore;
-import io.epochstream.storage.FileDisk;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.epochstream.storage.object.ObjectStore;
-import io.epochstream.storage.object.ObjectStoreUrl;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-
 import io.epochstream.server.backup.BackupException;
+import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.RestoreRequest;
+import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The default object store of {@code dev}, in its data directory. A store belongs to one cluster

@@ -1,16 +1,15 @@
 package io.epochstream.tools;
 
-import io.epochstream.server.node.EmbeddedCluster;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import io.epochstream.controller.metadata.RestorePlan;
-import io.epochstream.server.node.RestoreRequest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.server.node.LoopbackNodes;
+import io.epochstream.controller.metadata.RestorePlan;
+import io.epochstream.server.node.EmbeddedCluster;
+import io.epochstream.server.node.RestoreRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class EmbeddedObjectStoreTest {
   @TempDir Path directory;
@@ -26,7 +25,8 @@ class EmbeddedObjectStoreTest {
     Path node = directory.resolve("node-1");
     RestoreRequest.markDirectory(node, RestorePlan.Kind.BACKUP, List.of(), List.of());
     EmbeddedObjectStore second = EmbeddedObjectStore.selectIn(directory, 1);
-    EmbeddedCluster.startNodes(List.of(node), second.listServerOptions().toArray(String[]::new)).close();
+    EmbeddedCluster.startNodes(List.of(node), second.listServerOptions().toArray(String[]::new))
+        .close();
 
     assertThat(directory.resolve("objects-2/cluster.json")).exists();
     assertThat(EmbeddedObjectStore.selectIn(directory, 1).listServerOptions())

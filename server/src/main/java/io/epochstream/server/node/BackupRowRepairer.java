@@ -1,28 +1,27 @@
 package io.epochstream.server.node;
 
-import java.util.ArrayList;
-import io.epochstream.server.salvage.BackupRestorer;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
+import io.epochstream.protocol.ShardRoute;
 import io.epochstream.runtime.BlockingExecutor;
-import java.nio.ByteBuffer;
-import io.epochstream.controller.ControlContext;
-import java.util.HashSet;
-import com.google.common.collect.ImmutableRangeSet;
+import io.epochstream.server.salvage.BackupRestorer;
+import io.epochstream.server.salvage.Salvage;
+import io.epochstream.shard.store.RowRepair;
+import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.KeyValueStore;
+import io.epochstream.storage.Scrubber;
+import io.epochstream.storage.Scrubber.DamagedRow;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.collect.Range;
-import io.epochstream.shard.store.RowRepair;
-import io.epochstream.server.salvage.Salvage;
-import io.epochstream.storage.Scrubber;
-import java.util.Set;
-import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.protocol.ShardRoute;
-import io.epochstream.shard.store.ShardRow;
-
-import io.epochstream.storage.Scrubber.DamagedRow;
 
 /**
  * Repairs the damaged rows that no replica has from the backup. It restores their shard to a
@@ -35,7 +34,9 @@ final class BackupRowRepairer {
   /** The time that the backup, and then the local store, gets to reach the other's index. */
   private static final long INDEX_TIMEOUT_NANOS = 60_000_000_000L;
 
-  /** The free space that the temporary store must leave, so that the disk does not count as full. */
+  /**
+   * The free space that the temporary store must leave, so that the disk does not count as full.
+   */
   private static final long MIN_FREE_BYTES = 1L << 30;
 
   private final ControlContext context;
@@ -131,7 +132,8 @@ final class BackupRowRepairer {
       } else if (source.history().contradicts(context.replication().getCommitHistory(route.id()))) {
         abandonRows("it has another history");
       } else {
-        restorer.restoreTemporarily(source, this::repairRows, () -> abandonRows("its restore has failed"));
+        restorer.restoreTemporarily(
+            source, this::repairRows, () -> abandonRows("its restore has failed"));
       }
     }
 
@@ -170,8 +172,8 @@ final class BackupRowRepairer {
     }
 
     /**
-     * Returns {@code COMPLETE} for a replaced row, and {@code SUFFIX} while the store lacks the trim
-     * that explains the missing records. Blocks.
+     * Returns {@code COMPLETE} for a replaced row, and {@code SUFFIX} while the store lacks the
+     * trim that explains the missing records. Blocks.
      */
     private RowRepair.Status repairRow(Salvage.Rows restored, byte[] key) {
       RowRepair.Reply reply = requestRow(restored, key, List.of());

@@ -1,8 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.storage.wal.CorruptLogException;
-import io.epochstream.storage.wal.ScannedLog;
-
 import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
@@ -16,6 +13,8 @@ import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
+import io.epochstream.storage.wal.CorruptLogException;
+import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;

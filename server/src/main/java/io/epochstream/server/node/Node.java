@@ -1,7 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.storage.wal.CorruptLogException;
-
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -20,7 +18,7 @@ import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.shard.Admission;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.store.ShardRow;
-import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.wal.CorruptLogException;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.time.Duration;

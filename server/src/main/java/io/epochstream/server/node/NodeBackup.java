@@ -13,7 +13,9 @@ import io.epochstream.storage.object.ObjectStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** A node's uploads, and its access to backups for a rebuild or a repair. Owned by the shard loop. */
+/**
+ * A node's uploads, and its access to backups for a rebuild or a repair. Owned by the shard loop.
+ */
 final class NodeBackup {
   final BackupRestorer restorer;
   final BackupSourceFinder sourceFinder;

@@ -22,8 +22,8 @@ import java.util.Objects;
 
 /**
  * The subdirectory {@code quarantine/} of a data directory, which keeps damaged logs and stores.
- * Each of its entries holds a store, a file with the reason, and the log unless that was intact. All methods block, and
- * require the data directory's lock.
+ * Each of its entries holds a store, a file with the reason, and the log unless that was intact.
+ * All methods block, and require the data directory's lock.
  */
 final class Quarantine {
   private static final String INCOMPLETE_SUFFIX = ".incomplete";

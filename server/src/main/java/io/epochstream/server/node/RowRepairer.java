@@ -1,9 +1,9 @@
 package io.epochstream.server.node;
 
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.MultimapBuilder;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.MetadataCodec;
@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces this node's damaged rows with the records of other replicas, and answers their requests.
- * A replica keeps serving meanwhile. If a reader needs a row that neither a replica nor the backup has, the node stops,
- * so that its next start quarantines the files for a rebuild. Owned by the shard loop.
+ * A replica keeps serving meanwhile. If a reader needs a row that neither a replica nor the backup
+ * has, the node stops, so that its next start quarantines the files for a rebuild. Owned by the
+ * shard loop.
  */
 final class RowRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(RowRepairer.class);

@@ -1,17 +1,16 @@
 package io.epochstream.server.salvage;
 
-import io.epochstream.controller.rebuild.BackupSource;
-import java.util.function.BiConsumer;
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
+import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.backup.BackupEnvironment;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

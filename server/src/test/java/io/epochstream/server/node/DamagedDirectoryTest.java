@@ -1,10 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.server.backup.BackupException;
-import io.epochstream.storage.object.ObjectStore;
-import io.epochstream.storage.object.ObjectStoreUrl;
-import io.epochstream.server.backup.RestorePlanner;
-
 import static io.epochstream.server.node.DirectoryFixtures.copyDirectories;
 import static io.epochstream.server.node.DirectoryFixtures.flipBit;
 import static io.epochstream.server.node.DirectoryFixtures.formatRecord;
@@ -25,8 +20,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.server.backup.BackupException;
+import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.storage.object.ObjectStoreUrl;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -272,7 +271,9 @@ class DamagedDirectoryTest {
   void recordsThatNoReplicaHasAreRepairedFromTheBackup(int nodeCount) throws IOException {
     List<Path> nodes = copyCluster(nodeCount == 1 ? singleNode : ownNodes, "own");
     String[] options = {
-      "--io-threads=1", "--compression=false", "--object-store=" + directory.resolve("objects").toUri()
+      "--io-threads=1",
+      "--compression=false",
+      "--object-store=" + directory.resolve("objects").toUri()
     };
     try (EmbeddedCluster cluster = EmbeddedCluster.startNodes(nodes, options)) {
       waitForBackup(directory.resolve("objects"));

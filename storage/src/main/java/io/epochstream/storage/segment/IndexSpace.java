@@ -1,13 +1,12 @@
 package io.epochstream.storage.segment;
 
 import io.epochstream.storage.KeyBounds;
-import java.util.List;
-
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The kinds of row in the index's {@link Table#CHUNKS}. A key starts with its space's byte. */

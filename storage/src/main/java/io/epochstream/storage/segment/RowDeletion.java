@@ -1,7 +1,6 @@
 package io.epochstream.storage.segment;
 
 import io.epochstream.storage.KeyBounds;
-
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.Mutation;
 import java.util.ArrayList;

@@ -1,10 +1,7 @@
 package io.epochstream.storage.wal;
 
-import org.jspecify.annotations.Nullable;
-
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
@@ -13,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,7 +53,11 @@ final class LogRecovery {
     this.owner = owner;
   }
 
-  static LogRecovery recoverLog(Disk disk, StorageOwner owner, Map<Integer, Long> requiredIndexes, StoredStates storedStates) {
+  static LogRecovery recoverLog(
+      Disk disk,
+      StorageOwner owner,
+      Map<Integer, Long> requiredIndexes,
+      StoredStates storedStates) {
     LogRecovery recovery = new LogRecovery(disk, owner);
     try {
       recovery.replaySegments(Segment.listFileNames(disk));

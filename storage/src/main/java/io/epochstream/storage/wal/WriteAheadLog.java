@@ -6,7 +6,6 @@ import com.google.common.collect.Streams;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LatencyBuckets;
-import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import java.util.ArrayDeque;
@@ -138,7 +137,8 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
       long segmentBytes) {
-    return open(disk, owner, loop, writeExecutor, readExecutor, segmentBytes, Map.of(), StoredStates.NONE);
+    return open(
+        disk, owner, loop, writeExecutor, readExecutor, segmentBytes, Map.of(), StoredStates.NONE);
   }
 
   /**
@@ -152,7 +152,8 @@ public final class WriteAheadLog implements AutoCloseable {
       BlockingExecutor writeExecutor,
       BlockingExecutor readExecutor,
       long segmentBytes,
-      Map<Integer, Long> requiredIndexes, StoredStates storedStates) {
+      Map<Integer, Long> requiredIndexes,
+      StoredStates storedStates) {
     checkArgument(
         segmentBytes > Segment.HEADER_BYTES,
         "segmentBytes must exceed %s: %s",

@@ -1,7 +1,5 @@
 package io.epochstream.storage.wal;
 
-import java.util.Map;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,7 +163,14 @@ class LogDamageTest {
   private WriteAheadLog openLog(Disk logDisk, long storedIndex) {
     BlockingExecutor executor = loop.createExecutor(loop);
     return WriteAheadLog.open(
-        logDisk, OWNER, loop, executor, executor, 64, Map.of(), (groupId, marker) -> storedIndex >= marker.index());
+        logDisk,
+        OWNER,
+        loop,
+        executor,
+        executor,
+        64,
+        Map.of(),
+        (groupId, marker) -> storedIndex >= marker.index());
   }
 
   /** Returns the files as of the acknowledgement of a second block, which is damaged in them. */
