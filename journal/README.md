@@ -52,6 +52,7 @@ that a later one has replaced in whole or in part.
 | [continuous-backup](continuous-backup.md) | Upload each shard's committed log and snapshots, and restore them as a rebuild |
 | [tiering](tiering.md) | Offload records by name, archive ended names through the log, and collect objects by deadline and bases |
 | [erasure](erasure.md) | Rewrite logs, segments and objects in four passes per deadline |
+| [commit-feed](commit-feed.md) | Number each shard's changes in a log that stays with the lower half of a split, and keep one sequence for each range in the cursor |
 | [restore](restore.md) | A restore founds a new cluster id, and ends the streams that may lack commits |
 | [commit-history](commit-history.md) | A replica keeps the positions around each skip of terms, so that no snapshot or removal discards the commits of an undeclared restore |
 | [log-witness](log-witness.md) | A position outside the volume could detect a return to a snapshot. The first implementation was withdrawn |

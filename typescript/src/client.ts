@@ -1,6 +1,7 @@
 import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
 import type { StreamEvent } from "./events.js";
 import { type HistoryOptions, type HistoryPage, readHistory } from "./history-page.js";
+import { type FeedOptions, type FeedPage, followFeed, readFeed } from "./feed.js";
 import { type ClientOptions, NodePool } from "./node-pool.js";
 import { OperationSender } from "./operation-sender.js";
 import { readEvents, type ReadOptions } from "./reader.js";
@@ -38,6 +39,18 @@ export class EpochStreamClient {
   /** Returns the last committed attempts of a stream or a conversation, or those below an earlier page. */
   readHistory<T = unknown>(stream: string, options: HistoryOptions): Promise<HistoryPage<T>> {
     return readHistory(this.#pool, stream, options);
+  }
+
+  /** Returns one page of the feed of commits, without waiting. A cursor with a gap rejects with status 410. */
+  readFeed<T = unknown>(options: FeedOptions = {}): Promise<FeedPage<T>> {
+    return readFeed(this.#pool, options);
+  }
+
+  /** Yields each page of the feed that advances the cursor, until `options.signal` aborts or a request fails. */
+  followFeed<T = unknown>(
+    options: FeedOptions & { signal?: AbortSignal } = {},
+  ): AsyncGenerator<FeedPage<T>, void> {
+    return followFeed(this.#pool, options);
   }
 
   /**

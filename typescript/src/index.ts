@@ -3,6 +3,7 @@ export { EpochStreamClient } from "./client.js";
 export { EpochStreamError } from "./error.js";
 export type { AttemptId, CommittedAttempt, Epoch, PreparedAttempt, StreamEvent } from "./events.js";
 export type { HistoryOptions, HistoryPage } from "./history-page.js";
+export type { FeedEntry, FeedOptions, FeedPage } from "./feed.js";
 export type { ClientOptions } from "./node-pool.js";
 export type { ReadOptions } from "./reader.js";
 export type { PageOptions, RecordPage } from "./record-page.js";

@@ -3,6 +3,7 @@
 from . import events
 from ._client import Client
 from ._errors import EpochStreamError
+from ._feed import FeedEntry, FeedPage
 from ._history import HistoryPage
 from ._node_pool import ClientOptions
 from ._source import TemporalSource, get_temporal_source
@@ -28,6 +29,8 @@ __all__ = [
     "CommitResult",
     "Epoch",
     "EpochStreamError",
+    "FeedEntry",
+    "FeedPage",
     "Grant",
     "HistoryPage",
     "RecordPage",

@@ -13,6 +13,7 @@ from ._encoding import (
     get_record_type,
 )
 from ._errors import EpochStreamError, ignore_deleted_stream
+from ._feed import FeedPage, create_feed_path, follow_pages, read_page
 from ._history import HistoryPage, read_history
 from ._node_pool import ClientOptions, NodePool, add_query, create_stream_path
 from ._operation_sender import OperationSender
@@ -153,6 +154,36 @@ class Client:
         the tail.
         """
         return await read_history(self._pool, stream, last_attempts, before, conversation)
+
+    async def read_feed(
+        self,
+        *,
+        prefix: str = "",
+        cursor: str | None = None,
+        records: bool = False,
+        limit: int | None = None,
+        partition: tuple[int, int] | None = None,
+    ) -> FeedPage:
+        """Returns one page of the feed of commits, without waiting for new ones.
+
+        `cursor` is the `next_cursor` of a page with the same `prefix`, "now", or None for the
+        earliest retained entry. A cursor with a gap raises an error with status 410. `partition`
+        is an index and a count, and selects one of that many disjoint sets of names.
+        """
+        path = create_feed_path(prefix, records, limit, partition)
+        return await read_page(self._pool, path, cursor)
+
+    def follow_feed(
+        self,
+        *,
+        prefix: str = "",
+        cursor: str | None = None,
+        records: bool = False,
+        limit: int | None = None,
+        partition: tuple[int, int] | None = None,
+    ) -> AsyncGenerator[FeedPage, None]:
+        """Yields each page of `read_feed` that advances the cursor, until a request fails."""
+        return follow_pages(self._pool, create_feed_path(prefix, records, limit, partition), cursor)
 
     async def create_stream(
         self,

@@ -160,6 +160,8 @@ class SyncClient(_Wrapper[Client]):
     read_events = _wrap_generator(Client.read_events)
     read_records = _wrap_method(Client.read_records)
     read_history = _wrap_method(Client.read_history)
+    read_feed = _wrap_method(Client.read_feed)
+    follow_feed = _wrap_generator(Client.follow_feed)
     create_stream = _wrap_method(Client.create_stream)
     describe_stream = _wrap_method(Client.describe_stream)
     close_stream = _wrap_method(Client.close_stream)

@@ -9,6 +9,9 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.client.cluster.HistoryRead;
 import io.epochstream.client.cluster.PageRead;
+import io.epochstream.client.feed.FeedPage;
+import io.epochstream.client.feed.FeedReader;
+import io.epochstream.client.feed.FeedRequest;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -173,6 +176,25 @@ public final class StreamAdmin {
             page::complete,
             refusal -> page.completeExceptionally(EpochStreamException.fromRefusal(refusal)));
     return runOnLoop(() -> read.start(stream)).thenCompose(sent -> page);
+  }
+
+  /**
+   * Returns one page of the feed of commits, without waiting for new ones. It needs only a read
+   * grant on the prefix. A cursor that has missed entries fails with {@code OFFSET_TRIMMED} or
+   * {@code STREAM_REPLACED}.
+   */
+  public CompletableFuture<FeedPage> readFeed(FeedRequest request) {
+    requireNonNull(request, "request");
+    CompletableFuture<FeedPage> page = new CompletableFuture<>();
+    return runOnLoop(
+            () ->
+                new FeedReader(timers, channel::send)
+                    .readPage(
+                        request,
+                        page::complete,
+                        refusal ->
+                            page.completeExceptionally(EpochStreamException.fromRefusal(refusal))))
+        .thenCompose(sent -> page);
   }
 
   /** Returns one page of the streams whose names start with {@code prefix}. */

@@ -44,6 +44,7 @@ final class GenerationWrites {
     }
     if (stream.isUnused()) {
       createPlaceholder(stream, Lineage.ofPlaceholder(command.next(), null));
+      effects.onSuperseded(stream, command.next());
     } else if (stream.getNext() == null) {
       stream.header.lineage = stream.header.lineage.withNext(command.next());
       stream.markChanged();
@@ -51,6 +52,7 @@ final class GenerationWrites {
         transitions.recordWrite(stream);
         lifecycle.closeStream(stream, StreamInfo.REASON_SUPERSEDED, null);
       }
+      effects.onSuperseded(stream, command.next());
     }
     return new Response.Superseded(
         requireNonNull(stream.getNext()),

@@ -384,6 +384,13 @@ public final class RequestValidator {
       checkText(list.isPrefix() ? "prefix" : "stream", StreamNames.removeSuffixes(list.name()));
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
+    } else if (query instanceof Query.DescribeFeed describe) {
+      checkText("prefix", StreamNames.removeSuffixes(describe.prefix()));
+    } else if (query instanceof Query.ReadFeed read) {
+      checkText("prefix", StreamNames.removeSuffixes(read.prefix()));
+      checkAtLeast("sequence", read.position().sequence(), 0);
+      checkAtLeast("endSequence", read.endSequence(), read.position().sequence());
+      checkAtLeast("limit", read.limit(), 1);
     } else if (query instanceof Query.PreviewRetention preview) {
       String problem = RetentionPolicy.findProblem(preview.policies());
       if (problem != null) {

@@ -5,6 +5,7 @@ import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 
+import io.epochstream.core.feed.FeedHistory;
 import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Feature;
@@ -46,7 +47,7 @@ public final class RowCodec {
   /** The first version in which a stream row ends with its generation fields. */
   static final int GENERATIONS_VERSION = 7;
 
-  /** The version of a shard row with {@link Feature#STORED_LEVEL}. */
+  /** The version of a shard row with {@link Feature#STORED_LEVEL} and the feed's fields. */
   private static final int FEATURE_LEVEL_VERSION = 8;
 
   /**
@@ -125,6 +126,8 @@ public final class RowCodec {
         (output, value) -> {
           writeShard(output, value);
           writeVarLong(output, value.getFeatureLevel());
+          writeVarLong(output, value.nextFeedSequence);
+          value.feedHistory.writeTo(output);
         });
   }
 
@@ -166,6 +169,8 @@ public final class RowCodec {
     }
     if (version >= FEATURE_LEVEL_VERSION) {
       shard.raiseFeatureLevel(readVarInt(input));
+      shard.nextFeedSequence = readVarLong(input);
+      shard.feedHistory = FeedHistory.readFrom(input);
     }
     if (version >= ARCHIVED_NAMES_VERSION) {
       shard.markNamesArchived();

@@ -1,5 +1,6 @@
 package io.epochstream.core;
 
+import io.epochstream.core.feed.FeedHistory;
 import io.epochstream.protocol.ReservedNames;
 import java.util.random.RandomGenerator;
 
@@ -27,6 +28,8 @@ public final class ShardState {
   private DataLoss dataLoss = DataLoss.NONE;
   private int featureLevel = INITIAL_FEATURE_LEVEL;
   private boolean hasArchivedNames;
+  FeedHistory feedHistory = FeedHistory.INITIAL;
+  long nextFeedSequence;
 
   /** Set by each log entry, so it is neither stored nor copied. */
   private boolean legacyEntry;
@@ -71,6 +74,8 @@ public final class ShardState {
     copy.dataLoss = dataLoss;
     copy.featureLevel = featureLevel;
     copy.hasArchivedNames = hasArchivedNames;
+    copy.feedHistory = feedHistory;
+    copy.nextFeedSequence = nextFeedSequence;
     return copy;
   }
 
@@ -93,6 +98,25 @@ public final class ShardState {
 
   void markNamesArchived() {
     hasArchivedNames = true;
+  }
+
+  public FeedHistory getFeedHistory() {
+    return feedHistory;
+  }
+
+  /** Gives the shard its own feed log, if this state comes from one with another start hash. */
+  public void continueFeedAt(long startHash) {
+    feedHistory =
+        feedHistory.continueAt(startHash, nextFeedSequence, dataLoss.lastSkippedIncarnation());
+  }
+
+  /** Returns the sequence of the next feed entry. A speculative state does not advance it. */
+  public long getNextFeedSequence() {
+    return nextFeedSequence;
+  }
+
+  public void advanceFeedSequence() {
+    nextFeedSequence++;
   }
 
   public DataLoss getDataLoss() {

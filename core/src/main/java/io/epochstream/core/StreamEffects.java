@@ -47,6 +47,11 @@ public interface StreamEffects {
   default void onCommitAdded(
       StreamState stream, long attemptNumber, CommitInfo commit, RecordBatch records) {}
 
+  /**
+   * {@code next} has become the successor of the stream, which may be closed or deleted already.
+   */
+  default void onSuperseded(StreamState stream, String next) {}
+
   /** An empty plain stream has passed its incarnation to a generation, and no longer exists. */
   default void onVacated(StreamState stream) {}
 

@@ -18,7 +18,10 @@ public enum Feature {
   SAVEPOINTS(2),
 
   /** The log operations and rows that refer to record objects. */
-  TIERING(2);
+  TIERING(2),
+
+  /** The rows of the feed of commits, and its fields in the shard row. */
+  COMMIT_FEED(2);
 
   /** The levels at which this release can run: its own, and the previous one. */
   public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 2);

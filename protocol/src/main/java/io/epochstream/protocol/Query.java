@@ -215,6 +215,33 @@ public sealed interface Query extends Request {
     }
   }
 
+  /** A query about the feed of commits, for a caller that may read {@code prefix}. */
+  @InternalApi
+  sealed interface FeedQuery extends ScanQuery {
+    long hash();
+
+    String prefix();
+
+    @Override
+    default ScanCursor cursor() {
+      return new ScanCursor(hash(), "");
+    }
+  }
+
+  /** Answered by the shard of {@code hash} with {@link Response.FeedDescribed}. */
+  @InternalApi
+  record DescribeFeed(long hash, String prefix) implements FeedQuery {}
+
+  /**
+   * Reads the feed log of the shard of {@code hash}, from {@code position} up to {@code
+   * endSequence}. A range that starts within the shard is cut at the shard's end. Answered by
+   * {@link Response.FeedEntries}. Refused with {@code OFFSET_TRIMMED} if the log no longer has the
+   * position, and with {@code STREAM_REPLACED} if it has another history.
+   */
+  @InternalApi
+  record ReadFeed(long hash, String prefix, FeedPosition position, long endSequence, int limit)
+      implements FeedQuery {}
+
   /** Lists what {@code policies} would remove now. Answered by {@link Response.RetentionPage}. */
   @InternalApi
   record PreviewRetention(ScanCursor cursor, List<RetentionPolicy> policies) implements ScanQuery {}

@@ -86,6 +86,33 @@ public sealed interface Response {
   record RetentionPage(List<RetentionAction> actions, @Nullable ScanCursor next)
       implements Response {}
 
+  /**
+   * A shard's part of the feed of commits.
+   *
+   * @param segments the logs of the shard's ancestors, oldest first, and then its own
+   * @param retainedSequence the first sequence of its own log that is within the retention
+   */
+  @InternalApi
+  record FeedDescribed(long endHash, List<FeedSegment> segments, long retainedSequence)
+      implements Response {}
+
+  /**
+   * The matching entries of one feed log before {@code nextSequence}.
+   *
+   * @param endHash the end of the shard's range
+   * @param ancestor the earlier log that has the query's position, or null. If it is set, there are
+   *     no entries
+   * @param logEndSequence the next sequence that the shard will assign
+   */
+  @InternalApi
+  record FeedEntries(
+      long endHash,
+      @Nullable FeedSegment ancestor,
+      List<SequencedFeedEntry> entries,
+      long nextSequence,
+      long logEndSequence)
+      implements Response {}
+
   @InternalApi
   record Notified(boolean isResolverConnected) implements Response {}
 

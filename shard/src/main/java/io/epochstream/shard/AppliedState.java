@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.shard.feed.FeedTrimmer;
 import io.epochstream.shard.store.ShardRow;
 import java.util.function.Consumer;
 
@@ -20,13 +21,16 @@ final class AppliedState {
   final StreamLoader loader;
   final StoreWriter writer;
   final Applier applier;
+  final FeedTrimmer feedTrimmer;
   private final ScopedExecutor readExecutor;
+  private final ScopedExecutor writeExecutor;
   private boolean closed;
 
   AppliedState(ShardContext context, ShardRow row, Consumer<CachedStream> loadListener) {
     this.context = context;
     route = row.route();
     shard = row.state();
+    shard.continueFeedAt(route.startHash());
     context.checkFeatureLevel(shard);
     clock = new ShardClock(context.loop, shard.getTimeMs());
     readExecutor = new ScopedExecutor(context.readExecutor);
@@ -35,6 +39,9 @@ final class AppliedState {
     subscriptions = new Subscriptions(cache);
     writer = new StoreWriter(context, row, cache, subscriptions);
     applier = new Applier(context, shard, clock, cache, writer, subscriptions);
+    writeExecutor = new ScopedExecutor(context.writeExecutor);
+    feedTrimmer =
+        new FeedTrimmer(context.store, writeExecutor, shard, context.settings.feedRetentionMs());
   }
 
   /** Starts to use the store, whose rows must match the shard row given to the constructor. */
@@ -56,6 +63,7 @@ final class AppliedState {
     closed = true;
     applier.close();
     readExecutor.close();
+    writeExecutor.close();
     writer.close();
     cache.close();
     subscriptions.endAllWithNotLeader();

@@ -18,6 +18,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.feed.FeedRecorder;
 import io.epochstream.shard.store.CommitRow;
 import io.epochstream.shard.store.Garbage;
 import io.epochstream.shard.store.PackedRecords;
@@ -45,9 +46,13 @@ final class ChangeRecorder implements StreamEffects {
   private final Subscriptions subscriptions;
   private final ShardCounters counters;
   private final StreamStateMachine machine;
+  private final FeedRecorder feed;
 
   /** The stream of the running operation, unless that is an append. */
   private @Nullable CachedStream currentStream;
+
+  /** Whether the running operation copies a commit for a seed. The feed has the original. */
+  private boolean copiesCommit;
 
   ChangeRecorder(
       ShardState shard,
@@ -61,6 +66,7 @@ final class ChangeRecorder implements StreamEffects {
     this.subscriptions = subscriptions;
     this.counters = counters;
     this.machine = new StreamStateMachine(shard, this);
+    this.feed = new FeedRecorder(shard, writer::addFeedEntry);
   }
 
   void applyOperation(AttemptOperation operation, ActiveAttempt active) {
@@ -122,6 +128,7 @@ final class ChangeRecorder implements StreamEffects {
    */
   void applyCommand(Operation operation, CachedStream stream, @Nullable Command command) {
     currentStream = stream;
+    copiesCommit = command instanceof StreamUpdate.CopyCommit;
     StreamState state = stream.getState();
     long changeCount = state.getChangeCount();
     if (command != null) {
@@ -209,6 +216,8 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onAttemptCommitted(StreamState state, Attempt attempt, long offset) {
     counters.addCount(ShardCounters.Counter.COMMITTED_ATTEMPTS, 1);
+    feed.recordCommit(
+        state, offset, attempt.getRecordCount(), attempt.getProducer(), attempt.getEpoch());
     recordCommit(
         new CommitRow(
             offset,
@@ -226,6 +235,10 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onCommitAdded(
       StreamState state, long attemptNumber, CommitInfo commit, RecordBatch records) {
+    if (!copiesCommit) {
+      feed.recordCommit(
+          state, commit.offset(), commit.recordCount(), commit.producer(), commit.epoch());
+    }
     AttemptBuffer buffer = new AttemptBuffer(attemptNumber, 0);
     buffer.attachTo(writer.getFragments());
     if (records.getRecordCount() > 0) {
@@ -237,6 +250,11 @@ final class ChangeRecorder implements StreamEffects {
   @Override
   public void onDirectoryChanged(StreamState conversation) {
     subscriptions.wakeAliasReaders(StreamNames.getPlainName(conversation.getName()));
+  }
+
+  @Override
+  public void onSuperseded(StreamState state, String next) {
+    feed.recordSuperseded(state, next);
   }
 
   @Override
@@ -262,6 +280,7 @@ final class ChangeRecorder implements StreamEffects {
 
   @Override
   public void onEnded(StreamState state, long offset, String reason) {
+    feed.recordEnd(state, offset, reason);
     if (state.getProducerRowCount() == 0) {
       deleteActiveProducers(getStream().getId());
       // A generation that keeps its fences may store more producers under the same incarnation.
@@ -279,6 +298,7 @@ final class ChangeRecorder implements StreamEffects {
 
   @Override
   public void onDeleted(StreamState state, long incarnation) {
+    feed.recordDelete(state);
     CachedStream stream = getStream();
     StreamId id = new StreamId(stream.getHash(), incarnation);
     deleteActiveProducers(id);

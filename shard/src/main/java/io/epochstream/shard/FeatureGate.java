@@ -29,12 +29,14 @@ final class FeatureGate {
     }
     followClusterLevel();
     int level = speculativeShard.getFeatureLevel();
-    return feature.isEnabledAt(level)
-        ? null
-        : new Response.Refused(
-            ErrorCode.INVALID_REQUEST,
-            "the feature %s requires feature level %d, but the cluster is at level %d; run 'epochstream cluster upgrade finalize'"
-                .formatted(feature, feature.getLevel(), level));
+    return feature.isEnabledAt(level) ? null : refuseFeature(feature, level);
+  }
+
+  static Response refuseFeature(Feature feature, int level) {
+    return new Response.Refused(
+        ErrorCode.INVALID_REQUEST,
+        "the feature %s requires feature level %d, but the cluster is at level %d; run 'epochstream cluster upgrade finalize'"
+            .formatted(feature, feature.getLevel(), level));
   }
 
   /** Lets an idle shard reach the cluster's level too. */

@@ -53,6 +53,7 @@ final class Leader {
   private final ScopedExecutor readExecutor;
   private final ScopedExecutor bulkReadExecutor;
   private final QueryHandler queryHandler;
+  private final FeedQueryHandler feedQueryHandler;
   private final ExpiryScheduler expiryScheduler;
   private final LeaderDelayMonitor delayMonitor;
   private final ResolverQueue resolverQueue;
@@ -98,6 +99,7 @@ final class Leader {
     readExecutor = new ScopedExecutor(context.readExecutor);
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
     queryHandler = new QueryHandler(state, bulkReadExecutor);
+    feedQueryHandler = new FeedQueryHandler(state, bulkReadExecutor);
     resolverQueue = new ResolverQueue(context.loop, state.route.endHash());
     seedWaiters = new SeedWaiters(state);
     heldPrepares = new HeldPrepares(context.loop);
@@ -376,6 +378,11 @@ final class Leader {
       }
     } else if (request instanceof Query.StreamQuery query) {
       queryCachedStream(query, requestContext, callback);
+    } else if (request instanceof Query.FeedQuery query) {
+      Reply reply = pendingRequests.trackRequest(request, null, callback);
+      // The feed starts with the entry that raises the level, which the barrier must cover.
+      requireNonNull(featureGate).runTick();
+      proposer.awaitBarrier(() -> feedQueryHandler.answerQuery(query, reply::send));
     } else if (request instanceof Query.PreviewRetention preview) {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       proposer.awaitBarrier(() -> retentionEnforcer.answerPreview(preview, reply::send));

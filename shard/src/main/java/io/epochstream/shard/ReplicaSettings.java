@@ -17,6 +17,7 @@ import java.util.List;
  * @param minFreeDiskBytes the free disk space below which new records are refused
  * @param packsRecords whether this node, as a leader, omits the prefixes that records share
  * @param retentionPolicies the policies that this node applies while it leads
+ * @param feedRetentionMs how long this node keeps the entries of the feed of commits
  */
 public record ReplicaSettings(
     ShardSettings shardSettings,
@@ -25,16 +26,25 @@ public record ReplicaSettings(
     long writeIntervalMs,
     long minFreeDiskBytes,
     boolean packsRecords,
-    List<RetentionPolicy> retentionPolicies) {
+    List<RetentionPolicy> retentionPolicies,
+    long feedRetentionMs) {
   public static final ReplicaSettings DEFAULT =
       new ReplicaSettings(
-          ShardSettings.DEFAULT, 256L << 20, 128L << 20, 5_000, 1L << 30, true, List.of());
+          ShardSettings.DEFAULT,
+          256L << 20,
+          128L << 20,
+          5_000,
+          1L << 30,
+          true,
+          List.of(),
+          24 * 3_600_000L);
 
   public ReplicaSettings {
     checkArgument(memoryBudgetBytes > 0, "memoryBudgetBytes %s is not positive", memoryBudgetBytes);
     checkArgument(writeBatchBytes > 0, "writeBatchBytes %s is not positive", writeBatchBytes);
     checkArgument(writeIntervalMs > 0, "writeIntervalMs %s is not positive", writeIntervalMs);
     checkArgument(minFreeDiskBytes >= 0, "minFreeDiskBytes %s is negative", minFreeDiskBytes);
+    checkArgument(feedRetentionMs > 0, "feedRetentionMs %s is not positive", feedRetentionMs);
   }
 
   public ReplicaSettings withShardSettings(ShardSettings settings) {
@@ -45,7 +55,8 @@ public record ReplicaSettings(
         writeIntervalMs,
         minFreeDiskBytes,
         packsRecords,
-        retentionPolicies);
+        retentionPolicies,
+        feedRetentionMs);
   }
 
   public ReplicaSettings withMemoryBudgetBytes(long bytes) {
@@ -56,7 +67,8 @@ public record ReplicaSettings(
         writeIntervalMs,
         minFreeDiskBytes,
         packsRecords,
-        retentionPolicies);
+        retentionPolicies,
+        feedRetentionMs);
   }
 
   public ReplicaSettings withWriteThresholds(long batchBytes, long intervalMs) {
@@ -67,7 +79,8 @@ public record ReplicaSettings(
         intervalMs,
         minFreeDiskBytes,
         packsRecords,
-        retentionPolicies);
+        retentionPolicies,
+        feedRetentionMs);
   }
 
   public ReplicaSettings withRecordPacking(boolean enabled) {
@@ -78,7 +91,8 @@ public record ReplicaSettings(
         writeIntervalMs,
         minFreeDiskBytes,
         enabled,
-        retentionPolicies);
+        retentionPolicies,
+        feedRetentionMs);
   }
 
   public ReplicaSettings withRetentionPolicies(List<RetentionPolicy> policies) {
@@ -89,6 +103,19 @@ public record ReplicaSettings(
         writeIntervalMs,
         minFreeDiskBytes,
         packsRecords,
-        policies);
+        policies,
+        feedRetentionMs);
+  }
+
+  public ReplicaSettings withFeedRetentionMs(long retentionMs) {
+    return new ReplicaSettings(
+        shardSettings,
+        memoryBudgetBytes,
+        writeBatchBytes,
+        writeIntervalMs,
+        minFreeDiskBytes,
+        packsRecords,
+        retentionPolicies,
+        retentionMs);
   }
 }

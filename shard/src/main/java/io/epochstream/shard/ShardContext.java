@@ -100,6 +100,7 @@ public final class ShardContext {
   private boolean pollingDisk;
   private long spareDiskBytes = Long.MAX_VALUE;
   private long restoreId;
+  private String clusterId = "";
   private boolean nameLimitLowered;
   private int clusterFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
   private int maxFeatureLevel = Feature.SUPPORTED_LEVELS.highest();
@@ -160,6 +161,15 @@ public final class ShardContext {
    */
   public void setRestoreId(long id) {
     restoreId = id;
+  }
+
+  /** Makes the replicas refuse the feed cursors of other clusters. */
+  public void setClusterId(String id) {
+    clusterId = id;
+  }
+
+  String getClusterId() {
+    return clusterId;
   }
 
   long getRestoreId() {

@@ -6,8 +6,10 @@ import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.tier.Extent;
+import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.store.BufferedRecords;
+import io.epochstream.shard.store.FeedRows;
 import io.epochstream.shard.store.Garbage;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.shard.store.StoredAttempts;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class StoreWriter {
   /** The heap that a changed stream takes, beyond its cached state, until it is written. */
   private static final int CHANGED_STREAM_BYTES = 256;
+
+  /** The heap of an unwritten feed entry, whose strings the stream already holds. */
+  private static final int FEED_ENTRY_BYTES = 96;
 
   /**
    * A batch that keeps changing stays open for this many write intervals, because its cost depends
@@ -81,6 +86,7 @@ final class StoreWriter {
     final List<ActiveAttempt> attempts = new ArrayList<>();
 
     final List<Runnable> callbacks = new ArrayList<>();
+    final List<FeedRows.TimedEntry> feedEntries = new ArrayList<>();
 
     /** The names of the generations that the batch indexes, by incarnation. */
     final Map<Long, String> generationNames = new HashMap<>();
@@ -199,6 +205,32 @@ final class StoreWriter {
 
   void addUnwrittenBytes(long bytes) {
     openMemory.addBytes(bytes);
+  }
+
+  /** Adds the entry that has the shard's latest feed sequence. */
+  void addFeedEntry(FeedEntry entry) {
+    openBatch.feedEntries.add(new FeedRows.TimedEntry(shard.getTimeMs(), entry));
+    openMemory.addBytes(FEED_ENTRY_BYTES);
+  }
+
+  /** Returns the sequence of the first feed entry that the store may lack. */
+  long getWrittenFeedSequence() {
+    return shard.getNextFeedSequence()
+        - openBatch.feedEntries.size()
+        - (sealedBatch == null ? 0 : sealedBatch.feedEntries.size());
+  }
+
+  /** Visits the feed entries from {@code sequence} on, which must all be unwritten. */
+  void scanUnwrittenFeedEntries(long sequence, FeedRows.EntryVisitor visitor) {
+    List<FeedRows.TimedEntry> sealed = sealedBatch == null ? List.of() : sealedBatch.feedEntries;
+    List<FeedRows.TimedEntry> open = openBatch.feedEntries;
+    int index = Math.toIntExact(sequence - getWrittenFeedSequence());
+    while (index < sealed.size() + open.size()
+        && visitor.visitEntry(
+            (index < sealed.size() ? sealed.get(index) : open.get(index - sealed.size()))
+                .entry())) {
+      index++;
+    }
   }
 
   void addGarbage(Garbage garbage) {
@@ -345,6 +377,7 @@ final class StoreWriter {
       sealedIndex = appliedIndex;
       batch.rows.putShard(new ShardRow(route, rangeIndex, appliedIndex, shard));
     }
+    batch.rows.putFeedEntries(batch.feedEntries, shard.getNextFeedSequence());
     List<CachedStream> streams = batch.streams.listStreams();
     for (CachedStream stream : streams) {
       stream.sealedChanges = stream.openChanges;

@@ -131,6 +131,7 @@ class RandomizedGenerationTest {
                     new ShardSettings(
                         Limits.DEFAULT, 2_000, 3_000, 10, 2_000, 3_600_000, Expiry.UNSET))
                 .withMemoryBudgetBytes(seed % 2 == 0 ? 1 << 20 : 64 << 20)
+                .withFeedRetentionMs(20_000)
                 .withWriteThresholds(1L << (8 + seed % 11), 500),
             seed);
     for (int index = 0; index < REQUEST_COUNT; index++) {

@@ -65,6 +65,7 @@ class RandomizedShardTest {
                 new ShardSettings(
                     Limits.DEFAULT, 3_600_000, 800, 10, 2_000, 3_600_000, Expiry.UNSET))
             .withMemoryBudgetBytes(seed % 2 == 0 ? 1 << 20 : 64 << 20)
+            .withFeedRetentionMs(20_000)
             .withWriteThresholds(1L << (8 + seed % 11), 500);
     shard = new TestShard(3, settings, seed);
     RandomRequests requests = new RandomRequests(shard, model, hasRollbacks);

@@ -22,6 +22,7 @@ import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,8 +49,8 @@ class ShardStorageTest {
     shard.runFor(60_000);
     assertThat(shard.getLeader().dumpRows(Table.CHUNKS)).hasSize(1);
     assertThat(shard.getLeader().getCount(Counter.ROW_WRITES))
-        .as("shard, stream and commit")
-        .isEqualTo(3);
+        .as("shard, stream, commit and feed")
+        .isEqualTo(4);
     assertThat(shard.readStream("chat", 100)).containsExactly(records);
   }
 
@@ -167,7 +168,7 @@ class ShardStorageTest {
     shard.writeCheckpoints();
 
     assertThat(getChunkBytes(shard)).isBetween(100_000, 180_000);
-    assertThat(shard.getLeader().dumpRows(Table.STATE)).as("shard and stream").hasSize(2);
+    assertThat(getRowKinds()).as("feed, shard and stream").isEqualTo("FFFFMS");
     assertThat(shard.readStream("chat", 25_000))
         .containsExactly(Arrays.copyOfRange(records, 90, 100));
   }
@@ -245,9 +246,13 @@ class ShardStorageTest {
     shard.execute(new Command.Delete("chat", 0));
     shard.writeCheckpoints();
     assertThat(getChunkBytes(shard)).isZero();
-    assertThat(shard.getLeader().dumpRows(Table.STATE))
-        .as("shard, tombstone and deadline")
-        .hasSize(3);
+    assertThat(getRowKinds()).as("deadline, feed, shard and tombstone").matches("DF+MS");
+  }
+
+  private String getRowKinds() {
+    return shard.getLeader().dumpRows(Table.STATE).stream()
+        .map(row -> row.substring(0, 1))
+        .collect(Collectors.joining());
   }
 
   @Test

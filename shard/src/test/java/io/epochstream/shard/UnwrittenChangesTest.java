@@ -67,7 +67,8 @@ class UnwrittenChangesTest {
                 defaults.writeIntervalMs(),
                 minFreeBytes,
                 defaults.packsRecords(),
-                defaults.retentionPolicies()),
+                defaults.retentionPolicies(),
+                defaults.feedRetentionMs()),
             1);
     shard.getLeader().freeDiskBytes = 2 * minFreeBytes;
 

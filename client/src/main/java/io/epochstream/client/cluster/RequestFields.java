@@ -128,6 +128,8 @@ final class RequestFields {
       checkText("name", list.name());
     } else if (query instanceof Query.ListStreams list) {
       checkText("prefix", list.prefix());
+    } else if (query instanceof Query.FeedQuery feedQuery) {
+      checkText("prefix", feedQuery.prefix());
     } else if (query instanceof Query.PreviewRetention preview) {
       checkPresent("policies", preview.policies());
       for (RetentionPolicy policy : preview.policies()) {

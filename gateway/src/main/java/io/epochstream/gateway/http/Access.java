@@ -52,6 +52,9 @@ public record Access(Action action, String stream, boolean isPrefix) {
     if (request instanceof Query.ListAttempts listing) {
       return new Access(Action.ADMIN, listing.name(), listing.isPrefix());
     }
+    if (request instanceof Query.FeedQuery query) {
+      return new Access(Action.READ, query.prefix(), true);
+    }
     if (request instanceof Command.Seed seed) {
       // It copies records of the name's other streams.
       return new Access(Action.ADMIN, StreamNames.getPlainName(seed.stream()));

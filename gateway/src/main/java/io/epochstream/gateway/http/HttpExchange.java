@@ -445,6 +445,21 @@ public final class HttpExchange {
     }
   }
 
+  /**
+   * Like {@link #forwardRequest(Request, Consumer)}, for a query that an earlier access check
+   * covers.
+   */
+  void forwardAuthorizedQuery(Query query, Consumer<Response> callback) {
+    runHandler(
+        () -> {
+          checkClusterAdmission();
+          scheduleQuery(
+              query,
+              /* expectedBytes= */ 0,
+              response -> runHandler(() -> callback.accept(response)));
+        });
+  }
+
   private void scheduleQuery(Query query, long expectedBytes, Consumer<Response> handler) {
     gateway
         .getOutputBudget()

@@ -102,6 +102,10 @@ public final class HttpGateway {
     putRoute(HttpMethod.GET, "/v1/streams/describe", AdminEndpoint::describeStream);
     putRoute(HttpMethod.POST, "/v1/streams/close", AdminEndpoint::closeStream);
     putRoute(HttpMethod.POST, "/v1/streams/trim", AdminEndpoint::trimStream);
+    putRoute(
+        HttpMethod.GET, "/v1/commits", exchange -> FeedEndpoint.readFeed(exchange, sseContext));
+    putRoute(
+        HttpMethod.POST, "/v1/commits", exchange -> FeedEndpoint.readFeed(exchange, sseContext));
     putRoute(HttpMethod.GET, "/v1/retention/preview", AdminEndpoint::previewRetention);
     putRoute(HttpMethod.GET, "/v1/streams/commits", GenerationEndpoint::listCommits);
 

@@ -68,6 +68,8 @@ public final class RequestCodec {
   private static final int LIST_TAILED = 69;
   private static final int LIST_COMMITS = 80;
   private static final int PREVIEW_RETENTION = 81;
+  private static final int DESCRIBE_FEED = 85;
+  private static final int READ_FEED = 86;
   private static final int NOTIFY_RESOLVER = 90;
   private static final int REPORT_RUNNING = 91;
   private static final int AWAIT_RESOLVER_REQUESTS = 92;
@@ -367,6 +369,10 @@ public final class RequestCodec {
       output.writeBoolean(list.includeClosed());
       writeVarLong(output, list.minIdleMs());
       writeVarLong(output, list.limit());
+    } else if (query instanceof Query.DescribeFeed describe) {
+      FeedCodec.writeDescribe(output.writeByte(DESCRIBE_FEED), describe);
+    } else if (query instanceof Query.ReadFeed read) {
+      FeedCodec.writeRead(output.writeByte(READ_FEED), read);
     } else if (query instanceof Query.PreviewRetention preview) {
       writeScanCursor(output.writeByte(PREVIEW_RETENTION), preview.cursor());
       writeList(output, preview.policies(), RetentionCodec::writePolicy);
@@ -421,6 +427,8 @@ public final class RequestCodec {
               readBoolean(input),
               readVarLong(input),
               (int) readVarLong(input));
+      case DESCRIBE_FEED -> FeedCodec.readDescribe(input);
+      case READ_FEED -> FeedCodec.readRead(input);
       case PREVIEW_RETENTION ->
           new Query.PreviewRetention(
               readScanCursor(input), readList(input, RetentionCodec::readPolicy));

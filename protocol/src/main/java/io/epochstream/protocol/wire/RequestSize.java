@@ -77,6 +77,8 @@ public final class RequestSize {
       return estimateBytes(query.stream());
     } else if (request instanceof Query.ListStreams listing) {
       return estimateBytes(listing.prefix()) + estimateBytes(listing.cursor().position());
+    } else if (request instanceof Query.FeedQuery query) {
+      return estimateBytes(query.prefix());
     } else if (request instanceof Query.PreviewRetention preview) {
       return estimateBytes(preview.cursor().position())
           + preview.policies().stream()

@@ -46,6 +46,8 @@ public final class ResponseCodec {
   private static final int SUPERSEDED = 21;
   private static final int CONVERSATION_PAGE = 22;
   private static final int RETENTION_PAGE = 23;
+  private static final int FEED_DESCRIBED = 26;
+  private static final int FEED_ENTRIES = 27;
   private static final int NOTIFIED = 30;
   private static final int RESOLVER_REQUESTS = 31;
 
@@ -122,6 +124,10 @@ public final class ResponseCodec {
     } else if (response instanceof Response.RetentionPage page) {
       writeList(output.writeByte(RETENTION_PAGE), page.actions(), RetentionCodec::writeAction);
       writeOptional(output, page.next(), ValueCodec::writeScanCursor);
+    } else if (response instanceof Response.FeedDescribed description) {
+      FeedCodec.writeDescription(output.writeByte(FEED_DESCRIBED), description);
+    } else if (response instanceof Response.FeedEntries page) {
+      FeedCodec.writeEntries(output.writeByte(FEED_ENTRIES), page);
     } else if (response instanceof Response.Notified notified) {
       output.writeByte(NOTIFIED).writeBoolean(notified.isResolverConnected());
     } else if (response instanceof Response.ResolverRequests page) {
@@ -180,6 +186,8 @@ public final class ResponseCodec {
           new Response.RetentionPage(
               readList(input, RetentionCodec::readAction),
               readOptional(input, ValueCodec::readScanCursor));
+      case FEED_DESCRIBED -> FeedCodec.readDescription(input);
+      case FEED_ENTRIES -> FeedCodec.readEntries(input);
       case NOTIFIED -> new Response.Notified(readBoolean(input));
       case RESOLVER_REQUESTS -> ResolverCodec.readPage(input);
       case NOT_LEADER -> new Response.NotLeader(readBoolean(input));

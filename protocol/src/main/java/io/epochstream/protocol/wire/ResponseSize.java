@@ -11,6 +11,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RetentionAction;
+import io.epochstream.protocol.SequencedFeedEntry;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.buffer.ByteBufUtil;
@@ -101,6 +102,10 @@ public final class ResponseSize {
         // A request about an attempt has both strings twice.
         sizeBytes +=
             2L * (ITEM_OVERHEAD_BYTES + request.stream().length() + request.reference().length());
+      }
+    } else if (response instanceof Response.FeedEntries page) {
+      for (SequencedFeedEntry item : page.entries()) {
+        sizeBytes += FeedCodec.estimateBytes(item.entry());
       }
     } else if (response instanceof Response.RetentionPage page) {
       for (RetentionAction action : page.actions()) {

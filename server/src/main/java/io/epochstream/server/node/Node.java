@@ -75,6 +75,7 @@ public final class Node {
             settings.replica(),
             environment.disk()::getFreeBytes);
 
+    shardContext.setClusterId(identity.clusterId());
     shardContext.setRestoreId(ClusterIds.getRestoreId(identity.clusterId()));
     log.setDelayShareSource(shardContext::getDelayShare);
     replication =

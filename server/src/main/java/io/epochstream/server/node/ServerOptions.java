@@ -182,6 +182,7 @@ public final class ServerOptions {
         ReplicaSettings.DEFAULT
             .withMemoryBudgetBytes(streamMemoryBytes)
             .withRecordPacking(compression)
+            .withFeedRetentionMs(streams.feedRetentionMs)
             .withRetentionPolicies(RetentionPolicy.parsePolicies(streams.retentionPolicies))
             .withShardSettings(streams.createShardSettings()),
         defaults.withLogLimits(

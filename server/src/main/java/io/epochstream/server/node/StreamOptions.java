@@ -9,6 +9,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.netty.FramedConnection;
+import io.epochstream.shard.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -70,6 +71,11 @@ final class StreamOptions {
   List<String> retentionPolicies = new ArrayList<>();
 
   @Option(
+      names = "--feed-retention-ms",
+      description = "How long the feed of commits keeps an entry. An older cursor gets 410.")
+  long feedRetentionMs = ReplicaSettings.DEFAULT.feedRetentionMs();
+
+  @Option(
       names = "--clock-skew-ms",
       description = "How far a workflow engine's clock may be ahead of the cluster's.")
   long clockSkewMs = ShardSettings.DEFAULT.clockSkewMarginMs();
@@ -97,6 +103,7 @@ final class StreamOptions {
     checkAtLeast("--max-streams-per-connection", maxStreamsPerConnection, 1);
     checkAtLeast("--attempt-timeout-ms", attemptTimeoutMs, 1);
     checkAtLeast("--retention-ms", retentionMs, Expiry.UNSET);
+    checkAtLeast("--feed-retention-ms", feedRetentionMs, 1000);
     checkAtLeast("--clock-skew-ms", clockSkewMs, 0);
     checkAtLeast("--tombstone-grace-ms", tombstoneGraceMs, 0);
     checkAtLeast("--max-clock-error-ms", maxClockErrorMs, Expiry.UNSET);

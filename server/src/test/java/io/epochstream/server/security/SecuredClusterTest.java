@@ -24,6 +24,8 @@ import com.nimbusds.jwt.SignedJWT;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.UnavailableException;
+import io.epochstream.client.feed.FeedPage;
+import io.epochstream.client.feed.FeedRequest;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
 import io.epochstream.protocol.Epoch;
@@ -42,6 +44,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -103,6 +106,8 @@ class SecuredClusterTest {
             "/v1/streams",
             "/v1/streams/describe?stream=a",
             "/v1/attempts",
+            "/v1/commits",
+            "/v1/commits?live=sse",
             "/v1/node",
             "/v1/node/usage",
             "/metrics",
@@ -159,6 +164,47 @@ class SecuredClusterTest {
         .isEqualTo(403);
     assertThat(getStatus("DELETE", "/v1/stream/scope/1", writer)).isEqualTo(403);
     assertThat(getStatus("DELETE", "/v1/stream/scope/1", admin)).isEqualTo(204);
+  }
+
+  @Test
+  void readTokenSeesOnlyTheFeedOfItsPrefix() throws Exception {
+    try (EpochStreamClient writer =
+        createClient(() -> createToken(600, Grant.forPrefix(WRITE, "tenant")))) {
+      writeAttempt(writer, "tenant-a/1", 1);
+      writeAttempt(writer, "tenant-b/1", 1);
+    }
+    String token = createToken(600, Grant.forPrefix(READ, "tenant-a/"));
+
+    try (EpochStreamClient reader = createClient(() -> token)) {
+      FeedRequest request = FeedRequest.ofPrefix("tenant-a/").withRecords();
+      List<String> streams = new ArrayList<>();
+      FeedPage page;
+      do {
+        page = reader.getAdmin().readFeed(request).join();
+        page.items().forEach(item -> streams.add(item.entry().stream()));
+        request = request.withCursor(page.nextCursor());
+      } while (!page.upToDate());
+      assertThat(streams).containsExactly("tenant-a/1");
+      assertThatThrownBy(reader.getAdmin().readFeed(FeedRequest.ofPrefix("tenant"))::join)
+          .hasMessageContaining("has no");
+    }
+    assertThat(getStatus("GET", "/v1/commits?records=true&prefix=tenant-a/", token)).isEqualTo(200);
+    assertThat(getStatus("GET", "/v1/commits?prefix=tenant-", token)).isEqualTo(403);
+    assertThat(
+            getStatus(
+                "GET",
+                "/v1/commits?prefix=tenant-a/1",
+                createToken(600, Grant.forStream(READ, "tenant-a/1"))))
+        .isEqualTo(403);
+    // The response ends when its token expires.
+    assertThat(
+            sendRequest(
+                    "GET",
+                    "/v1/commits?live=sse&prefix=tenant-a/",
+                    createToken(3, Grant.forPrefix(READ, "tenant-a/")))
+                .body())
+        .contains("UNAUTHENTICATED")
+        .doesNotContain("tenant-b");
   }
 
   @Test

@@ -23,6 +23,9 @@ enum RowKind {
   COMMIT('C', Table.CHUNKS),
   /** The shard's start hash, deadline, stream name. */
   DEADLINE('D', Table.STATE),
+  /** The shard's start hash, end sequence: consecutive feed entries; see {@link FeedRows}. */
+  FEED('F', Table.STATE),
+
   /** Stream hash, incarnation, garbage type, number: rows that await deletion. */
   GARBAGE('G', Table.STATE),
   /** Stream hash, incarnation: the name of an existing generation. */

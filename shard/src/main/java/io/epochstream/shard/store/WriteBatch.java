@@ -34,6 +34,9 @@ public final class WriteBatch {
   /** The key prefix and the index of each mutation. */
   private final LongArrayList sortKeys = new LongArrayList();
 
+  private List<FeedRows.TimedEntry> feedEntries = List.of();
+  private long firstFeedSequence;
+
   public WriteBatch(ShardRoute route) {
     this.route = route;
   }
@@ -105,6 +108,12 @@ public final class WriteBatch {
     setRow(stream.getExtentKey(endOffset), null);
   }
 
+  /** Stores the feed {@code entries} that precede {@code endSequence}. They must not change. */
+  public void putFeedEntries(List<FeedRows.TimedEntry> entries, long endSequence) {
+    feedEntries = entries;
+    firstFeedSequence = endSequence - entries.size();
+  }
+
   public void putGarbage(Garbage garbage) {
     addMutation(garbage.toMutation());
   }
@@ -112,6 +121,10 @@ public final class WriteBatch {
   /** Stores the batch and returns its mutation count. Blocks. */
   public int writeTo(KeyValueStore store) {
     deferredEncodings.forEach(Runnable::run);
+    if (!feedEntries.isEmpty()) {
+      FeedRows.appendEntries(
+          store, route.startHash(), firstFeedSequence, feedEntries, this::addMutation);
+    }
 
     store.write(sortByKeyPrefix());
     return mutations.size();

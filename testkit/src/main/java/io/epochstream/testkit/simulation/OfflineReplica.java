@@ -2,8 +2,11 @@ package io.epochstream.testkit.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.epochstream.core.ShardState;
 import io.epochstream.protocol.CommittedRecords;
+import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
@@ -15,6 +18,8 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.ReplicaSettings;
 import io.epochstream.shard.ShardContext;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.store.FeedRows;
+import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +32,7 @@ final class OfflineReplica implements ReplicaGroup {
   private final SimulatedCluster cluster;
   private final EventLoop loop;
   private final ShardContext context;
+  private final KeyValueStore store;
   private final ShardReplica replica;
 
   OfflineReplica(
@@ -37,6 +43,7 @@ final class OfflineReplica implements ReplicaGroup {
       ShardRoute route) {
     this.cluster = cluster;
     this.loop = loop;
+    this.store = store;
     context =
         new ShardContext(
             loop,
@@ -50,11 +57,11 @@ final class OfflineReplica implements ReplicaGroup {
     replica = ShardReplica.open(context, route);
   }
 
-  /** Returns one line per stream and per committed record. Can be called once. */
+  /** Returns one line per feed entry, stream and committed record. Can be called once. */
   List<String> readContents() {
+    List<String> lines = readFeedLog();
     replica.attach(this);
     replica.onLeadershipGained();
-    List<String> lines = new ArrayList<>();
     ScanCursor cursor = new ScanCursor(replica.getRoute().startHash(), "");
     while (cursor != null && cursor.hash() < replica.getRoute().endHash()) {
       Response.StreamPage page =
@@ -69,6 +76,29 @@ final class OfflineReplica implements ReplicaGroup {
     }
     replica.close();
     context.close();
+    return lines;
+  }
+
+  private List<String> readFeedLog() {
+    ShardState shard = requireNonNull(ShardRow.read(store, replica.getRoute())).state();
+    long startHash = replica.getRoute().startHash();
+    long firstSequence = FeedRows.findSequence(store, startHash, 0, shard.getNextFeedSequence());
+    List<FeedEntry> entries = new ArrayList<>();
+    FeedRows.scanEntries(store, startHash, firstSequence, entries::add);
+    checkState(
+        firstSequence + entries.size() == shard.getNextFeedSequence(),
+        "violation: shard %s has %s feed entries from sequence %s, and the next sequence %s",
+        replica.getRoute().id(),
+        entries.size(),
+        firstSequence,
+        shard.getNextFeedSequence());
+    List<String> lines = new ArrayList<>();
+    for (int index = 0; index < entries.size(); index++) {
+      // The nodes stop at different times, between which a stream can expire.
+      if (!entries.get(index).stream().startsWith(ExpiryWorkload.STREAM_PREFIX)) {
+        lines.add("feed sequence %d: %s".formatted(firstSequence + index, entries.get(index)));
+      }
+    }
     return lines;
   }
 

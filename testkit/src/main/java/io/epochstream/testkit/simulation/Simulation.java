@@ -36,6 +36,8 @@ public final class Simulation {
   private static final int SEEDS_PER_SAVEPOINT_RUN = 5;
   private static final int SEEDS_PER_BACKUP = 7;
   private static final int SEEDS_PER_TIERING_RUN = 7;
+  static final int SEEDS_PER_FEED_RUN = 6;
+  private static final int FEED_RUNS_PER_DATA_LOSS = 5;
   private static final int BUSY_AGENT_COUNT = 24;
   private static final int LARGE_RECORD_BYTES = 40_000;
 
@@ -70,7 +72,39 @@ public final class Simulation {
     if (result.failure() == null && seed % SEEDS_PER_TIERING_RUN == 3) {
       result = result.combineWith(runTieringSeed(seed, traceOutput));
     }
+    if (result.failure() == null && seed % SEEDS_PER_FEED_RUN == 5) {
+      result = result.combineWith(runFeedSeed(seed, traceOutput));
+    }
     return result;
+  }
+
+  /** Runs only the {@link FeedSimulation} of a seed, which has a cluster of its own. */
+  static SimulationResult runFeedSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    long runIndex = seed / SEEDS_PER_FEED_RUN;
+    return runCluster(
+        seed,
+        traceOutput,
+        cluster -> {
+          FeedSimulation feed = new FeedSimulation(cluster);
+          if (hasFeedRebuild(seed)) {
+            feed.runScenario(
+                () -> new RebuildSimulation(cluster).runRebuild(), () -> hasLossyRebuild(cluster));
+          } else if (runIndex % FEED_RUNS_PER_DATA_LOSS == 4) {
+            feed.runScenario(() -> new RestoreSimulation(cluster).runRestores(), () -> true);
+          } else {
+            feed.runScenario(() -> runWorkloads(cluster, runIndex), () -> false);
+          }
+        });
+  }
+
+  static boolean hasFeedRebuild(long seed) {
+    return seed / SEEDS_PER_FEED_RUN % FEED_RUNS_PER_DATA_LOSS == 3;
+  }
+
+  private static boolean hasLossyRebuild(SimulatedCluster cluster) {
+    return cluster.placement.map.getRebuilds().stream()
+        .flatMap(rebuild -> rebuild.groups().stream())
+        .anyMatch(group -> !group.lossless());
   }
 
   /** Runs only the {@link SavepointWorkload} of a seed, which has a cluster of its own. */

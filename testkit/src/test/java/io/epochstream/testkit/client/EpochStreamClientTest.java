@@ -18,6 +18,9 @@ import io.epochstream.client.StreamClosedException;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.client.StreamReader;
 import io.epochstream.client.UnavailableException;
+import io.epochstream.client.feed.FeedItem;
+import io.epochstream.client.feed.FeedPage;
+import io.epochstream.client.feed.FeedRequest;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -25,6 +28,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
@@ -142,6 +146,31 @@ class EpochStreamClientTest {
     assertThat(readToEnd(client.openReader("retry"))).containsExactly("2");
     assertThatThrownBy(writeRecords("retry", 2, 1)::prepare)
         .isInstanceOf(StreamClosedException.class);
+  }
+
+  @Test
+  void feedReportsCommitsAndEndsFromACursor() {
+    FeedRequest request = FeedRequest.ofPrefix("feed/").withRecords().withLimit(1);
+    FeedPage page = client.getAdmin().readFeed(request.withCursor(FeedRequest.NOW)).join();
+    for (String stream : List.of("feed/a", "feedback")) {
+      AttemptWriter writer = writeRecords(stream, 1, 1, "1", "2");
+      writer.prepareAndClose();
+      writer.commit();
+    }
+
+    List<FeedItem> items = new ArrayList<>();
+    do {
+      page = client.getAdmin().readFeed(request.withCursor(page.nextCursor())).join();
+      items.addAll(page.items());
+    } while (!page.upToDate());
+
+    assertThat(items).extracting(item -> item.entry().stream()).containsOnly("feed/a");
+    assertThat(items)
+        .extracting(item -> item.entry().type())
+        .containsExactly(FeedEntry.Type.COMMIT, FeedEntry.Type.END);
+    assertThat(items.get(0).records()).isEqualTo(RecordBatch.ofStrings("1", "2"));
+    assertThatThrownBy(client.getAdmin().readFeed(request.withCursor("1x"))::join)
+        .hasMessageContaining("nextCursor");
   }
 
   @Test

@@ -1,0 +1,41 @@
+# The feed of commits
+
+## Problem
+
+A job that bills or indexes had to list all streams and compare offsets: 55 MB for 200,000 streams to find three changes, and a stream that was deleted between two passes was missed.
+A feed needs an index by time, but every row of a shard is keyed by hash, because a split or a rebuild hands over a hash range and copies nothing.
+
+## Options
+
+These were compared by reasoning. Only the last was built.
+
+| Where the entries are | Why not |
+| --- | --- |
+| The Raft log | It is truncated within seconds under load, and an entry names an attempt by number, so its meaning needs the state |
+| Rows keyed by stream hash and sequence | They split for free, but a poll must seek in every stream |
+| Rows in fixed hash buckets | A poll seeks in every bucket, and a split is not on a bucket's boundary |
+| A log at the shard's start hash, which the child copies at a split | A split or rebuild would copy a day of entries before it could answer |
+| **A log at the shard's start hash, which stays with the lower half** | Chosen |
+
+Both halves of a split continue the parent's numbering, so one sequence is a valid position in both. The upper half stores which logs have its earlier sequences (`FeedHistory`), and a reader asks those
+shards for them. Snapshots, moves, backups and rebuilds needed no change, because the rows are an ordinary kind. The price: a consumer that is behind a split scans the old log once for each
+descendant, and a lossy rebuild of the lower half also refuses such a consumer of the upper half.
+
+| Cursor | Verdict |
+| --- | --- |
+| One timestamp for all shards | Constant size. But an idle shard would have to log that it has passed a time, one unavailable shard would stop all, and a loss could be told only by comparing clocks |
+| A position that the server stores | Needs writes by readers, and cannot share a transaction with the consumer's effects |
+| **A sequence and a history id for each hash range** | Chosen. Under 8 characters for each of 4,096 shards in `FeedCursorTest`. `POST` and partitions cover large clusters |
+
+The history id is a hash of the cluster id and the shard's random loss id, so two restores of one backup differ. Sequences are dense, so each replica deletes old rows by itself, and a missing row is a 410.
+Rows stay a quarter longer than the retention, because a new consumer starts at the oldest entry and would otherwise race with the deletion.
+
+Rows hold no records. `records=true` reads the streams, so a delete takes effect in the feed at once, and erasure has nothing more to rewrite.
+
+`live=sse` polls instead of subscribing. Each event carries the whole cursor, so a busy feed needs batching anyway, and the shard keeps no state for a consumer.
+
+## Wrong guesses
+
+- **Rows that follow the write batches.** Replicas then had the same entries in different rows, and 16 tests that compare replicas byte for byte failed. A row now has the entries of one second, and a batch
+  extends the last row. That costs one read for each batch. Rows of a fixed 128 entries would have kept a slow shard's entries for up to 128 retentions.
+- **The lower half returned the upper half's entries** to a cursor from before the split, and the upper half's query then returned them again. 15 of the first 60 simulation runs reported it.
