@@ -95,6 +95,7 @@ that a later one has replaced in whole or in part.
 | [savepoints](savepoints.md) | Let a rollback name ranges of sequences, and resend the remaining records to readers |
 | [provisional-resume](provisional-resume.md) | Let a resuming reader state which provisional records it holds |
 | [reading-by-attempt](reading-by-attempt.md) | Find the last attempts by listing windows of commits forward, with no new index |
+| [http2](http2.md) | Treat each HTTP/2 stream as a connection with one request, and let the events of a socket share a write |
 | [stream-sets](stream-sets.md) | Give each stream of a large read its own ids and failures |
 | [text-records](text-records.md) | Refuse partial characters, and send older ones as base64 |
 | [compression](compression.md) | Compress a backlog in independent parts, and leave live events uncompressed |

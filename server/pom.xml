@@ -87,6 +87,7 @@
                 <artifactItem><groupId>io.netty</groupId><artifactId>netty-buffer</artifactId><version>${older-netty.version}</version></artifactItem>
                 <artifactItem><groupId>io.netty</groupId><artifactId>netty-codec</artifactId><version>${older-netty.version}</version></artifactItem>
                 <artifactItem><groupId>io.netty</groupId><artifactId>netty-codec-http</artifactId><version>${older-netty.version}</version></artifactItem>
+                <artifactItem><groupId>io.netty</groupId><artifactId>netty-codec-http2</artifactId><version>${older-netty.version}</version></artifactItem>
                 <artifactItem><groupId>io.netty</groupId><artifactId>netty-common</artifactId><version>${older-netty.version}</version></artifactItem>
                 <artifactItem><groupId>io.netty</groupId><artifactId>netty-handler</artifactId><version>${older-netty.version}</version></artifactItem>
                 <artifactItem><groupId>io.netty</groupId><artifactId>netty-resolver</artifactId><version>${older-netty.version}</version></artifactItem>

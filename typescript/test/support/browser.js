@@ -3,7 +3,7 @@ import { expect } from "vitest";
 import { requireProgram } from "./programs.js";
 
 /** Opens `url` in a new Chromium. An uncaught exception in the page fails the test. */
-export async function openPage(context, url) {
+export async function openPage(context, url, extraArguments = []) {
   const browser = await chromium.launch({
     executablePath: requireProgram(context, "chromium", "chromium-browser", "google-chrome"),
     args: [
@@ -13,6 +13,7 @@ export async function openPage(context, url) {
       "--disable-background-networking",
       "--disable-component-update",
       "--disable-sync",
+      ...extraArguments,
     ],
   });
   const errors = [];

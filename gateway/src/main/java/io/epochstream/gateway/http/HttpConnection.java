@@ -22,6 +22,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the requests of one connection one at a time, so that pipelined requests take effect and are
  * answered in order. It reads from the socket only while the next request can be held.
+ *
+ * <p>Each stream of an {@link Http2Session} has one of these too.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -40,7 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int PENDING_WRITE_OVERHEAD_BYTES = 512;
 
   private final HttpGateway gateway;
-  private final RequestDecoder decoder;
+  private final RequestInput input;
   private final RequestAssembler assembler;
 
   /** Holds at most one request, since reading and decoding stop while it is not empty. */
@@ -65,14 +68,25 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether a {@link LingeringClose} discards the input, so that reads must stay enabled. */
   private boolean lingering;
 
-  HttpConnection(HttpGateway gateway) {
+  HttpConnection(HttpGateway gateway, Function<HttpConnection, RequestInput> inputFactory) {
     this.gateway = gateway;
     assembler = new RequestAssembler(gateway, this::enqueueRequest);
-    decoder = new RequestDecoder(gateway.getSettings(), this);
+    input = inputFactory.apply(this);
   }
 
-  RequestDecoder getDecoder() {
-    return decoder;
+  RequestInput getInput() {
+    return input;
+  }
+
+  boolean isHttp2Stream() {
+    return !(input instanceof RequestDecoder);
+  }
+
+  /** Returns where a streaming body's bytes enter. In HTTP/1.1 they bypass the encoder. */
+  ChannelHandlerContext getBodyContext() {
+    return isHttp2Stream()
+        ? getContext()
+        : getContext().pipeline().context(HttpResponseEncoder.class);
   }
 
   MemoryAccount getAccount() {
@@ -168,11 +182,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (hasUnansweredRequest()) {
       // A refusal would wait behind that request, and retain the input meanwhile.
       getContext().close();
-    } else if (assembler.getPartialRequest() == null && decoder.isReadingEventsHead()) {
+    } else if (assembler.getPartialRequest() == null && input.isReadingEventsHead()) {
       sendReconnectResponse();
     } else {
       assembler.refusePartialRequest(MEMORY_EXHAUSTED);
-      decoder.removeFromPipeline();
+      input.discardInput();
       dispatchRequests();
     }
   }
@@ -181,10 +195,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void sendReconnectResponse() {
     closing = true;
     gateway.getRefusalCounts().recordResponse(MEMORY_EXHAUSTED);
-    decoder.removeFromPipeline();
-    getContext()
-        .pipeline()
-        .context(HttpResponseEncoder.class)
+    input.discardInput();
+    getBodyContext()
         .writeAndFlush(UnavailableResponder.createReconnectResponse(MEMORY_EXHAUSTED.detail()))
         .addListener(written -> startLingeringClose());
     boolean unused = tryUpdateCharge();
@@ -198,7 +210,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Charges what the connection now retains to its account, or returns false. */
   boolean tryUpdateCharge() {
     long retainedBytes =
-        decoder.getRetainedBytes()
+        input.getRetainedBytes()
             + getUnreservedBytes(assembler.getPartialRequest())
             + getUnreservedBytes(queuedRequests.peek());
     if (exchange != null) {
@@ -222,11 +234,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Pauses reads behind a queued request, and while a large one lacks a reservation. */
   private void updateReading() {
     if (lingering) {
-      getContext().channel().config().setAutoRead(true);
+      input.setReading(/* enabled= */ true, /* reservedBytes= */ 0);
       return;
     }
     if (queuedRequests.isEmpty() && !closing) {
-      decoder.resumeDecoding();
+      input.resumeDecoding();
     }
     int requiredBytes = assembler.getRequiredReservationBytes();
     boolean mayRead =
@@ -242,7 +254,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       }
       mayRead = reservation.isGranted();
     }
-    getContext().channel().config().setAutoRead(mayRead);
+    input.setReading(mayRead, mayRead ? requiredBytes : 0);
   }
 
   boolean hasQueuedRequest() {
@@ -266,7 +278,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         && (request.getRefusal() != null || (exchange != null && exchange.hasUnresolvedWrite()))) {
       // The client may still be sending this request, or pipelined ones.
       queuedRequests.clear();
-      decoder.removeFromPipeline();
+      input.discardInput();
       writeLastPart(lastPart, responseBytes).addListener(written -> startLingeringClose());
     } else if (closing) {
       writeLastPart(lastPart, responseBytes).addListener(ChannelFutureListener.CLOSE);

@@ -31,6 +31,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,7 +230,7 @@ public final class HttpExchange {
       connection.suspendTimeout();
     }
     boolean unused = connection.tryUpdateCharge();
-    return chunked;
+    return chunked && !connection.isHttp2Stream();
   }
 
   /** Ends a streaming response after {@link #markFinished}, once its body has been written. */
@@ -574,6 +575,15 @@ public final class HttpExchange {
 
   ChannelHandlerContext getContext() {
     return connection.getContext();
+  }
+
+  boolean usesTls() {
+    Channel socket = connection.isHttp2Stream() ? getChannel().parent() : getChannel();
+    return socket.pipeline().get(SslHandler.class) != null;
+  }
+
+  ChannelHandlerContext getBodyContext() {
+    return connection.getBodyContext();
   }
 
   /** See {@link ClusterChannel#findShardEnd}. */

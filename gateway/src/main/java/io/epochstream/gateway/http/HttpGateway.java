@@ -11,6 +11,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -25,6 +26,7 @@ import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * Serves the HTTP API on the connections of one I/O loop, as a user of a {@link ClusterChannel}.
@@ -32,6 +34,8 @@ import java.util.function.LongPredicate;
  * loop.
  */
 public final class HttpGateway {
+  public static final String CONNECTION_LIMIT_DETAIL = "the node has reached --max-connections";
+
   /** Also lets the request of a connection that was just accepted arrive. */
   private static final long REQUEST_POLL_NANOS = 20_000_000;
 
@@ -58,6 +62,7 @@ public final class HttpGateway {
   private final AbandonedRequests abandonedReads;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
+  private final Set<Http2Session> sessions = new LinkedHashSet<>();
   private final ReplicaRedirector redirector = new ReplicaRedirector();
   private Access.Policy accessPolicy = (exchange, access) -> null;
   private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
@@ -192,8 +197,18 @@ public final class HttpGateway {
 
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
-    HttpConnection connection = new HttpConnection(this);
-    pipeline.addLast(connection.getDecoder(), new HttpResponseEncoder(), connection);
+    HttpConnection connection =
+        new HttpConnection(this, owner -> new RequestDecoder(settings, owner));
+    pipeline.addLast(connection.getInput(), new HttpResponseEncoder(), connection);
+  }
+
+  /**
+   * Like {@link #installHandlers}, for a channel whose input starts with the preface of HTTP/2.
+   *
+   * @param streamAdmission counts a stream as a connection, or returns false at the limit
+   */
+  public void installHttp2Handlers(ChannelPipeline pipeline, Predicate<Channel> streamAdmission) {
+    new Http2Session(this, streamAdmission).installHandlers(pipeline);
   }
 
   /** Refuses new tails and gradually ends the others, then runs {@code callback}. */
@@ -235,6 +250,7 @@ public final class HttpGateway {
   public void close() {
     closed = true;
     List.copyOf(connections).forEach(HttpConnection::shutDown);
+    List.copyOf(sessions).forEach(Http2Session::close);
   }
 
   public int getConnectionCount() {
@@ -266,6 +282,17 @@ public final class HttpGateway {
 
   void removeConnection(HttpConnection connection) {
     connections.remove(connection);
+  }
+
+  void addSession(Http2Session session) {
+    sessions.add(session);
+    if (closed) {
+      session.close();
+    }
+  }
+
+  void removeSession(Http2Session session) {
+    sessions.remove(session);
   }
 
   OutputBudget getOutputBudget() {

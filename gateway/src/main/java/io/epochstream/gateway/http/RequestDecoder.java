@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Netty's decoder, which also reports the memory that it holds, limits the number of fields, and
  * lets reads and decoding pause.
  */
-final class RequestDecoder extends HttpRequestDecoder {
+final class RequestDecoder extends HttpRequestDecoder implements RequestInput {
   /** The limit on a request's header and trailer fields together. */
   static final int MAX_FIELD_COUNT = 256;
 
@@ -49,20 +49,21 @@ final class RequestDecoder extends HttpRequestDecoder {
     this.connection = connection;
   }
 
-  long getRetainedBytes() {
+  @Override
+  public long getRetainedBytes() {
     return isRemoved() ? 0 : (long) pendingHeadBytes + lineBufferBytes + inputBufferBytes;
   }
 
-  /** Returns whether the incomplete head may be that of an {@code EventSource}. */
-  boolean isReadingEventsHead() {
+  @Override
+  public boolean isReadingEventsHead() {
     ByteBuf input = internalBuffer();
     int length = Math.min(EVENTS_PREFIX.length(), input.readableBytes());
     return hasPartialEventsHead
         || input.toString(input.readerIndex(), length, US_ASCII).equals(EVENTS_PREFIX);
   }
 
-  /** Decodes the input that waited behind a queued request. */
-  void resumeDecoding() {
+  @Override
+  public void resumeDecoding() {
     if (paused && !decoding && !isRemoved()) {
       paused = false;
       try {
@@ -73,8 +74,13 @@ final class RequestDecoder extends HttpRequestDecoder {
     }
   }
 
-  /** Frees the buffers. Later input is discarded. */
-  void removeFromPipeline() {
+  @Override
+  public void setReading(boolean enabled, int reservedBytes) {
+    requireNonNull(handlerContext).channel().config().setAutoRead(enabled);
+  }
+
+  @Override
+  public void discardInput() {
     if (!isRemoved()) {
       requireNonNull(handlerContext).pipeline().remove(this);
     }

@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.List;
@@ -48,7 +47,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
   /** Writes bypass the HTTP encoder, because they are already framed. */
   private final ChannelHandlerContext context;
 
-  /** Null with TLS, or without epoll. */
+  /** Null with TLS or HTTP/2, or without epoll. */
   private final @Nullable Socket socket;
 
   private final long keepAliveNanos;
@@ -85,7 +84,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
     this.loop = exchange.getLoop();
     this.shared = shared;
     this.output = new ByteQueue(shared.outputBudget, shared.outputBuffers);
-    this.context = exchange.getContext().pipeline().context(HttpResponseEncoder.class);
+    this.context = exchange.getBodyContext();
     this.socket = DirectSocket.findSocket(context.channel());
     long defaultIntervalMs = exchange.getSettings().keepAliveInterval().toMillis();
     IncomingRequest request = exchange.getRequest();

@@ -15,7 +15,6 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.ssl.SslHandler;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -178,7 +177,7 @@ final class StreamWriteEndpoint {
   private static String getLocation(HttpExchange exchange) {
     IncomingRequest request = exchange.getRequest();
     String host = request.getHeader("Host");
-    boolean usesTls = exchange.getContext().pipeline().get(SslHandler.class) != null;
+    boolean usesTls = exchange.usesTls();
     String scheme =
         usesTls || "https".equals(request.getHeader("X-Forwarded-Proto")) ? "https://" : "http://";
     return (host == null ? "" : scheme + host) + request.getRawPath();

@@ -79,15 +79,31 @@ public final class ConnectionBudget {
   }
 
   /** Starts to account for {@code channel}, as an unauthenticated connection. */
-  public synchronized void addChannel(Channel channel) {
-    Account account = new Account(channel, nextAccountId++);
+  public void addChannel(Channel channel) {
+    addAccount(channel, /* socketAccount= */ null);
+  }
+
+  /**
+   * Gives a stream of a multiplexed socket its own account, so that a full pool ends that stream
+   * alone. The socket counts as authenticated from its first valid credential until it has an
+   * invalid one and no authenticated stream.
+   */
+  public static void addStream(Channel stream) {
+    Account socketAccount = findAccount(stream.parent());
+    if (socketAccount != null) {
+      socketAccount.addStream(stream);
+    }
+  }
+
+  private synchronized void addAccount(Channel channel, @Nullable Account socketAccount) {
+    Account account = new Account(channel, nextAccountId++, socketAccount);
     channel.attr(ACCOUNT).set(account);
     channel.closeFuture().addListener(closed -> account.close());
-    if (account.tryMoveTo(unauthenticatedPool)) {
+    if (!account.tryMoveTo(unauthenticatedPool)) {
+      account.evict("the memory for connections without a token is full");
+    } else if (socketAccount == null) {
       acceptThrottle.addHandshake(channel);
       updateAccepting(channel.parent());
-    } else {
-      account.evict("the memory for connections without a token is full");
     }
   }
 
@@ -203,6 +219,10 @@ public final class ConnectionBudget {
   private final class Account implements MemoryAccount {
     private final Channel channel;
     private final long id;
+
+    /** Null unless {@link #channel} is a stream. */
+    private final @Nullable Account socketAccount;
+
     private volatile boolean migrating;
     private volatile boolean evicted;
 
@@ -214,12 +234,19 @@ public final class ConnectionBudget {
     private long chargedBytes;
     private long backlogBytes;
     private long poolEntryNanos;
+    private int authenticatedStreamCount;
+    private boolean countsAsAuthenticatedStream;
     private boolean holdsPermit;
     private boolean closed;
 
-    Account(Channel channel, long id) {
+    Account(Channel channel, long id, @Nullable Account socketAccount) {
       this.channel = channel;
       this.id = id;
+      this.socketAccount = socketAccount;
+    }
+
+    void addStream(Channel stream) {
+      addAccount(stream, this);
     }
 
     @Override
@@ -272,8 +299,31 @@ public final class ConnectionBudget {
           finishHandshake(/* authenticated= */ false);
         }
       }
-      return authenticated == isAuthenticated()
-          || tryMoveTo(authenticated ? authenticatedPool : unauthenticatedPool);
+      boolean isSet =
+          authenticated == isAuthenticated()
+              || tryMoveTo(authenticated ? authenticatedPool : unauthenticatedPool);
+      if (isSet && socketAccount != null) {
+        socketAccount.onStreamCredential(authenticated);
+      }
+      return isSet;
+    }
+
+    private void onStreamCredential(boolean isValid) {
+      if (isValid) {
+        boolean unused = trySetAuthenticated(true);
+        return;
+      }
+      synchronized (ConnectionBudget.this) {
+        boolean unused = authenticatedStreamCount == 0 && trySetAuthenticated(false);
+      }
+    }
+
+    private void updateStreamCount() {
+      boolean counts = !closed && isAuthenticated();
+      if (socketAccount != null && counts != countsAsAuthenticatedStream) {
+        countsAsAuthenticatedStream = counts;
+        socketAccount.authenticatedStreamCount += counts ? 1 : -1;
+      }
     }
 
     private boolean tryMoveTo(Pool target) {
@@ -284,6 +334,7 @@ public final class ConnectionBudget {
         }
         removeFromPool();
         pool = target;
+        updateStreamCount();
         poolEntryNanos = nanoClock.getAsLong();
         setCharge(chargeBytes);
         if (target == unauthenticatedPool) {
@@ -299,8 +350,10 @@ public final class ConnectionBudget {
     }
 
     private void finishHandshake(boolean authenticated) {
-      acceptThrottle.removeHandshake(channel, authenticated);
-      updateAccepting(channel.parent());
+      if (socketAccount == null) {
+        acceptThrottle.removeHandshake(channel, authenticated);
+        updateAccepting(channel.parent());
+      }
     }
 
     /** An unauthenticated connection also pays for its socket, which bounds their number. */
@@ -373,6 +426,7 @@ public final class ConnectionBudget {
     void close() {
       synchronized (ConnectionBudget.this) {
         closed = true;
+        updateStreamCount();
         removeFromPool();
         finishHandshake(/* authenticated= */ false);
       }

@@ -59,6 +59,11 @@ public final class PortListener implements AutoCloseable {
     return channel.hasAttr(ProtocolDetector.AUTHENTICATED_NODE);
   }
 
+  /** Returns whether the input of an accepted channel starts with the preface of HTTP/2. */
+  public static boolean isHttp2(Channel channel) {
+    return channel.hasAttr(ProtocolDetector.HTTP_2);
+  }
+
   /**
    * Answers a channel without an HTTP codec with {@code status} and ASCII {@code detail}, and
    * closes it.
@@ -73,12 +78,7 @@ public final class PortListener implements AutoCloseable {
   static ByteBuf createRefusal(ByteBuf requestStart, String status, String detail) {
     boolean isHead = requestStart.toString(US_ASCII).startsWith("HEAD");
     boolean isUnavailable = status.startsWith("503");
-    String body =
-        isUnavailable
-            ? "{\"status\":503,\"title\":\"Service Unavailable\",\"code\":\"UNAVAILABLE\",\"detail\":\""
-                + detail.replace("\\", "\\\\").replace("\"", "\\\"")
-                + "\"}\n"
-            : detail + "\n";
+    String body = isUnavailable ? UnavailableResponder.formatProblem(detail) : detail + "\n";
     String response =
         "HTTP/1.1 "
             + status

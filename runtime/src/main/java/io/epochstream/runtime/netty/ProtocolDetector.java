@@ -38,6 +38,11 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   static final AttributeKey<Boolean> AUTHENTICATED_NODE =
       AttributeKey.valueOf(ProtocolDetector.class, "authenticatedNode");
 
+  static final AttributeKey<Boolean> HTTP_2 = AttributeKey.valueOf(ProtocolDetector.class, "http2");
+
+  /** "PRI ", which starts HTTP/2 both in cleartext and after ALPN, and no request of HTTP/1.1. */
+  private static final int HTTP_2_PREFACE_START = 0x50524920;
+
   private final TransportSecurity security;
   private final SocketLimit socketLimit;
   private final EndpointSelector selector;
@@ -119,6 +124,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     if (!channel.isOpen() || !channel.config().isAutoRead() || !advanceHandshake(context)) {
       return;
     }
+    if (service == null && received.getInt(0) == HTTP_2_PREFACE_START) {
+      channel.attr(HTTP_2).set(true);
+    }
     if (!socketLimit.admitsService(service) && !PortListener.isAuthenticatedNode(channel)) {
       refuseNearSocketLimit(channel);
       return;
@@ -150,6 +158,8 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(false);
     if (service == null) {
       selector.onHttpRefusal();
+    }
+    if (service == null && !PortListener.isHttp2(channel)) {
       UnavailableResponder.sendResponse(channel, received, SOCKET_LIMIT_DETAIL);
     } else {
       channel.close();

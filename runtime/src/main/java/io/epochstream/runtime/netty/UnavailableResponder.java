@@ -66,14 +66,25 @@ public final class UnavailableResponder extends SimpleChannelInboundHandler<Byte
 
   /** Encodes the last response of a connection, after which an {@code EventSource} reconnects. */
   public static ByteBuf createReconnectResponse(String detail) {
-    // An EventSource stops permanently at any status but 200, and at a failed origin check. The
-    // body has no blank line, which would end an event and so reset the reader's last event id.
+    // An EventSource stops permanently at any status but 200, and at a failed origin check.
     String response =
         "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Type: text/event-stream\r\n"
             + "Cache-Control: no-store\r\nAccess-Control-Allow-Origin: *\r\n\r\n"
-            + "retry: 1000\n: "
-            + detail
-            + "\n";
+            + formatReconnectBody(detail);
     return Unpooled.copiedBuffer(response, US_ASCII);
+  }
+
+  /**
+   * The body has no blank line, which would end an event and so reset the reader's last event id.
+   */
+  public static String formatReconnectBody(String detail) {
+    return "retry: 1000\n: " + detail + "\n";
+  }
+
+  /** Returns the body of a response with status 503. */
+  public static String formatProblem(String detail) {
+    return "{\"status\":503,\"title\":\"Service Unavailable\",\"code\":\"UNAVAILABLE\",\"detail\":\""
+        + detail.replace("\\", "\\\\").replace("\"", "\\\"")
+        + "\"}\n";
   }
 }

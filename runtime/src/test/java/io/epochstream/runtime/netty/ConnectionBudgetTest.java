@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.DefaultChannelId;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +56,44 @@ class ConnectionBudgetTest {
     openChannel(true, 20_000);
 
     assertThat(isOpen(large)).isFalse();
+  }
+
+  @Test
+  void fullPoolEndsOneStreamAndNotItsSocket() {
+    EmbeddedChannel socket = openChannel(false, 0);
+    EmbeddedChannel large = openStream(socket, true);
+    EmbeddedChannel small = openStream(socket, true);
+    assertThat(getAccount(large).tryAddBytes(POOL_BYTES)).isTrue();
+
+    assertThat(getAccount(small).tryAddBytes(20_000)).isTrue();
+
+    assertThat(List.of(isOpen(large), isOpen(small), isOpen(socket)))
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  void invalidTokenOfOneStreamLeavesASocketWithValidOnesAuthenticated() {
+    EmbeddedChannel socket = openChannel(false, 0);
+    EmbeddedChannel valid = openStream(socket, true);
+    openStream(socket, false);
+    assertThat(getAccount(socket).isAuthenticated()).isTrue();
+
+    valid.close();
+    openStream(socket, false);
+
+    assertThat(getAccount(socket).isAuthenticated()).isFalse();
+  }
+
+  private static EmbeddedChannel openStream(EmbeddedChannel socket, boolean authenticated) {
+    var stream =
+        new EmbeddedChannel(
+            socket,
+            DefaultChannelId.newInstance(),
+            /* register= */ true,
+            /* hasDisconnect= */ false);
+    ConnectionBudget.addStream(stream);
+    assertThat(getAccount(stream).trySetAuthenticated(authenticated)).isTrue();
+    return stream;
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochstream.server.node;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.http.Http2UnavailableResponder;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.HttpSettings;
 import io.epochstream.gateway.http.MovePlan;
@@ -19,10 +20,12 @@ import io.epochstream.runtime.Network;
 import io.epochstream.runtime.netty.FramedConnection;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.runtime.netty.NettyNetwork;
+import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.PortListener.Endpoint;
 import io.epochstream.runtime.netty.UnavailableResponder;
 import io.epochstream.server.security.AcceptedClaims;
 import io.epochstream.server.security.NodeSecurity;
+import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -136,15 +139,25 @@ final class IoWorker implements AutoCloseable {
     return new Endpoint(
         loop,
         socket -> {
-          if (security.getLimits().tryAdmitConnection(socket)) {
-            gateway.installHandlers(socket.pipeline());
+          if (!security.getLimits().tryAdmitConnection(socket)) {
+            refuseHttpConnection(socket);
+          } else if (PortListener.isHttp2(socket)) {
+            gateway.installHttp2Handlers(
+                socket.pipeline(), security.getLimits()::tryAdmitConnection);
           } else {
-            refusalCounts.recordRefusal(ErrorCode.UNAVAILABLE);
-            socket
-                .pipeline()
-                .addLast(new UnavailableResponder("the node has reached --max-connections"));
+            gateway.installHandlers(socket.pipeline());
           }
         });
+  }
+
+  private void refuseHttpConnection(Channel socket) {
+    refusalCounts.recordRefusal(ErrorCode.UNAVAILABLE);
+    if (PortListener.isHttp2(socket)) {
+      Http2UnavailableResponder.installHandlers(
+          socket.pipeline(), HttpGateway.CONNECTION_LIMIT_DETAIL, /* healthBody= */ null);
+    } else {
+      socket.pipeline().addLast(new UnavailableResponder(HttpGateway.CONNECTION_LIMIT_DETAIL));
+    }
   }
 
   int getTailCount() {

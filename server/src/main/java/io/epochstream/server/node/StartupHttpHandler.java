@@ -2,6 +2,8 @@ package io.epochstream.server.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.epochstream.gateway.http.Http2UnavailableResponder;
+import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.UnavailableResponder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,8 +28,12 @@ final class StartupHttpHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private StartupHttpHandler() {}
 
   static void installHandler(ChannelPipeline pipeline, String progress) {
-    pipeline.addLast(
-        new StartupHttpHandler(), new UnavailableResponder(progress.replaceAll("[^ -~]", " ")));
+    String detail = progress.replaceAll("[^ -~]", " ");
+    if (PortListener.isHttp2(pipeline.channel())) {
+      Http2UnavailableResponder.installHandlers(pipeline, detail, BODY);
+    } else {
+      pipeline.addLast(new StartupHttpHandler(), new UnavailableResponder(detail));
+    }
   }
 
   @Override

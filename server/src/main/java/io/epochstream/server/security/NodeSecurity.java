@@ -13,6 +13,8 @@ import io.epochstream.gateway.session.Permissions;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolConfig;
+import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -241,6 +243,13 @@ public final class NodeSecurity implements AutoCloseable {
       return SslContextBuilder.forServer(
               requireNonNull(options.tlsCertificateFile).toFile(),
               requireNonNull(options.tlsKeyFile).toFile())
+          .applicationProtocolConfig(
+              new ApplicationProtocolConfig(
+                  ApplicationProtocolConfig.Protocol.ALPN,
+                  ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
+                  ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
+                  ApplicationProtocolNames.HTTP_2,
+                  ApplicationProtocolNames.HTTP_1_1))
           .build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new IllegalArgumentException(
