@@ -245,6 +245,13 @@ final class PendingRequest {
         && command.attempt().equals(open.attempt());
   }
 
+  /** Returns whether this is a prepare, and {@code other} an abort of the same attempt. */
+  boolean isPrepareAbortedBy(PendingRequest other) {
+    return request instanceof Command.Prepare prepare
+        && other.request instanceof Command.Abort abort
+        && abort.attempt().equals(prepare.attempt());
+  }
+
   /** Returns whether the command only asks for the stream's incarnation, and so has no effect. */
   boolean isLookup() {
     return request instanceof IncarnationCommand command
@@ -376,6 +383,18 @@ final class PendingRequest {
         && request instanceof Command.Create
         && response instanceof Response.Written written
         && written.duplicate();
+  }
+
+  /**
+   * Forgets the unanswered copies of a create if {@code existing} has their incarnation or a later
+   * one. They have no effect while that stream exists, and are refused after its deletion.
+   */
+  void forgetCopiesFencedBy(Response.Written existing) {
+    if (request instanceof Command.Create create
+        && create.incarnation() != IncarnationCommand.ANY
+        && existing.stream().incarnation() >= create.incarnation()) {
+      copyValidity = null;
+    }
   }
 
   /** Only {@code UNAVAILABLE} admits that an earlier transmission may have taken effect. */

@@ -280,6 +280,23 @@ final class RequestPipeline {
   void onRequestSucceeded(PendingRequest request) {
     if (request == requests.getFirst()) {
       resendScheduler.resetFailureCount();
+    } else if (request.getRequest() instanceof Command.Abort) {
+      forgetFencedCopies(request);
+    }
+  }
+
+  /** Ends the wait for the unanswered copies of a prepare, which {@code abort} has fenced. */
+  private void forgetFencedCopies(PendingRequest abort) {
+    for (PendingRequest request : requests) {
+      if (request == abort) {
+        return;
+      }
+      if (request.isPrepareAbortedBy(abort)) {
+        request.copyValidity = null;
+        if (request.pendingFailure != null) {
+          reportPendingFailure(request);
+        }
+      }
     }
   }
 
@@ -395,6 +412,11 @@ final class RequestPipeline {
     resendLimit = IntMath.saturatedMultiply(resendLimit, 2);
     state = resendScheduler.isPaced() ? State.BLOCKED : State.SENDING;
     lastAttached = null;
+    if (requests.getFirst().pendingFailure != null) {
+      state = State.BLOCKED;
+      resendFencingAbort(requests.getFirst());
+      return;
+    }
     OverloadFilter filter = null;
     PendingRequest predecessor = null;
     for (PendingRequest request : requests) {
@@ -430,6 +452,18 @@ final class RequestPipeline {
             .enqueueRequest(request, /* mayLinger= */ false);
         predecessor = action == Action.SEND ? request : predecessor;
       }
+    }
+  }
+
+  /** Only its attempt's abort may pass {@code failed}, because a late copy then has no effect. */
+  private void resendFencingAbort(PendingRequest failed) {
+    PendingRequest next = failed.nextInQueue;
+    if (next != null
+        && next.finalResponse == null
+        && next.pendingFailure == null
+        && failed.isPrepareAbortedBy(next)) {
+      next.overloaded = false;
+      attachRequest(next, null).enqueueRequest(next, /* mayLinger= */ false);
     }
   }
 

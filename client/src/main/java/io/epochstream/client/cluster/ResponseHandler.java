@@ -47,6 +47,7 @@ final class ResponseHandler {
     } else if (response instanceof Response.Refused refusal) {
       onRefusal(request, refusal, source);
     } else if (request.isAmbiguousCreate(response)) {
+      request.forgetCopiesFencedBy((Response.Written) response);
       pipeline.failRequest(request, AMBIGUOUS_CREATE);
     } else {
       onSuccess(request, response, source);

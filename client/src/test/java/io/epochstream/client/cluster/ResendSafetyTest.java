@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resend must neither change the order of commands, nor hide an earlier copy's effect. */
 class ResendSafetyTest {
@@ -328,6 +329,61 @@ class ResendSafetyTest {
         .isInstanceOfSatisfying(
             Response.Refused.class,
             refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 1", "8, 0"})
+  void resentCreateWaitsOnlyForACopyThatCanStillCreateTheStream(
+      long incarnation, int expectedResultCount) {
+    shard.sendRequests(CREATE.withIncarnation(incarnation));
+    shard.getLeader().close();
+    shard.runMillis(200);
+
+    shard.getLeader().sendResponses(DUPLICATE);
+
+    assertThat(shard.results).hasSize(expectedResultCount);
+    shard.runMillis(1000);
+    assertThat(shard.results)
+        .map(TestMessages::getErrorCode)
+        .containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acknowledgedAbortEndsTheWaitForACopyOfItsPrepare(boolean isAbortPipelined) {
+    Command abort = new Command.Abort(OPEN.attempt(), /* startedAtMs= */ 1);
+    shard.sendRequests(PREPARE);
+    shard.electLeader(2);
+    ScriptedNode leader = shard.getLeader();
+    if (isAbortPipelined) {
+      shard.sendRequests(abort);
+    }
+    leader.sendResponse(createRefusal(ErrorCode.NOT_OPEN));
+    if (!isAbortPipelined) {
+      shard.sendRequests(abort, CLOSE);
+    }
+    shard.runMillis(200);
+    assertThat(shard.results).isEmpty();
+    assertThat(leader.getUnansweredRequests()).containsExactly(abort);
+
+    leader.sendResponse(new Response.Done());
+
+    assertThat(shard.results)
+        .containsExactly(createRefusal(ErrorCode.NOT_OPEN), new Response.Done());
+  }
+
+  @Test
+  void abortOfAnotherAttemptWaitsForACopyOfAPrepare() {
+    shard.sendRequests(PREPARE);
+    shard.electLeader(2);
+    shard.getLeader().sendResponse(createRefusal(ErrorCode.NOT_OPEN));
+
+    shard.sendRequests(
+        new Command.Abort(new AttemptId(STREAM, "other", OPEN.attempt().epoch(), "writer"), /* startedAtMs= */ 1));
+    shard.runMillis(200);
+
+    assertThat(shard.results).isEmpty();
+    assertThat(shard.getLeader().getUnansweredRequests()).isEmpty();
   }
 
   @Test
