@@ -10,7 +10,9 @@ import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.replication.Pressure;
 import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.shard.overload.AttemptRateLimiter;
+import io.epochstream.shard.overload.AttemptCredits;
+import io.epochstream.shard.overload.AdmissionQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +45,10 @@ public final class Admission {
   /** Longer than a round trip between continents and an fsync. */
   private static final long CONGESTED_DELAY_NANOS = 300_000_000;
 
+  private final AppliedState state;
   private final ShardContext context;
   private final ReplicaGroup group;
-  private final AttemptRateLimiter rateLimiter;
+  private final AttemptCredits credits;
   private final long leaderBudgetBytes;
   private long admittedCount;
 
@@ -53,14 +56,15 @@ public final class Admission {
   private long markedCount;
   private long markNanos;
 
-  Admission(ShardContext context, ReplicaGroup group) {
-    this.context = context;
+  Admission(AppliedState state, ReplicaGroup group) {
+    this.state = state;
+    context = state.context;
     this.group = group;
     leaderBudgetBytes =
         Math.max(
             LEADER_BUDGET_BYTES, context.settings.memoryBudgetBytes() / LEADER_BUDGETS_PER_NODE);
     markNanos = context.loop.nanoTime();
-    rateLimiter = new AttemptRateLimiter(markNanos);
+    credits = new AttemptCredits(markNanos);
   }
 
   /** Returns what a node reports to the leaders of the shards that it follows. */
@@ -94,7 +98,7 @@ public final class Admission {
    * @param requestCount their number
    */
   Response.@Nullable Refused checkRequest(Request request, long leaderBytes, int requestCount) {
-    boolean startsWork = AttemptRateLimiter.startsWork(request);
+    boolean startsWork = AdmissionQueue.startsWork(request);
     Response.Refused refusal = checkSpace(request, startsWork, leaderBytes, requestCount);
     if (refusal != null) {
       return refusal;
@@ -104,12 +108,21 @@ public final class Admission {
     }
     if (startsWork) {
       long nowNanos = context.loop.nanoTime();
-      if (!rateLimiter.tryAdmit(isCongested(requestCount, nowNanos), nowNanos)) {
-        return AttemptRateLimiter.REFUSAL;
+      if (!credits.tryAcquireCredit(isCongested(requestCount, nowNanos), nowNanos)) {
+        return AttemptCredits.REFUSAL;
       }
+    } else if (request instanceof Command.Commit || request instanceof Command.Abort) {
+      credits.onAttemptFinished();
     }
     admittedCount++;
     return null;
+  }
+
+  /** Returns the callback for the admitted {@code request}. A create finishes with its response. */
+  Consumer<Response> trackCompletion(Request request, Consumer<Response> callback) {
+    return request instanceof Command.Create && AdmissionQueue.startsWork(request)
+        ? callback.andThen(response -> credits.onAttemptFinished())
+        : callback;
   }
 
   private boolean isCongested(int requestCount, long nowNanos) {
@@ -138,9 +151,20 @@ public final class Admission {
     }
     int percent = startsWork ? OPEN_LIMIT_PERCENT : RECORD_LIMIT_PERCENT;
     Response.Refused refusal = checkLimit(leaderBytes, leaderBudgetBytes, percent);
-    return refusal != null
-        ? refusal
-        : checkNodeMemory(context, Math.min(leaderBytes, MIN_WINDOW_BYTES), percent);
+    if (refusal != null) {
+      return refusal;
+    }
+    refusal = checkNodeMemory(context, Math.min(leaderBytes, MIN_WINDOW_BYTES), percent);
+    return refusal == null || fitsReserve(request, leaderBytes) ? null : refusal;
+  }
+
+  /**
+   * The node's followers may fill its whole budget, and so would starve its leaders for as long as
+   * the leaders on other nodes stay busy.
+   */
+  private boolean fitsReserve(Request request, long leaderBytes) {
+    return leaderBytes + state.writer.getUnwrittenBytes() + estimateBytes(request)
+        <= Math.max(MIN_WINDOW_BYTES, context.getLeaderReserveBytes());
   }
 
   private static Response.@Nullable Refused checkNodeMemory(

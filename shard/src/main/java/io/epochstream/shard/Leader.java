@@ -25,6 +25,7 @@ import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.PendingRequests.Reply;
+import io.epochstream.shard.overload.AdmissionQueue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,6 +49,7 @@ final class Leader {
   private final ReplicaGroup group;
   private final Proposer proposer;
   private final Admission admission;
+  private final AdmissionQueue admissionQueue;
   private final PendingRequests pendingRequests;
   private final AttemptListBudget attemptLists = new AttemptListBudget();
   private final ScopedExecutor readExecutor;
@@ -94,7 +96,8 @@ final class Leader {
     this.group = group;
     context = state.context;
     pendingRequests = new PendingRequests(context);
-    admission = new Admission(context, group);
+    admission = new Admission(state, group);
+    admissionQueue = new AdmissionQueue(context.loop, this::checkAdmission, this::countBackpressure);
     proposer = new Proposer(state, group, this::sendResponses);
     readExecutor = new ScopedExecutor(context.readExecutor);
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);
@@ -159,6 +162,7 @@ final class Leader {
     state.cache.discardLeaderState();
     proposer.close();
     pendingRequests.close();
+    admissionQueue.close();
     resolverQueue.close();
     heldPrepares.close();
     if (offloader != null) {
@@ -213,13 +217,39 @@ final class Leader {
       Consumer<Response> originalCallback) {
     Consumer<Response> callback =
         isFence(request) ? delayUntilPredecessorLeaseEnds(originalCallback) : originalCallback;
-    Response refusal =
-        admission.checkRequest(
-            request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
-    if (refusal != null) {
-      context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
+    Response.Refused refusal =
+        admissionQueue.hasRequestBefore(request) ? AdmissionQueue.REFUSAL : checkAdmission(request);
+    if (refusal == null) {
+      startRequest(request, handle, isValidatedJson, requestContext, callback);
+    } else if (refusal.code() != ErrorCode.OVERLOADED
+        || !admissionQueue.tryHoldRequest(
+            request,
+            Admission.estimateBytes(request),
+            requestContext,
+            () -> startRequest(request, handle, isValidatedJson, requestContext, callback),
+            callback)) {
+      countBackpressure();
       callback.accept(refusal);
-    } else if (machine == null) {
+    }
+  }
+
+  private Response.@Nullable Refused checkAdmission(Request request) {
+    return admission.checkRequest(
+        request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
+  }
+
+  private void countBackpressure() {
+    context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
+  }
+
+  private void startRequest(
+      Request request,
+      @Nullable AttemptHandle handle,
+      boolean isValidatedJson,
+      RequestContext requestContext,
+      Consumer<Response> originalCallback) {
+    Consumer<Response> callback = admission.trackCompletion(request, originalCallback);
+    if (machine == null) {
       Reply reply = pendingRequests.trackRequest(request, null, callback);
       earlyRequests.add(() -> dispatchRequest(request, requestContext, reply.untrack()));
     } else if (request instanceof Command command) {
@@ -699,7 +729,7 @@ final class Leader {
             ? AttemptMemoryLimit.checkCommand(context, stream, command)
             : ResponseSize.BUFFERS_FULL;
     if (overload != null) {
-      context.counters.addCount(ShardCounters.Counter.BACKPRESSURE_REFUSALS, 1);
+      countBackpressure();
       originalCallback.accept(overload);
       return;
     }

@@ -25,6 +25,14 @@ public interface RequestContext {
     return null;
   }
 
+  /**
+   * Makes the caller resend its later commands for the stream, so that this one can wait without
+   * being overtaken. Returns false if the caller cannot.
+   */
+  default boolean tryDeferSuccessors() {
+    return false;
+  }
+
   /** Reports a command's response before the next command runs, although it is sent later. */
   default void onExecuted(Response response) {}
 

@@ -348,6 +348,11 @@ public final class ShardContext {
     return settings.memoryBudgetBytes() / 16 / Math.max(1, replicas.size());
   }
 
+  /** Returns the memory that one leader may use for its shard although others fill the budget. */
+  long getLeaderReserveBytes() {
+    return settings.memoryBudgetBytes() / 8 / Math.max(1, replicas.size());
+  }
+
   boolean hasManyUnwrittenChanges() {
     return unwrittenMemory.getBytes() > settings.memoryBudgetBytes() / 8;
   }

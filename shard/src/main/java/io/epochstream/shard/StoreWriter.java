@@ -146,6 +146,10 @@ final class StoreWriter {
     return appliedIndex;
   }
 
+  long getUnwrittenBytes() {
+    return openMemory.getBytes() + sealedMemory.getBytes();
+  }
+
   /** Returns the stored index while another write will follow, and otherwise 0. */
   long getRecentlyWrittenIndex() {
     return openBatch.streams.isEmpty() && sealedBatch == null ? 0 : writtenIndex;

@@ -164,6 +164,12 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
   }
 
   @Override
+  public boolean tryDeferSuccessors() {
+    owner.deferredByShard.addId(requestId);
+    return true;
+  }
+
+  @Override
   public void onExecuted(Response result) {
     // The leader may continue a command for an absent plain name at that name's alias.
     boolean mayContinue =

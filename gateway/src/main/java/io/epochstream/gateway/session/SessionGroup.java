@@ -19,7 +19,6 @@ import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.InputClock;
 import io.epochstream.runtime.Network;
 import io.epochstream.shard.ShardService;
-import io.epochstream.shard.overload.AttemptRateLimiter;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,8 +69,6 @@ public final class SessionGroup {
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
-  private final CpuPressure pressure;
-  private final AttemptRateLimiter rateLimiter;
   private @Nullable RoutingTable table;
   private ShardRoute[] ledRoutes = {};
 
@@ -83,8 +80,6 @@ public final class SessionGroup {
       Limits limits,
       CpuPressure pressure) {
     this.ioLoop = ioLoop;
-    this.pressure = pressure;
-    this.rateLimiter = new AttemptRateLimiter(ioLoop.nanoTime());
     this.directory = directory;
     this.limits = limits;
     this.validator = new RequestValidator(limits);
@@ -165,11 +160,6 @@ public final class SessionGroup {
           RoutingTable routes = directory.findRoutes(region);
           toIoLoop.execute(() -> callback.accept(routes));
         });
-  }
-
-  /** Returns whether the I/O loop has time for one more attempt. */
-  boolean tryAdmitAttempt(long nowNanos) {
-    return rateLimiter.tryAdmit(pressure.isOverloaded(nowNanos), nowNanos);
   }
 
   /** Updates the advice, and paces the I/O loop in proportion to the linger. */

@@ -3,17 +3,19 @@ package io.epochstream.shard.overload;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Drives the limiter with a model of a queue that serves 10 attempts per millisecond. */
-class AttemptRateLimiterTest {
+/** Drives the credits with a model of a queue that serves 10 attempts per millisecond. */
+class AttemptCreditsTest {
   private static final int CAPACITY_PER_MS = 10;
 
   /** An attempt's load arrives evenly over this time. */
   private static final int ATTEMPT_DURATION_MS = 500;
 
-  private final AttemptRateLimiter limiter = new AttemptRateLimiter(0);
+  private final AttemptCredits credits = new AttemptCredits(0);
   private final int[] startCounts = new int[ATTEMPT_DURATION_MS];
+  private final TreeMap<Integer, Integer> finishCounts = new TreeMap<>();
   private int nowMs;
   private double delayMs;
   private double maxDelayMs;
@@ -31,7 +33,7 @@ class AttemptRateLimiterTest {
     assertThat(maxDelayMs).isLessThan(1500);
 
     offerLoad(2 * CAPACITY_PER_MS, 5000);
-    assertThat(offerLoad(2 * CAPACITY_PER_MS, 20_000)).isGreaterThan(CAPACITY_PER_MS * 16_000);
+    assertThat(offerLoad(2 * CAPACITY_PER_MS, 20_000)).isGreaterThan(CAPACITY_PER_MS * 18_000);
     assertThat(maxDelayMs).isLessThan(500);
 
     offerLoad(8, 3000);
@@ -63,9 +65,17 @@ class AttemptRateLimiterTest {
     int totalCount = 0;
     maxDelayMs = 0;
     for (int endMs = nowMs + durationMs; nowMs < endMs; nowMs++) {
+      // An attempt's outcome waits in the queue too.
+      finishCounts.merge(
+          nowMs + (int) delayMs, startCounts[nowMs % ATTEMPT_DURATION_MS], Integer::sum);
+      while (!finishCounts.isEmpty() && finishCounts.firstKey() <= nowMs) {
+        for (int count = finishCounts.pollFirstEntry().getValue(); count > 0; count--) {
+          credits.onAttemptFinished();
+        }
+      }
       int admittedCount = 0;
       for (int i = 0; i < attemptsPerMs; i++) {
-        admittedCount += limiter.tryAdmit(delayMs > 50, nowMs * 1_000_000L) ? 1 : 0;
+        admittedCount += credits.tryAcquireCredit(delayMs > 50, nowMs * 1_000_000L) ? 1 : 0;
       }
       totalCount += admittedCount;
       startCounts[nowMs % ATTEMPT_DURATION_MS] = admittedCount;
