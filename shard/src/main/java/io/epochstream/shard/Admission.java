@@ -10,8 +10,8 @@ import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.replication.Pressure;
 import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.shard.overload.AttemptCredits;
 import io.epochstream.shard.overload.AdmissionQueue;
+import io.epochstream.shard.overload.AttemptCredits;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

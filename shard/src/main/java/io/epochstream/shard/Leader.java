@@ -97,7 +97,8 @@ final class Leader {
     context = state.context;
     pendingRequests = new PendingRequests(context);
     admission = new Admission(state, group);
-    admissionQueue = new AdmissionQueue(context.loop, this::checkAdmission, this::countBackpressure);
+    admissionQueue =
+        new AdmissionQueue(context.loop, this::checkAdmission, this::countBackpressure);
     proposer = new Proposer(state, group, this::sendResponses);
     readExecutor = new ScopedExecutor(context.readExecutor);
     bulkReadExecutor = new ScopedExecutor(context.bulkReadExecutor);

@@ -18,7 +18,7 @@ public record PassLimits(
 
   PassLimits applyScale(double scale) {
     return new PassLimits(
-        serverCores == 0 ? 0 : Math.max(MIN_SERVER_CORES, serverCores * scale),
+        Math.max(Math.min(MIN_SERVER_CORES, serverCores), serverCores * scale),
         windowP99Ms,
         majorityWindowP99Ms,
         appendAckP99Ms,

@@ -379,7 +379,9 @@ class ResendSafetyTest {
     shard.getLeader().sendResponse(createRefusal(ErrorCode.NOT_OPEN));
 
     shard.sendRequests(
-        new Command.Abort(new AttemptId(STREAM, "other", OPEN.attempt().epoch(), "writer"), /* startedAtMs= */ 1));
+        new Command.Abort(
+            new AttemptId(STREAM, "other", OPEN.attempt().epoch(), "writer"),
+            /* startedAtMs= */ 1));
     shard.runMillis(200);
 
     assertThat(shard.results).isEmpty();

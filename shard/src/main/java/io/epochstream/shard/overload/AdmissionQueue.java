@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the writes for which a leader has no capacity yet. It starts records before opens and
- * creates, and otherwise the oldest first. The age counts from the caller's first transmission, so a resent request keeps its position.
- * Owned by the shard loop.
+ * creates, and otherwise the oldest first. The age counts from the caller's first transmission, so
+ * a resent request keeps its position. Owned by the shard loop.
  */
 public final class AdmissionQueue {
   /** The answer to a request that may not pass the held ones, and cannot be held itself. */
@@ -53,7 +53,9 @@ public final class AdmissionQueue {
   private final Function<Request, Response.@Nullable Refused> admission;
   private final TreeSet<Entry> entriesByAge =
       new TreeSet<>(
-          Comparator.comparing(Entry::startsWork).thenComparingLong(Entry::issuedNanos).thenComparingLong(Entry::arrivalIndex));
+          Comparator.comparing(Entry::startsWork)
+              .thenComparingLong(Entry::issuedNanos)
+              .thenComparingLong(Entry::arrivalIndex));
 
   /** Also has entries that have left {@link #entriesByAge}, but never as its head. */
   private final ArrayDeque<Entry> entriesByArrival = new ArrayDeque<>();
@@ -80,8 +82,8 @@ public final class AdmissionQueue {
   }
 
   /**
-   * Returns whether {@code request} starts an attempt or a stream. A resolver's lease does not count, because
-   * its holder finishes work.
+   * Returns whether {@code request} starts an attempt or a stream. A resolver's lease does not
+   * count, because its holder finishes work.
    */
   public static boolean startsWork(Request request) {
     return request instanceof Command.Open
@@ -109,12 +111,28 @@ public final class AdmissionQueue {
    * passes a refusal to {@code callback}.
    */
   public boolean tryHoldRequest(
-      Request request, long sizeBytes, RequestContext context, Runnable start, Consumer<Response> callback) {
-    if (!isQueueable(request) || heldBytes + sizeBytes > MAX_HELD_BYTES || !context.tryDeferSuccessors()) {
+      Request request,
+      long sizeBytes,
+      RequestContext context,
+      Runnable start,
+      Consumer<Response> callback) {
+    if (!isQueueable(request)
+        || heldBytes + sizeBytes > MAX_HELD_BYTES
+        || !context.tryDeferSuccessors()) {
       return false;
     }
     long nowNanos = loop.nanoTime();
-    Entry entry = new Entry(request, startsWork(request), sizeBytes, nowNanos - context.getAgeNanos(nowNanos), nowNanos, arrivalCount++, context, start, callback);
+    Entry entry =
+        new Entry(
+            request,
+            startsWork(request),
+            sizeBytes,
+            nowNanos - context.getAgeNanos(nowNanos),
+            nowNanos,
+            arrivalCount++,
+            context,
+            start,
+            callback);
     entriesByAge.add(entry);
     entriesByArrival.add(entry);
     heldBytes += sizeBytes;
