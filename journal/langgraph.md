@@ -47,8 +47,17 @@ A cache hit emits no item and runs no `write`, so a retry lost the records of a 
 a loop derives them from its own request, and another activity would have received them. A miss is always allowed, so only results without records are cached.
 An entry waits until the loop has handled its node's items, or `astream_events` would never have cached anything.
 
-`"".join(items)` after the graph cannot be traced to its items. The check for writes outside the loop therefore runs when the activity returns. It also refuses a loop that
-only logs the items of a retried node, and then writes something else.
+The first check for collected items looked only at timing: a graph without records, a retried or skipped node, and any later write failed the attempt. It refused a title,
+and missed collected items beside other records. The two programs differ only in the record's value, and LangGraph's queue (`pregel/main.py`) hands over bare payloads. So the value must decide.
 
-Exempting tasks that a loop body starts was rejected. It would accept a task that writes a title after the graph, but the same task can write the collected items,
-and those of failed tries would then commit without an error. `test_langgraph_loops.py` has both programs.
+| Option | Result |
+| --- | --- |
+| Hold a try's items until it succeeds | Exact, but nothing streams live. Not built |
+| Mark the text with invisible characters | Exact for a join, but changes the program's strings. Not built |
+| Give each item its own identity | Chosen for a record that is an item: it goes to its try's savepoint, whenever it is written. Equal strings can be one object, so a string becomes an instance of a subclass |
+| Compare the text | Chosen for combined items: a record that has the delivered text of both the failed and the kept tries fails the attempt. The failed text alone would refuse a title that equals it |
+| Store the items of a loop that has not written | Chosen for resumes, which yield them again. Storing every unwritten item would repeat text in a loop that writes whole sentences |
+
+No design traces a count or an excerpt to its items. The old check refused those if the graph had no records; now they are the program's own data.
+
+The attempt's graph state was the value of a weak dictionary, and referred to its key. So every activity with a graph leaked its records.

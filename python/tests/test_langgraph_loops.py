@@ -95,36 +95,6 @@ async def test_task_from_a_loop_body_outlives_the_failed_node(create_node):
     assert await run_attempts(start_task_in_loop) == ["C", "anberra", "title"]
 
 
-@pytest.mark.parametrize("writes_items", [False, True])
-@pytest.mark.parametrize("stream_mode", ["custom", "updates"])
-async def test_task_from_a_loop_without_records_is_refused_after_items_of_a_failed_try(
-    create_node, stream_mode, writes_items
-):
-    """Only the record's value shows whether it depends on the items, so both cases are refused."""
-    graph = build_graph({"answer": create_node("Canberra", 1)}, retry_policy=RETRY)
-    has_ended = asyncio.Event()
-    items = []
-
-    async def write_title():
-        await has_ended.wait()
-        await write(items if writes_items else "title")
-
-    async def start_task_in_loop():
-        title_task = None
-        async for item in graph.astream({}, stream_mode=stream_mode):
-            items.append(item)
-            title_task = title_task or asyncio.create_task(write_title())
-        has_ended.set()
-        await title_task
-
-    if stream_mode == "custom":
-        with pytest.raises(RuntimeError, match="wrote outside the loop"):
-            await run_attempts(start_task_in_loop)
-    else:
-        expected_record = [{"answer": {"text": "Canberra"}}] if writes_items else "title"
-        assert await run_attempts(start_task_in_loop) == [expected_record]
-
-
 async def test_savepoint_in_a_node_covers_its_items(create_node):
     call_model = create_node("Canberra", 1)
 
@@ -279,41 +249,6 @@ async def test_writes_after_a_single_item_of_a_failed_node_are_refused(create_no
 
     with pytest.raises(RuntimeError, match="stopped reading a graph"):
         await run_attempts(read_one_item)
-
-
-async def test_items_that_another_task_writes_are_refused_after_a_retry(create_node):
-    graph = build_graph({"answer": create_node("Canberra", 1)}, retry_policy=RETRY)
-    queue = asyncio.Queue()
-
-    async def write_queue():
-        while (text := await queue.get()) is not None:
-            await write(text)
-
-    async def hand_over_items():
-        writer = asyncio.create_task(write_queue())
-        async for text in graph.astream({}, stream_mode="custom"):
-            queue.put_nowait(text)
-        queue.put_nowait(None)
-        await writer
-
-    with pytest.raises(RuntimeError, match="wrote outside the loop"):
-        await run_attempts(hand_over_items)
-
-
-@pytest.mark.parametrize("failure_count", [0, 1])
-async def test_items_that_are_written_after_the_graph_are_refused_after_a_retry(
-    create_node, failure_count
-):
-    graph = build_graph({"answer": create_node("Canberra", failure_count)}, retry_policy=RETRY)
-
-    async def collect_items():
-        await write("".join([text async for text in graph.astream({}, stream_mode="custom")]))
-
-    if failure_count == 0:
-        assert await run_attempts(collect_items) == ["Canberra"]
-    else:
-        with pytest.raises(RuntimeError, match="wrote outside the loop"):
-            await run_attempts(collect_items)
 
 
 async def test_result_of_a_retried_graph_can_be_written(create_node):

@@ -42,6 +42,7 @@ _YIELD_INTERVAL_SECONDS = 0.0002
 _NO_CONTEXT = nullcontext()
 
 AttemptType = TypeVar("AttemptType", bound=Attempt)
+SavepointSelector = Callable[[object, SavepointNode | None], SavepointNode | None]
 
 _current_output: ContextVar["ActivityOutput[Any]"] = ContextVar("epochstream_output")
 current_savepoint: ContextVar[SavepointNode | None] = ContextVar(
@@ -133,6 +134,9 @@ class ActivityOutput(Generic[AttemptType]):
         self._unsettled_savepoints: set[SavepointNode] = set()
         self.return_checks: list[Callable[[], None]] = []
         """Each raises an error if the activity's records may be wrong."""
+        self.framework_state: object = None
+        self.select_savepoint: SavepointSelector | None = None
+        """Lets a framework replace the caller's savepoint for a record that it has produced."""
         self.refusal: str | None = None
         """Why no further write can be right."""
 
@@ -214,6 +218,8 @@ class ActivityOutput(Generic[AttemptType]):
             return [records[sequence] for sequence in sequences if sequence not in omitted]
 
     def write_record(self, record: object, savepoint: SavepointNode | None) -> Awaitable[None]:
+        if self.select_savepoint is not None:
+            savepoint = self.select_savepoint(record, savepoint)
         capacity = self.append_record(encode_record(record), savepoint)
         if capacity is not None and not _is_in_event_loop():
             capacity.result()

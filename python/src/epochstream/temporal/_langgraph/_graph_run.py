@@ -37,6 +37,7 @@ class GraphRun:
         self._output = output
         self.shared = get_graphs(output)
         self._savepoint = output.create_lenient_savepoint(output.find_savepoint())
+        self.shared.delivered_items.graph_savepoints.append(self._savepoint)
         self._call = (graph, graph_input)
         self._parent = current_task.get()
         fields = {**(graph.config or {}).get("configurable", {})}
@@ -54,7 +55,6 @@ class GraphRun:
         self._step = -1
         self._has_started = False
         self._has_ended = False
-        self._has_skipped_tasks = False
 
     def _select_log(self, saver: object, fields: dict[str, Any]) -> tuple[TaskLog, Key]:
         parent, thread_id = self._parent, fields.get("thread_id")
@@ -90,7 +90,6 @@ class GraphRun:
             skipped_task_ids = {
                 task_id for task_id, channel, _ in writes or () if channel not in _CONTROL_CHANNELS
             }
-            self._has_skipped_tasks = self._step > 1 or bool(skipped_task_ids)
             changes: list[Change] = []
             # The resume emits the checkpoint's values again.
             value_keys = [
@@ -235,11 +234,6 @@ class GraphRun:
         with self.shared.lock:
             self._has_ended = True
             self._output.set_unsettled(self._savepoint, False)
-            if not self._savepoint.has_writes and not _is_cancellation(error):
-                for queue in self._queues if self._parent is None else ():
-                    queue.check_outside_writes(
-                        self._savepoint, self._has_skipped_tasks, self._queues[-1]
-                    )
             if isinstance(error, Exception) and not isinstance(error, GraphBubbleUp):
                 self.shared.failed_runs.append((self._call, self.log.thread_id, self._savepoint))
             tasks = self._unfinished_tasks.values()

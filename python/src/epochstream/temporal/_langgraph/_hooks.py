@@ -18,6 +18,7 @@ from langgraph.pregel._loop import PregelLoop
 from ..._savepoint_tree import skip_expired
 from .._activity_output import ActivityOutput, current_savepoint, find_output
 from ._cache import FilteredCache
+from ._delivered_items import copy_payload
 from ._graph_run import GraphRun, current_event_queue, current_graph, is_functional_task
 from ._loops import WatchedAsyncGenerator, WatchedGenerator
 from ._task_log import Change
@@ -208,7 +209,12 @@ async def _attribute_events(
 
     def add_event(event: Any, task: Task | None) -> None:
         source = get_graphs(output).model_savepoints.get(event["run_id"])
-        queue.add_item(event, None if task is own_task else task, source)
+        payload = None
+        if event["event"] == "on_custom_event":
+            payload = event["data"] = copy_payload(event["data"])
+        elif event["event"] == "on_chat_model_stream":
+            payload = event["data"]["chunk"]
+        queue.add_item(event, None if task is own_task else task, source, payload)
         has_changed.set()
 
     async def collect_events() -> None:
@@ -248,21 +254,27 @@ class _QueueTracker:
         self._graphs = run.shared
         self._put = put
 
-    def add_item(self, item: Any) -> None:
-        """Runs in the context that emitted `item`."""
+    def add_item(self, item: Any) -> Any:
+        """Runs in the context that emitted `item`, and returns the item for LangGraph's queue."""
         graphs, emitter = self._graphs, current_graph.get()
         if item[1] not in _TASK_STREAM_MODES:
             self.queue.add_item(
                 item, emitter.create_step_task(item) if emitter else current_task.get()
             )
-            return
+            return item
         # This call is deferred, so a savepoint that has expired in the normal way still counts.
         source = current_savepoint.get()
         if source in graphs.abandoned_savepoints:
             source = skip_expired(source)
-        if item[1] == "messages":
-            _, source = graphs.token_savepoints.pop(id(item[2][0]), (None, source))
-        self.queue.add_item(item, current_task.get(), source)
+        payload = None
+        if item[1] == "custom":
+            payload = copy_payload(item[2])
+            item = (*item[:2], payload)
+        elif item[1] == "messages":
+            payload = item[2][0]
+            _, source = graphs.token_savepoints.pop(id(payload), (None, source))
+        self.queue.add_item(item, current_task.get(), source, payload)
+        return item
 
     def _put_restored_item(self, item: Any, task: Task) -> None:
         # The checkpointer returns lists for tuples.
@@ -283,7 +295,7 @@ class _TrackedSyncQueue(SyncQueue):  # type: ignore[misc]
     def put(self, item: Any, *args: Any, **kwargs: Any) -> None:
         with self._tracker.queue.lock if self._tracker else contextlib.nullcontext():
             if self._tracker:
-                self._tracker.add_item(item)
+                item = self._tracker.add_item(item)
             super().put(item, *args, **kwargs)
 
     def get(self, *args: Any, **kwargs: Any) -> Any:
@@ -305,7 +317,7 @@ class _TrackedAsyncQueue(AsyncQueue):  # type: ignore[misc]
 
     def put_nowait(self, item: Any) -> None:
         if self._tracker:
-            self._tracker.add_item(item)
+            item = self._tracker.add_item(item)
         super().put_nowait(item)
 
     def get_nowait(self) -> Any:

@@ -2,7 +2,6 @@
 
 import asyncio
 import threading
-import weakref
 from collections import deque
 from collections.abc import Callable
 from contextvars import ContextVar
@@ -10,10 +9,10 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from langgraph.checkpoint.base import BaseCheckpointSaver
-from temporalio import activity
 
 from ..._savepoint_tree import SavepointNode
 from .._activity_output import ActivityOutput, current_savepoint
+from ._delivered_items import DeliveredItems
 from ._task_log import Change, Key, TaskLog, TaskOutput
 
 current_task: ContextVar["Task | None"] = ContextVar("epochstream_task", default=None)
@@ -36,13 +35,19 @@ class AttemptGraphs:
     """By the `id` of each message chunk, which the value keeps alive."""
     abandoned_savepoints: set[SavepointNode] = field(default_factory=set)
     """Of the items at which a loop was left."""
+    delivered_items: DeliveredItems = field(default_factory=DeliveredItems)
 
 
-_graphs_by_output = weakref.WeakKeyDictionary[ActivityOutput[Any], AttemptGraphs]()
+_creation_lock = threading.Lock()
 
 
 def get_graphs(output: ActivityOutput[Any]) -> AttemptGraphs:
-    return _graphs_by_output.setdefault(output, AttemptGraphs())
+    with _creation_lock:
+        if not isinstance(graphs := output.framework_state, AttemptGraphs):
+            graphs = output.framework_state = AttemptGraphs()
+            output.select_savepoint = graphs.delivered_items.select_savepoint
+            output.return_checks.append(lambda: graphs.delivered_items.check_records(output))
+        return graphs
 
 
 @dataclass(eq=False)
@@ -66,11 +71,14 @@ class Task:
             return []
         unread_items, partial_savepoints = [], []
         for index, queue in enumerate(self.queues):
-            for item in queue.items:
+            for item in (*queue.unwritten_items, *queue.items):
                 source = item.source
                 if source and source.is_within(self.savepoint) and not source.is_rolled_back:
-                    partial_savepoints += [item.savepoint] if item.savepoint else []
-                    unread_items.append([index, *_serialize_item(saver, item.value)])
+                    type_name, data = _serialize_item(saver, item.value)
+                    # A loop that never writes may well receive objects that have no serialization.
+                    if type_name is not None or not item.is_handled:
+                        partial_savepoints += [item.savepoint] if item.savepoint else []
+                        unread_items.append([index, type_name, data])
         records = activity_output.list_records(self.savepoint, partial_savepoints)
         return self.log.store_output(
             self.key, self.output, records, unread_items, not self.has_result
@@ -98,6 +106,9 @@ class StreamItem:
     task: Task | None
     source: SavepointNode | None
     """The savepoint that emitted it, within `task`."""
+    payload: object
+    """The custom item or the model's message within `value`, if it has one."""
+    is_handled: bool = False
     savepoint: SavepointNode | None = None
     """Holds what the caller writes for it."""
     deferred_actions: list[Callable[[], object]] = field(default_factory=list)
@@ -108,23 +119,32 @@ class ItemQueue:
 
     def __init__(self, output: ActivityOutput[Any]) -> None:
         self.items: deque[StreamItem] = deque()
+        self.unwritten_items: list[StreamItem] = []
+        """The handled items, until the loop's body writes. Its caller may have collected them."""
         self.put_item: Callable[[Any, Task], object] = self.add_item
         """Hands a restored item to the caller."""
         self.call_after_puts: Callable[[Callable[[], object]], object] = lambda action: action()
         self.lock = get_graphs(output).lock
         self._output = output
-        self._first_sequence: int | None = None
-        self._sources: set[SavepointNode] = set()
+        self._is_outermost = current_task.get() is None
+        self._has_loop_writes = False
         self._unended_savepoint: SavepointNode | None = None
         self._runner: object = None
+        output.return_checks.append(self._check_last_item)
 
-    def add_item(self, value: Any, task: Task | None, source: SavepointNode | None = None) -> None:
+    def add_item(
+        self,
+        value: Any,
+        task: Task | None,
+        source: SavepointNode | None = None,
+        payload: object = None,
+    ) -> None:
         if task is None or source is None or not source.is_within(task.savepoint):
             source = task.savepoint if task else None
         if task is not None:
             task.output.has_items = True
         with self.lock:
-            self.items.append(StreamItem(value, task, source))
+            self.items.append(StreamItem(value, task, source, payload))
 
     def skip_to_item(self, value: Any) -> None:
         """LangGraph does not yield every item that it takes from its queue."""
@@ -152,11 +172,9 @@ class ItemQueue:
         item.savepoint = self._output.create_lenient_savepoint(item.source or caller_savepoint)
         item.savepoint.successor = caller_savepoint
         current_savepoint.set(item.savepoint)
-        if item.task is not None and item.task.output.task_id and item.source is not None:
-            self._sources.add(item.source)
-            if self._first_sequence is None:
-                self._first_sequence = self._output.next_sequence
-                self._output.return_checks.append(self._check_last_item)
+        if self._is_outermost and item.task is not None and item.payload is not None:
+            delivered_items = get_graphs(self._output).delivered_items
+            delivered_items.add_item(item.payload, item.task.key[-1], item.savepoint)
         self._unended_savepoint, self._runner = item.savepoint, _get_runner()
         return item.value
 
@@ -175,33 +193,6 @@ class ItemQueue:
                 "close any generator around it with contextlib.aclosing"
             )
 
-    def check_outside_writes(
-        self, graph_savepoint: SavepointNode, has_skipped_tasks: bool, outer_queue: "ItemQueue"
-    ) -> None:
-        """If a graph has no records, any write since its first item may stem from its items."""
-        has_concurrent_writes = self._has_writes_since_first_item()
-        # A first attempt skips only the tasks of earlier activities, unless it was reset.
-        has_skipped_tasks &= has_concurrent_writes or activity.info().attempt > 1
-
-        def check_records() -> None:
-            # A caller that leaves its loop gives up the items.
-            has_writes = has_concurrent_writes or (
-                not outer_queue.items and self._has_writes_since_first_item()
-            )
-            has_failed_items = any(source.is_rolled_back for source in self._sources)
-            is_affected = has_skipped_tasks or has_failed_items
-            if has_writes and is_affected and not graph_savepoint.has_writes:
-                raise RuntimeError(
-                    "the activity wrote outside the loop over a graph that retried or skipped a "
-                    "node, so the records may be wrong; call write in the loop's own task or in "
-                    'the nodes, or read only the stream modes "updates" and "values"'
-                )
-
-        self._output.return_checks.append(check_records)
-
-    def _has_writes_since_first_item(self) -> bool:
-        return self._first_sequence not in (None, self._output.next_sequence)
-
     def abandon_item(self) -> None:
         """The caller has left its loop, so its later writes have nothing to do with the item."""
         if self.items and (savepoint := self.items[0].savepoint) is not None:
@@ -213,15 +204,23 @@ class ItemQueue:
         with self.lock:
             item = self._remove_item()
             self._unended_savepoint = None
-            if item.savepoint is not None:
-                item.savepoint.has_expired = True
-            task = item.task
-            if task is None or not task.has_result or any(it.task is task for it in self.items):
-                return []
+            assert item.savepoint is not None
+            item.savepoint.has_expired = item.is_handled = True
+            tasks = [item.task]
+            if item.savepoint.has_writes and not self._has_loop_writes:
+                # That record may hold earlier items too, so a resume must not yield them again.
+                self._has_loop_writes = True
+                tasks += (unwritten.task for unwritten in self.unwritten_items)
+                self.unwritten_items.clear()
+            elif self._is_outermost and not self._has_loop_writes and item.payload is not None:
+                self.unwritten_items.append(item)
             saves = []
-            while task is not None and task.has_result:
-                saves.append((task.log, task.store(self._output)))
-                task = task.parent
+            for task in dict.fromkeys(tasks):
+                if task is None or not task.has_result or any(it.task is task for it in self.items):
+                    continue
+                while task is not None and task.has_result:
+                    saves.append((task.log, task.store(self._output)))
+                    task = task.parent
             return saves
 
 
