@@ -16,6 +16,12 @@ The node sends keep-alives while a client waits, which lets the client leave aft
 The first version fell back to requests only when the upgrade was refused. A test's proxy forwarded the upgrade and dropped the answer, as a simple Node.js proxy does, and every write failed.
 Now any socket that does not open starts the fallback, and later tries run beside the requests.
 
+## The fallback's batches
+
+The first fallback sent a request for each append, and on a mocked uplink of 40 KB/s, 20 of 21 appends of 24 KB timed out. TypeScript's socket and fallback now share one batcher and one handling of results.
+Each append keeps its own resends, whose jitter splits a failed batch. So the interval between requests grows with the unanswered ones, and an upload's deadline counts the uploads beside it.
+A fixed limit on requests was not built: appends to one unavailable shard would have held them all.
+
 ## Server CPU
 
 Saltgrove at scale 0.1 on three nodes with two CPUs each, on a shared VM. Each row is one run of each transport, without violations. The generator's lag also made the first WebSocket run and the third binary run invalid.

@@ -2,6 +2,7 @@ import { EpochStreamError, hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
 import { getUtf8Length, serializeRecord } from "./json.js";
 import { type NodePool, waitForBackoff } from "./node-pool.js";
+import { MAX_REQUEST_BYTES } from "./operation-requests.js";
 import type { OperationSender } from "./operation-sender.js";
 import { waitForResolver } from "./resolver-wait.js";
 import { Savepoint, type SequenceBounds } from "./savepoint.js";
@@ -15,8 +16,6 @@ import {
 } from "./stream-admin.js";
 import { awaitCallback } from "./timeout.js";
 
-/** A request stays below 1 MiB, which is the default limit of nginx, unless a single record exceeds that. */
-const MAX_BATCH_BYTES = 1 << 19;
 /** The server's limit on the prepared attempts in one reply. */
 const MAX_LISTED_ATTEMPTS = 1024;
 /** Covers the default limits of a stream, and ends the listing if attempts keep preparing. */
@@ -137,14 +136,14 @@ export class AttemptWriter<T = unknown> {
       throw new Error(`append to ${this.id.stream} after prepare or abort`);
     }
     const sizeBytes = getUtf8Length(json) + ",".length;
-    if (this.#openBatch === undefined || this.#openBatch.sizeBytes + sizeBytes > MAX_BATCH_BYTES) {
+    if (this.#openBatch === undefined || this.#openBatch.sizeBytes + sizeBytes > MAX_REQUEST_BYTES) {
       this.#openBatch = this.#scheduleBatch();
     }
     this.#openBatch.records.push(json);
     this.#openBatch.sizeBytes += sizeBytes;
     this.#unacknowledgedBytes += sizeBytes;
     this.#recordCount++;
-    if (this.#unacknowledgedBytes > 2 * MAX_BATCH_BYTES) {
+    if (this.#unacknowledgedBytes > 2 * MAX_REQUEST_BYTES) {
       await this.flush();
     }
   }

@@ -46,6 +46,7 @@ const LATENCIES_PER_TIMEOUT = 3;
 const MIN_UPLOAD_BYTES_PER_MS = 100;
 /** An upload may be this many times slower while its node answers probes. */
 const MAX_UPLOAD_SLOWDOWN = 10;
+const MIN_PROBED_UPLOAD_MS = 20;
 const PROBE_INTERVAL_MS = 1_000;
 const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2_000;
@@ -56,6 +57,8 @@ export class NodePool {
   readonly #urls: string[];
   readonly #token: TokenCache | string | undefined;
   #lastLatencyMs = 0;
+  /** The requests without a response, which may share the uplink. */
+  #uploadCount = 0;
   #hasReachedNode = false;
   #hasUnlistedNode = false;
 
@@ -175,12 +178,14 @@ export class NodePool {
     return this.sendWithResends(sendCopy, method !== "GET", ambiguousCodes);
   }
 
+  /** `onText` gets the body so far after each chunk of a successful response. */
   async fetchCopy(
     { target, timeoutMs, deadlineMs }: RequestCopy,
     method: string,
     path: string,
     body?: string,
     extraHeaders: Record<string, string> = {},
+    onText?: (headers: Headers, text: string) => void,
   ): Promise<{ headers: Headers; text: string }> {
     const timer = new RequestTimer();
     try {
@@ -189,15 +194,31 @@ export class NodePool {
       const startMs = performance.now();
       const restartTimer = () => timer.restart(Math.min(timeoutMs + uploadMs, MAX_REQUEST_TIMEOUT_MS));
       restartTimer();
-      const probeDeadlineMs = Math.min(deadlineMs, startMs + uploadMs * MAX_UPLOAD_SLOWDOWN);
-      const stopProbes = startProbes(target.url, probeDeadlineMs, restartTimer);
+      let maxUploadCount = ++this.#uploadCount;
+      const getProbeDeadlineMs = () => {
+        maxUploadCount = Math.max(maxUploadCount, this.#uploadCount);
+        return Math.min(deadlineMs, startMs + uploadMs * maxUploadCount * MAX_UPLOAD_SLOWDOWN);
+      };
+      const stopProbes =
+        uploadMs < MIN_PROBED_UPLOAD_MS
+          ? undefined
+          : startProbes(target.url, getProbeDeadlineMs, restartTimer);
       const request = { method, headers, body, signal: timer.signal };
-      const response = await fetch(target.url + path, request).finally(stopProbes);
+      let response: Response;
+      try {
+        response = await fetch(target.url + path, request);
+      } finally {
+        this.#uploadCount--;
+        stopProbes?.();
+      }
       if (!response.ok || !isNodeResponse(response)) {
         throw await readResponseError(response);
       }
       this.#lastLatencyMs = performance.now() - startMs;
-      const text = await readText(response, () => timer.restart(timeoutMs));
+      const text = await readText(response, (partialText) => {
+        timer.restart(timeoutMs);
+        onText?.(response.headers, partialText);
+      });
       this.handleSuccess(target);
       return { headers: response.headers, text };
     } finally {
@@ -243,10 +264,7 @@ export class NodePool {
  * Calls `onResponse` whenever the node answers a small request, until the returned function is called.
  * `fetch` does not report an upload's progress, so only this tells a slow link from a paused node.
  */
-function startProbes(url: string, deadlineMs: number, onResponse: () => void): () => void {
-  if (performance.now() + PROBE_INTERVAL_MS >= deadlineMs) {
-    return () => {};
-  }
+function startProbes(url: string, getDeadlineMs: () => number, onResponse: () => void): () => void {
   const controller = new AbortController();
   const { signal } = controller;
   const sendProbe = async () => {
@@ -257,8 +275,11 @@ function startProbes(url: string, deadlineMs: number, onResponse: () => void): (
     }
   };
   const sendProbes = async () => {
-    while (!signal.aborted && performance.now() + PROBE_INTERVAL_MS < deadlineMs) {
+    for (;;) {
       await waitForDelay(PROBE_INTERVAL_MS, signal);
+      if (signal.aborted || performance.now() >= getDeadlineMs()) {
+        return;
+      }
       // The request's own timeout reports a lasting failure.
       await sendProbe().catch(() => {});
     }
@@ -268,11 +289,11 @@ function startProbes(url: string, deadlineMs: number, onResponse: () => void): (
 }
 
 /** Like `response.text()`, but calls `onProgress` at the start and after each chunk. */
-async function readText({ body }: Response, onProgress: () => void): Promise<string> {
+async function readText({ body }: Response, onProgress: (text: string) => void): Promise<string> {
   const reader = body?.getReader();
   const decoder = new TextDecoder();
   for (let text = ""; ;) {
-    onProgress();
+    onProgress(text);
     const chunk = (await reader?.read())?.value;
     text += decoder.decode(chunk, { stream: chunk !== undefined });
     if (chunk === undefined) {
@@ -299,7 +320,7 @@ function isNodeResponse(response: Response): boolean {
   return (
     status === 204 ||
     headers.has("Stream-Next-Offset") ||
-    /^application\/json/.test(headers.get("Content-Type") ?? "")
+    /^application\/(x-nd)?json/.test(headers.get("Content-Type") ?? "")
   );
 }
 

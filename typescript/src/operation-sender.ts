@@ -1,6 +1,7 @@
 import { hasCode } from "./error.js";
 import { getUtf8Length } from "./json.js";
 import type { NodePool, RequestCopy } from "./node-pool.js";
+import { OperationRequests } from "./operation-requests.js";
 import { MAX_MESSAGE_BYTES, OperationSocket } from "./operation-socket.js";
 import { SUPPORTS_SOCKETS } from "./web-socket.js";
 
@@ -9,17 +10,19 @@ const MIN_RECONNECT_DELAY_MS = 250;
 const MAX_RECONNECT_DELAY_MS = 30_000;
 
 /**
- * Sends the operations of a client's attempts over one WebSocket. An operation takes a request of its own if it
+ * Sends the operations of a client's attempts over one WebSocket. An operation takes a request if it
  * exceeds a message, or if the runtime, a proxy or an older node has no WebSocket.
  */
 export class OperationSender {
   readonly #pool: NodePool;
+  readonly #requests: OperationRequests;
   #socket: OperationSocket | undefined;
   /** Operations for these URLs take requests until a WebSocket has opened, because a proxy may never answer. */
   readonly #fallbacks = new Map<string, { delayMs: number; reconnectAtMs: number }>();
 
   constructor(pool: NodePool) {
     this.#pool = pool;
+    this.#requests = new OperationRequests(pool);
   }
 
   /** `json` includes `op`. An attempt must wait for the result before its next operation, except an abort. */
@@ -29,8 +32,7 @@ export class OperationSender {
     const sendCopy = async (copy: RequestCopy) => {
       const socket = SUPPORTS_SOCKETS && sizeBytes < MAX_MESSAGE_BYTES ? this.#getSocket(copy) : undefined;
       if (socket === undefined) {
-        const { text } = await this.#pool.fetchCopy(copy, "POST", `/v1/attempts/${operation}`, json);
-        return JSON.parse(text) as Reply;
+        return (await this.#requests.sendOperation(operation, json, sizeBytes, copy)) as Reply;
       }
       Object.assign(copy.target, socket.target);
       await socket.accepted.catch((error) => {

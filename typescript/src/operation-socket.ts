@@ -1,10 +1,16 @@
 import { createUnavailableError, EpochStreamError, type Problem } from "./error.js";
 import type { Target } from "./node-pool.js";
+import {
+  OperationBatcher,
+  parseLines,
+  type ResultLine,
+  settleOperation,
+  type Waiter,
+} from "./operation-batch.js";
 import { openWebSocket, runAfterCallbacks, type SocketHandle, unrefTimer } from "./web-socket.js";
 
-/** The node's limits. */
+/** The node's limit. */
 export const MAX_MESSAGE_BYTES = 1 << 16;
-const MAX_OPERATIONS_PER_MESSAGE = 1000;
 
 /** A timeout is rounded up to the next tick. */
 const TICK_MS = 100;
@@ -12,15 +18,8 @@ const TICK_MS = 100;
 const IDLE_TIMEOUT_MS = 30_000;
 
 /** A line without `index` accepts or refuses the token, gives advice, or is a keep-alive. */
-interface Line {
-  index?: number;
-  status?: number;
+interface Line extends ResultLine {
   intervalMs?: number;
-}
-
-interface Waiter<Value> {
-  resolve: (value: Value) => void;
-  reject: (error: unknown) => void;
 }
 
 /** One WebSocket to a node. Operations share its messages, and each result arrives when it is ready. */
@@ -36,10 +35,15 @@ export class OperationSocket {
   #closeError: EpochStreamError | undefined;
   readonly #unanswered = new Map<number, Waiter<object>>();
   #nextIndex = 0;
-  #lines: string[] = [];
-  #lineBytes = 0;
+  readonly #batcher = new OperationBatcher<string>(
+    MAX_MESSAGE_BYTES,
+    (send) => {
+      this.endInterval();
+      runAfterCallbacks(send);
+    },
+    (lines) => this.#closeError ?? this.#handle!.send(lines.join("\n")),
+  );
   #intervalMs = 0;
-  #lastSendMs = performance.now();
   #interval: { ended: Promise<void>; end: () => void } | undefined;
   #timeoutMs: number;
   /** Counted in ticks, so that a blocked event loop is not taken for a silent node. */
@@ -70,17 +74,7 @@ export class OperationSocket {
     if (this.#closeError) {
       return Promise.reject(this.#closeError);
     }
-    if (
-      this.#lineBytes + sizeBytes >= MAX_MESSAGE_BYTES ||
-      this.#lines.length === MAX_OPERATIONS_PER_MESSAGE
-    ) {
-      this.#sendLines();
-    }
-    if (this.#lines.push(json) === 1) {
-      this.endInterval();
-      runAfterCallbacks(() => this.#sendLines());
-    }
-    this.#lineBytes += sizeBytes + "\n".length;
+    this.#batcher.addOperation(json, sizeBytes);
     this.#timeoutMs = this.#unanswered.size === 0 ? timeoutMs : Math.max(this.#timeoutMs, timeoutMs);
     return new Promise((resolve, reject) => {
       this.#unanswered.set(this.#nextIndex++, { resolve, reject });
@@ -90,8 +84,8 @@ export class OperationSocket {
 
   /** A busy node advises an interval between messages, which any operation ends. */
   waitForInterval(): Promise<void> | undefined {
-    const delayMs = this.#intervalMs && this.#lastSendMs + this.#intervalMs - performance.now();
-    if (this.#interval === undefined && delayMs > 0 && this.#lines.length === 0) {
+    const delayMs = this.#intervalMs && this.#batcher.lastSendMs + this.#intervalMs - performance.now();
+    if (this.#interval === undefined && delayMs > 0 && this.#batcher.isEmpty) {
       const timer = setTimeout(() => this.endInterval(), delayMs);
       let end!: () => void;
       const ended = new Promise<void>((resolve) => (end = () => resolve(clearTimeout(timer))));
@@ -111,19 +105,10 @@ export class OperationSocket {
     this.#updateTimers();
   }
 
-  #sendLines(): void {
-    if (this.#lines.length > 0 && !this.#closeError) {
-      this.#handle!.send(this.#lines.join("\n"));
-      this.#lastSendMs = performance.now();
-    }
-    this.#lines = [];
-    this.#lineBytes = 0;
-  }
-
   #handleMessage(text: string): void {
     this.#silenceMs = 0;
     try {
-      for (const line of JSON.parse(`[${text.trimEnd().replaceAll("\n", ",")}]`) as Line[]) {
+      for (const line of parseLines<Line>(text)) {
         this.#handleLine(line);
       }
     } catch (error) {
@@ -134,14 +119,13 @@ export class OperationSocket {
     }
   }
 
-  #handleLine({ index, status, ...fields }: Line): void {
-    const error = status && status !== 200 && new EpochStreamError({ status, ...fields } as Problem);
+  #handleLine(line: Line): void {
+    const { index, status, intervalMs } = line;
     if (index !== undefined) {
-      const waiter = this.#unanswered.get(index);
-      this.#unanswered.delete(index);
-      return error ? waiter?.reject(error) : waiter?.resolve(fields);
+      return settleOperation(this.#unanswered, line);
     }
-    if (error) {
+    if (status && status !== 200) {
+      const error = new EpochStreamError(line as Problem);
       // After the greeting, the refusal says nothing about the operations that were sent.
       return this.#greeting ? this.#close(error) : this.#fail(error.message);
     }
@@ -149,7 +133,7 @@ export class OperationSocket {
       this.#greeting?.resolve();
       this.#greeting = undefined;
     }
-    this.#intervalMs = fields.intervalMs ?? this.#intervalMs;
+    this.#intervalMs = intervalMs ?? this.#intervalMs;
   }
 
   get #isWaiting(): boolean {

@@ -1,4 +1,5 @@
 // The differences between the WebSockets of Node.js and of other runtimes.
+import { ISOLATES_INVOCATIONS } from "./runtime.js";
 
 export interface SocketListener {
   onOpen(): void;
@@ -17,10 +18,6 @@ interface NodeGlobals {
 }
 
 const { process, setImmediate } = globalThis as NodeGlobals;
-
-/** These runtimes cancel the timers and connections of a finished invocation, so invocations cannot share them. */
-const ISOLATES_INVOCATIONS =
-  globalThis.navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 
 export const SUPPORTS_SOCKETS =
   !ISOLATES_INVOCATIONS && (!!process?.versions?.node || "WebSocket" in globalThis);

@@ -15,10 +15,12 @@ afterEach(() => {
   vi.restoreAllMocks();
 });
 
-// Known issue: each append takes a request, whose timeout ignores the other uploads.
-test.fails(
-  "without WebSockets, appends on a shared slow uplink complete after one lost connection",
-  async () => {
+test.each([
+  ["equal", () => 0.5],
+  ["different", (index) => (index * 0.618) % 1],
+])(
+  "without WebSockets, appends on a shared slow uplink complete after one lost connection, with %s backoffs",
+  async (_, getRandom) => {
     const uploads = new Set();
     setInterval(() => {
       const sentBytes = (UPLINK_BYTES_PER_MS * TICK_INTERVAL_MS) / uploads.size;
@@ -27,19 +29,22 @@ test.fails(
         if (upload.remainingBytes <= 0) upload.resolve();
       }
     }, TICK_INTERVAL_MS);
-    let appendCount = 0;
-    vi.spyOn(Math, "random").mockReturnValue(0.5);
+    let randomCount = 0;
+    let hasLostConnection = false;
+    vi.spyOn(Math, "random").mockImplementation(() => getRandom(randomCount++));
     vi.spyOn(globalThis, "fetch").mockImplementation(async (url, { body, signal }) => {
       if (url.endsWith("/open") || url.endsWith("/healthz")) return Response.json({ prepared: [] });
       const upload = { remainingBytes: body.length };
       await new Promise((resolve, reject) => {
         uploads.add(Object.assign(upload, { resolve }));
         signal.addEventListener("abort", () => reject(signal.reason));
-        if (url.endsWith("/append") && appendCount++ === 0) {
+        // The request with the last stream's append, which is the largest if appends share requests.
+        if (body.includes("stream-20") && !hasLostConnection) {
+          hasLostConnection = true;
           setTimeout(() => reject(new TypeError("fetch failed")), 1_500);
         }
       }).finally(() => uploads.delete(upload));
-      return Response.json({});
+      return Response.json({ results: JSON.parse(body).operations?.map(() => ({ status: 200 })) });
     });
     const client = new EpochStreamClient({ urls: "http://127.0.0.1:1" });
     const writers = await Promise.all(
