@@ -107,31 +107,12 @@ class InMemoryOutputTest {
     assertThat(output.getWithdrawnRecords(Object.class)).isEmpty();
   }
 
-  /** The test environments need the SDK of their own version, so they run in another JVM. */
   @ParameterizedTest
   @ValueSource(classes = {ActivityEnvironmentCheck.class, WorkflowEnvironmentCheck.class})
   void worksInTemporalsTestEnvironment(Class<?> mainClass, @TempDir Path directory)
       throws Exception {
-    String classPath =
-        Stream.concat(
-                Stream.of(Path.of("target", "testing-sdk").toAbsolutePath() + File.separator + "*"),
-                Splitter.on(File.pathSeparator)
-                    .splitToStream(System.getProperty("java.class.path"))
-                    .filter(entry -> !new File(entry).getName().startsWith("temporal-")))
-            .collect(Collectors.joining(File.pathSeparator));
-    Path outputFile = directory.resolve("output.txt");
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    Process process =
-        new ProcessBuilder(java, "-cp", classPath, mainClass.getName())
-            .redirectErrorStream(true)
-            .redirectOutput(outputFile.toFile())
-            .start();
-    try {
-      boolean hasSucceeded = process.waitFor(2, TimeUnit.MINUTES) && process.exitValue() == 0;
-      assertThat(hasSucceeded).as("%s", Files.readString(outputFile)).isTrue();
-    } finally {
-      process.destroyForcibly();
-    }
+    JavaPrograms.assertProgramSucceeds(
+        directory, JavaPrograms.TESTING_SDK_CLASS_PATH, mainClass.getName());
   }
 
   private static TestEnvironmentOptions createOptions(InMemoryOutput output) {
