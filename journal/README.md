@@ -126,6 +126,7 @@ that a later one has replaced in whole or in part.
 | [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it. **Replaced** by [typescript-thin-adapter](typescript-thin-adapter.md) |
 | [typescript-thin-adapter](typescript-thin-adapter.md) | Send each completion from the TypeScript plugin, commit on its reply, and read no history |
 | [langgraph](langgraph.md) | Give each try of a node a savepoint, and keep its records in the graph's checkpointer |
+| [langgraph-typescript](langgraph-typescript.md) | Wrap the loop of LangGraph for JavaScript, and save a task's records before its result |
 | [python-package](python-package.md) | Run the asyncio client on a thread for blocking callers, and wrap the SDK's workflow runner |
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |

@@ -15,16 +15,32 @@ export interface SavepointTarget {
  * interleave. One that is kept needs no cleanup.
  */
 export class Savepoint<T = unknown> {
+  /** @internal */
+  readonly parent: Savepoint<T> | undefined;
+  /** @internal Whether anything was written in it, even if that is withdrawn or discarded. */
+  hasWrites = false;
   readonly #target: SavepointTarget;
-  readonly #parent: Savepoint<T> | undefined;
+  /** Whether a write after the rollback is discarded, instead of being an error. */
+  readonly #isLenient: boolean;
   #ranges: [start: number, end: number][] = [];
   #children: Savepoint<T>[] = [];
   #isRolledBack = false;
 
   /** @internal */
-  constructor(target: SavepointTarget, parent?: Savepoint<T>) {
+  constructor(target: SavepointTarget, parent?: Savepoint<T>, isLenient = false) {
     this.#target = target;
-    this.#parent = parent;
+    this.parent = parent;
+    this.#isLenient = isLenient || (parent !== undefined && parent.#isLenient);
+    if (parent !== undefined) {
+      this.#isRolledBack = parent.#isRolledBack;
+      this.#checkWritable();
+      parent.#children.push(this);
+    }
+  }
+
+  /** @internal */
+  get isRolledBack(): boolean {
+    return this.#isRolledBack;
   }
 
   /** Like `AttemptWriter.append`. It rejects after a rollback of this savepoint or of an enclosing one. */
@@ -35,6 +51,10 @@ export class Savepoint<T = unknown> {
   /** @internal */
   async appendJson(json: string): Promise<void> {
     this.#checkWritable();
+    this.#markWritten();
+    if (this.#isRolledBack) {
+      return;
+    }
     const sequence = this.#target.nextSequence;
     const result = this.#target.appendJson(json);
     if (this.#target.nextSequence > sequence) {
@@ -46,10 +66,7 @@ export class Savepoint<T = unknown> {
 
   /** Returns a nested savepoint, whose records a rollback of this one also withdraws. */
   createSavepoint(): Savepoint<T> {
-    this.#checkWritable();
-    const child = new Savepoint(this.#target, this);
-    this.#children.push(child);
-    return child;
+    return new Savepoint(this.#target, this);
   }
 
   /** Withdraws the records. It is queued like an append, and a repeated call does nothing. */
@@ -78,11 +95,20 @@ export class Savepoint<T = unknown> {
 
   /** @internal Every savepoint is within itself and within `undefined`. */
   isWithin(ancestor: Savepoint<T> | undefined): boolean {
-    return this === ancestor || (this.#parent?.isWithin(ancestor) ?? ancestor === undefined);
+    return this === ancestor || (this.parent?.isWithin(ancestor) ?? ancestor === undefined);
   }
 
   #listRanges(): [number, number][] {
     return this.#ranges.concat(this.#children.flatMap((child) => child.#listRanges()));
+  }
+
+  #markWritten(): void {
+    if (!this.hasWrites) {
+      this.hasWrites = true;
+      if (this.parent !== undefined) {
+        this.parent.#markWritten();
+      }
+    }
   }
 
   #markRolledBack(): void {
@@ -93,7 +119,7 @@ export class Savepoint<T = unknown> {
   }
 
   #checkWritable(): void {
-    if (this.#isRolledBack) {
+    if (this.#isRolledBack && !this.#isLenient) {
       throw new Error("cannot write to a savepoint after its rollback");
     }
   }

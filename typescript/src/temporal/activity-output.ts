@@ -1,6 +1,6 @@
 // The functions that activities call, and the rules that hold for every destination of their records.
 import { AsyncLocalStorage } from "node:async_hooks";
-import { asyncLocalStorage, CompleteAsyncError, type Context } from "@temporalio/activity";
+import { asyncLocalStorage, CompleteAsyncError, type Context, type Info } from "@temporalio/activity";
 import { ApplicationFailure } from "@temporalio/common";
 import type { ActivityExecuteInput, ActivityInterceptorsFactory } from "@temporalio/worker";
 import { serializeRecord } from "../json.js";
@@ -17,8 +17,29 @@ export interface Attempt {
   failAttempt(error: unknown): Promise<unknown>;
 }
 
+/** An agent framework, which writes in savepoints of its own. */
+export interface Framework {
+  /** Returns the savepoint for `record`, given that of its caller. */
+  selectSavepoint(record: unknown, savepoint: Savepoint | undefined): Savepoint | undefined;
+  /** Returns the savepoints that a checkpoint must omit, like open ones. */
+  listUnsettledSavepoints(): Savepoint[];
+  /** Names the records outside `excluded` that the framework would restore too, unless a checkpoint has. */
+  listCheckpointTags(excluded: Savepoint[]): string[];
+  /** Called while `savepoint` still has its records. */
+  prepareRollback(savepoint: Savepoint): void;
+  /** Throws if the attempt's records are wrong. */
+  checkRecords(): void;
+}
+
+/** Where an asynchronous context writes. Without a savepoint, `outerScope` applies. */
+export interface WriteScope {
+  readonly output: ActivityOutput;
+  savepoint: Savepoint | undefined;
+  readonly outerScope?: WriteScope;
+}
+
 const outputs = new WeakMap<Context, ActivityOutput>();
-const blockStorage = new AsyncLocalStorage<{ output: ActivityOutput; savepoint: Savepoint }>();
+const scopeStorage = new AsyncLocalStorage<WriteScope>();
 
 /**
  * Writes a copy of `record`, as one JSON value, from an activity. It is committed if and only if Temporal
@@ -52,7 +73,7 @@ export async function savepoint<Result>(block: () => Result | PromiseLike<Result
   const savepoint = output.openSavepoint(output.findSavepoint());
   let hasFailed = true;
   try {
-    const result = await blockStorage.run({ output, savepoint }, block);
+    const result = await output.runInSavepoint(savepoint, block);
     hasFailed = false;
     return result;
   } finally {
@@ -60,9 +81,13 @@ export async function savepoint<Result>(block: () => Result | PromiseLike<Result
   }
 }
 
-export function getOutput(functionName: string): ActivityOutput {
+export function findOutput(): ActivityOutput | undefined {
   const context = asyncLocalStorage.getStore();
-  const output = context && outputs.get(context);
+  return context && outputs.get(context);
+}
+
+export function getOutput(functionName: string): ActivityOutput {
+  const output = findOutput();
   if (output === undefined) {
     throw new Error(
       `${functionName} must be called in an activity of a worker that has EpochStreamPlugin in its plugins; in a test, use the interceptor of an InMemoryOutput`,
@@ -78,6 +103,9 @@ export class ActivityOutput implements SavepointTarget {
   /** By sequence, the records that are not rolled back. Undefined until something needs them. */
   retainedRecords: Map<number, string> | undefined;
   readonly openSavepoints = new Set<Savepoint>();
+  framework: Framework | undefined;
+  /** The framework's tags in the restored checkpoint. */
+  restoredTags: ReadonlySet<string> = new Set();
   readonly #context: Context;
   readonly #startAttempt: () => Attempt;
   #attempt: Attempt | undefined;
@@ -92,10 +120,46 @@ export class ActivityOutput implements SavepointTarget {
     this.#startAttempt = startAttempt;
   }
 
+  get info(): Info {
+    return this.#context.info;
+  }
+
   /** Returns the innermost savepoint of the caller. */
   findSavepoint(): Savepoint | undefined {
-    const block = blockStorage.getStore();
-    return block?.output === this ? block.savepoint : undefined;
+    return this.#findScope()?.savepoint;
+  }
+
+  #findScope(): WriteScope | undefined {
+    let scope = scopeStorage.getStore();
+    while (scope !== undefined && scope.savepoint === undefined) {
+      scope = scope.outerScope;
+    }
+    return scope?.output === this ? scope : undefined;
+  }
+
+  runInSavepoint<Result>(savepoint: Savepoint, block: () => Result): Result {
+    return scopeStorage.run({ output: this, savepoint }, block);
+  }
+
+  /** Gives the rest of the caller's execution a scope, which has no effect until it gets a savepoint. */
+  enterScope(): WriteScope {
+    const scope = { output: this, savepoint: undefined, outerScope: this.#findScope() };
+    scopeStorage.enterWith(scope);
+    return scope;
+  }
+
+  /** For a framework, whose callers cannot know when it rolls back. It needs no closing. */
+  createLenientSavepoint(parent = this.findSavepoint()): Savepoint {
+    return new Savepoint(this, parent, true);
+  }
+
+  /** Returns the retained records of `savepoint`, or else of the whole attempt, without those of `excluded`. */
+  listRecords(savepoint: Savepoint | undefined, excluded: Savepoint[]): string[] {
+    const records = this.retainedRecords!;
+    const omitted = new Set(excluded.flatMap((item) => [...iterateSequences(item.listSequences())]));
+    return [...(savepoint ? iterateSequences(savepoint.listSequences()) : records.keys())]
+      .filter((sequence) => !omitted.has(sequence))
+      .map((sequence) => records.get(sequence)!);
   }
 
   openSavepoint(parent: Savepoint | undefined): Savepoint {
@@ -105,7 +169,14 @@ export class ActivityOutput implements SavepointTarget {
   }
 
   closeSavepoint(savepoint: Savepoint, rollsBack: boolean): void {
-    if (this.openSavepoints.delete(savepoint) && rollsBack && !this.#hasReturned) {
+    if (this.openSavepoints.delete(savepoint) && rollsBack) {
+      this.rollBackSavepoint(savepoint);
+    }
+  }
+
+  rollBackSavepoint(savepoint: Savepoint | undefined): void {
+    if (savepoint !== undefined && !this.#hasReturned) {
+      this.framework?.prepareRollback(savepoint);
       // A refused rollback fails the attempt.
       savepoint.rollBack().catch(() => {});
     }
@@ -114,7 +185,10 @@ export class ActivityOutput implements SavepointTarget {
   writeRecord(record: unknown, savepoint: Savepoint | undefined): Promise<void> {
     checkActivityCanWrite(this.#context);
     // The caller may change the record while the attempt opens.
-    const written = (savepoint ?? this).appendJson(serializeRecord(record));
+    const json = serializeRecord(record);
+    const written = (this.framework?.selectSavepoint(record, savepoint) ?? savepoint ?? this).appendJson(
+      json,
+    );
     // A callback may ignore the result, and an unhandled rejection would end the worker's process.
     written.catch(() => {});
     return written;
@@ -143,6 +217,7 @@ export class ActivityOutput implements SavepointTarget {
     let result: unknown;
     try {
       result = await execute();
+      this.framework?.checkRecords();
     } catch (error) {
       this.#hasReturned = true;
       throw this.#attempt === undefined
@@ -160,15 +235,18 @@ export class ActivityOutput implements SavepointTarget {
   }
 }
 
+/** Activities start once `ready` has resolved, and fail if it has rejected. */
 export function createOutputInterceptor(
+  ready: Promise<void>,
   startAttempt: (context: Context, headers: ActivityExecuteInput["headers"]) => Attempt,
 ): ActivityInterceptorsFactory {
+  ready.catch(() => {});
   return (context) => ({
     inbound: {
       execute(input, next) {
         const output = new ActivityOutput(context, input.headers, () => startAttempt(context, input.headers));
         outputs.set(context, output);
-        return output.runActivity(() => next(input));
+        return output.runActivity(() => ready.then(() => next(input)));
       },
     },
   });

@@ -2,7 +2,6 @@
 import { constants, deflateSync, inflateSync } from "node:zlib";
 import { Context } from "@temporalio/activity";
 import { serializeRecord } from "../json.js";
-import { iterateSequences } from "../savepoint.js";
 import { getOutput } from "./activity-output.js";
 import { decodePosition, POSITION_HEADER } from "./position.js";
 
@@ -18,6 +17,8 @@ interface Checkpoint<Progress> {
   progress: Progress;
   /** One JSON text per line, in the zlib format and then in base64. */
   records: string;
+  /** Names the records that an agent framework must not restore too. */
+  tags?: string[];
 }
 
 /**
@@ -42,28 +43,25 @@ export function restoreCheckpoint<Progress = unknown>(): Progress | undefined {
     // A refused write fails the attempt.
     output.appendJson(json).catch(() => {});
   }
+  output.restoredTags = new Set(details.tags);
   return details.progress;
 }
 
 /**
  * Sends a heartbeat with `progress`, which is a JSON value, and the attempt's records so far. It omits the
- * records of savepoints that are still running beside the caller.
+ * records of savepoints and LangGraph graphs that are still running.
  */
 export function saveCheckpoint(progress: unknown): void {
   const output = getOutput("saveCheckpoint");
   if (!output.hasCheckpoints) {
     throw new Error("saveCheckpoint needs an earlier restoreCheckpoint, or a retry would lose the records");
   }
-  const records = new Map(output.retainedRecords);
-  for (const savepoint of output.openSavepoints) {
-    if (output.findSavepoint()?.isWithin(savepoint)) {
-      throw new Error("saveCheckpoint cannot run in a savepoint, which may yet be rolled back");
-    }
-    for (const sequence of iterateSequences(savepoint.listSequences())) {
-      records.delete(sequence);
-    }
+  if ([...output.openSavepoints].some((savepoint) => output.findSavepoint()?.isWithin(savepoint))) {
+    throw new Error("saveCheckpoint cannot run in a savepoint, which may yet be rolled back");
   }
-  const lines = Buffer.from([...records.values()].join("\n"));
+  const running = [...output.openSavepoints, ...(output.framework?.listUnsettledSavepoints() ?? [])];
+  const tags = new Set([...output.restoredTags, ...(output.framework?.listCheckpointTags(running) ?? [])]);
+  const lines = Buffer.from(output.listRecords(undefined, running).join("\n"));
   if (lines.length > MAX_CHECKPOINT_BYTES) {
     throw new RangeError(
       `the attempt's records have ${lines.length} bytes, but a checkpoint holds at most ${MAX_CHECKPOINT_BYTES}; split the work into several activities`,
@@ -84,6 +82,7 @@ export function saveCheckpoint(progress: unknown): void {
     epochstreamCheckpoint: 1,
     progress: copy,
     records: compressed.toString("base64"),
+    ...(tags.size > 0 && { tags: [...tags] }),
   };
   Context.current().heartbeat(checkpoint);
 }

@@ -2,6 +2,7 @@ import type { ActivityInterceptorsFactory } from "@temporalio/worker";
 import { parseJson } from "../json.js";
 import { iterateSequences } from "../savepoint.js";
 import { createOutputInterceptor } from "./activity-output.js";
+import { installLangGraphHooks } from "./langgraph/hooks.js";
 
 /** Collects what activities write, for tests without a cluster. It refuses the same uses as the plugin. */
 export class InMemoryOutput<T = unknown> {
@@ -10,7 +11,7 @@ export class InMemoryOutput<T = unknown> {
   readonly #withdrawnRecords: T[][] = [];
 
   /** Pass it in the `interceptors` of a `MockActivityEnvironment`, or in a worker's `interceptors.activity`. */
-  readonly interceptor: ActivityInterceptorsFactory = createOutputInterceptor(() => {
+  readonly interceptor: ActivityInterceptorsFactory = createOutputInterceptor(installLangGraphHooks(), () => {
     const records = new Map<number, T>();
     let nextSequence = 0;
     this.#runningAttempts.add(records);

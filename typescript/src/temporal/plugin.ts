@@ -14,6 +14,7 @@ import { EpochStreamClient } from "../client.js";
 import type { ClientOptions } from "../node-pool.js";
 import { createOutputInterceptor } from "./activity-output.js";
 import { ClusterAttempt } from "./cluster-attempt.js";
+import { installLangGraphHooks } from "./langgraph/hooks.js";
 import { addStampCodec } from "./migration/result-stamp-codec.js";
 import { computeRunScope, SCOPE_HEADER } from "./scope.js";
 import { computeAddress, type NamingOptions } from "./stream-address.js";
@@ -44,6 +45,7 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
   readonly name = "io.epochstream";
   readonly client: EpochStreamClient;
   readonly #options: PluginOptions;
+  readonly #hooksInstalled = installLangGraphHooks();
   /** By the worker's sink, which is the only object that both worker hooks see. */
   readonly #sessions = new WeakMap<object, WorkerSession>();
   readonly #callsByClient = new WeakMap<Client, TemporalCalls>();
@@ -118,7 +120,10 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
     session.calls.describeNamespace().catch(() => {});
     // Added last, it is outside every other plugin's interceptor, so that it completes with their final result.
     worker.options.interceptors.activity.unshift(
-      createOutputInterceptor(({ info }, headers) => new ClusterAttempt(session, info, headers)),
+      createOutputInterceptor(
+        this.#hooksInstalled,
+        ({ info }, headers) => new ClusterAttempt(session, info, headers),
+      ),
     );
     try {
       await next(worker);

@@ -1,0 +1,27 @@
+# Following LangGraph for JavaScript
+
+The TypeScript plugin kept the records of a node's failed try. The rules are those of [Python](langgraph.md), but three mechanisms had to differ. The source read was `@langchain/langgraph` 1.8.3. The tests also passed with 1.4.0; 1.0.0 orders its values differently.
+
+## Finding the try
+
+| Option | Result |
+| --- | --- |
+| A callback handler, as in Python | Not built. A handler is awaited, so it cannot set the node's `AsyncLocalStorage` |
+| A helper that the program calls | Not built. A program that forgets it commits wrong text |
+| Wrap `PregelLoop.initialize`, and then that loop's tasks, stream and checkpointer | Chosen. It uses private names, so a missing one is an error. Both builds of the package are loaded, in 1.2 s of CPU |
+
+A loop's body does not run in its iterator's context. The iterator's `next` therefore calls `enterWith` before its first `await`, with a scope that is active only while that item is handled.
+A generator around the loop hides the first item's scope from its caller, so a write that has the current item's text also belongs to that item.
+Strings have no identity, so an item that is written later cannot be attributed; the text of a failed try then fails the attempt.
+
+## Keeping records for a resume
+
+A task's end does not wait for the loop, because a body that waits for the graph would deadlock. Instead, each save of the checkpointer first saves the finished tasks' records and unread items.
+
+## What failed
+
+The seeded test, with four styles of writing, lost records in 3 of its first 100 graphs, all with a slow loop.
+
+- A subgraph's finished task was rolled back with its parent before its save, but LangGraph still saved its result. Outputs are now stored before a rollback.
+- A subgraph can run on after its parent task has failed. Its writes were discarded, and its checkpoints made the resume skip them. Such a subgraph now saves nothing.
+- A wrong guess for that loss: the subgraph deleted outputs that its parent's rollback had hidden. That was possible too, and is fixed.
