@@ -48,7 +48,9 @@ export async function startTemporalServer(program) {
       ]),
     /** Returns a function that stops the worker. */
     async startWorker(options) {
-      const worker = await Worker.create({ connection: workerConnection, ...options });
+      // The SDK's default of 5 s can end a large workflow task on a busy machine, and that crashes Node.js.
+      const defaults = { connection: workerConnection, isolateExecutionTimeout: "2m" };
+      const worker = await Worker.create({ ...defaults, ...options });
       const stopped = worker.run();
       return () => {
         if (worker.getState() === "RUNNING") {
