@@ -43,3 +43,8 @@ records in history 1 or shows a failed call's in history 2. A caller that does n
 A recovery during an outage of the cluster adds a checkpoint of the same form, which does not say which execution wrote it.
 
 Answering `lost` would end the wait, but would delete records that an operator can still commit. So the outcome stays `unknown`, and the manual states that limit.
+## Running workflows change their adapter
+
+The changelog said that running workflows keep their copy of the adapter, because DBOS recovers them under their own application version. That version hashes only the workflow functions' source,
+so a new `adapter.js` alone does not change it. Eight runs therefore started a workflow with the adapter and client of 0.2.0 or 0.3.0, and finished it with the current adapter or resolver: after a kill before the checkpoint,
+before the commit and in the second step, and with dropped commits. Each ended with the right records.
