@@ -3,15 +3,18 @@
 import base64
 import functools
 import json
+import math
 import re
 from collections.abc import Mapping
 from typing import Any, TypeVar
+
+import orjson
 
 T = TypeVar("T")
 
 JSON_CONTENT_TYPE = "application/json"
 
-_SCALAR_TYPES = frozenset([str, int, float, bool, type(None)])
+_SCALAR_TYPES = frozenset([str, int, bool, type(None)])
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
@@ -36,6 +39,13 @@ def encode_record(record: object, record_type: type = object) -> bytes:
     if record_type is bytes and isinstance(record, bytes):
         record = base64.b64encode(record).decode()
     try:
+        # orjson takes a tenth of the time, but also converts values such as NaN and a UUID.
+        if _has_only_json_types(record):
+            return orjson.dumps(record)
+    except (orjson.JSONEncodeError, RecursionError):
+        # It refuses large integers and deep nesting, and names no invalid key.
+        pass
+    try:
         encoded_record = encode_json(record)
         _check_keys(record)
     except TypeError as error:
@@ -45,14 +55,23 @@ def encode_record(record: object, record_type: type = object) -> bytes:
     return encoded_record
 
 
+def _has_only_json_types(value: Any) -> bool:
+    value_type = type(value)
+    if value_type is dict or value_type is list:
+        for item in value.values() if value_type is dict else value:
+            if type(item) not in _SCALAR_TYPES and not _has_only_json_types(item):
+                return False
+        return True
+    return math.isfinite(value) if value_type is float else value_type in _SCALAR_TYPES
+
+
 def _check_keys(value: object) -> None:
     """The encoder converts the key 1 to "1", so a reader would get another value."""
     if isinstance(value, dict):
         for key, item in value.items():
             if not isinstance(key, str):
                 raise TypeError(f"the key {key!r} has type {type(key).__name__}, expected str")
-            if type(item) not in _SCALAR_TYPES:
-                _check_keys(item)
+            _check_keys(item)
     elif isinstance(value, list | tuple):
         for item in value:
             _check_keys(item)

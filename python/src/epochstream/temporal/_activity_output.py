@@ -92,19 +92,31 @@ def get_output(function_name: str) -> "ActivityOutput[Any]":
     )
 
 
+class _YieldSchedule(threading.local):
+    """The activities of an event loop share it, so those that sleep between writes seldom yield."""
+
+    next_time = 0.0
+
+
+_yield_schedule = _YieldSchedule()
+
+
 class _WriteResult:
     """Unlike a coroutine, it need not be awaited."""
 
-    def __init__(self, capacity: "Future[None] | None", output: "ActivityOutput[Any]") -> None:
+    def __init__(self, capacity: "Future[None] | None") -> None:
         self._capacity = capacity
-        self._output = output
 
     def __await__(self) -> Generator[Any, None, None]:
         if self._capacity is not None:
             yield from asyncio.shield(asyncio.wrap_future(self._capacity)).__await__()
-        elif time.monotonic() >= self._output.next_yield_time:
+        elif (now := time.monotonic()) >= _yield_schedule.next_time:
+            _yield_schedule.next_time = now + _YIELD_INTERVAL_SECONDS
             yield from asyncio.sleep(0).__await__()
-            self._output.next_yield_time = time.monotonic() + _YIELD_INTERVAL_SECONDS
+            _yield_schedule.next_time = time.monotonic() + _YIELD_INTERVAL_SECONDS
+
+
+_QUEUED = _WriteResult(None)
 
 
 class ActivityOutput(Generic[AttemptType]):
@@ -122,7 +134,6 @@ class ActivityOutput(Generic[AttemptType]):
         self._info = activity.info()
         self._lock = threading.RLock()
         self._has_returned = False
-        self.next_yield_time = 0.0
         self._loop_thread_id: int | None = None
         self._open_savepoints: dict[SavepointNode, None] = {}
         # By sequence, and only once something needs them.
@@ -221,9 +232,11 @@ class ActivityOutput(Generic[AttemptType]):
         if self.select_savepoint is not None:
             savepoint = self.select_savepoint(record, savepoint)
         capacity = self.append_record(encode_record(record), savepoint)
-        if capacity is not None and not _is_in_event_loop():
+        if capacity is None:
+            return _QUEUED
+        if not _is_in_event_loop():
             capacity.result()
-        return _WriteResult(capacity, self)
+        return _WriteResult(capacity)
 
     def append_record(
         self, encoded_record: bytes, savepoint: SavepointNode | None

@@ -76,7 +76,8 @@ class ManualTest {
           exampleCount = 0;
         } else {
           exampleCount++;
-          examples.put(exampleCount > 1 ? section + ", " + exampleCount : section, matcher.group(2));
+          examples.put(
+              exampleCount > 1 ? section + ", " + exampleCount : section, matcher.group(2));
         }
       }
     }
