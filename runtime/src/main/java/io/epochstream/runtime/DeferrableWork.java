@@ -8,6 +8,9 @@ public enum DeferrableWork {
   /** Events of one reader merge into fewer writes. That acts at once, and leaves no backlog. */
   PROVISIONAL_EVENTS(2, CpuPressure.MAX_LEVEL),
 
+  /** The system calls for those events and for keep-alives move to a thread of low priority. */
+  READER_SENDS(2, 3),
+
   /** Clients merge appends into fewer frames and commands. */
   APPENDS(4, CpuPressure.MAX_LEVEL),
 

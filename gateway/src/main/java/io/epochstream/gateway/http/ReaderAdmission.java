@@ -12,8 +12,11 @@ import java.util.function.DoubleSupplier;
  * minimum as the CPU pressure rises. See journal/reader-balancing.md. Owned by the loop.
  */
 final class ReaderAdmission {
-  /** Starts the readers of a failed machine in about the time over which their timeouts spread. */
-  static final int MIN_RESUMES_PER_SECOND = 1000;
+  /**
+   * Starts a survivor's 2,500 readers of a failed machine by the end of their timeouts, of which
+   * four fifths expire within 1.5 s.
+   */
+  static final int MIN_RESUMES_PER_SECOND = 1400;
 
   static final int MIN_NEW_READERS_PER_SECOND = 200;
 

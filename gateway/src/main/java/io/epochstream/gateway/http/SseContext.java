@@ -31,6 +31,7 @@ final class SseContext {
   final ReaderMover mover;
   final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
   final Deflater deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true);
+  private final CpuPressure pressure;
   private final ByteBuffer gzipBuffer = ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
   private final ByteBuffer writeBuffer =
       ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
@@ -40,6 +41,7 @@ final class SseContext {
       FlushScheduler flushScheduler,
       CpuPressure pressure,
       OutputBudget outputBudget) {
+    this.pressure = pressure;
     this.outputBudget = outputBudget;
     this.dataEncoder = new StreamDataEncoder(loop);
     this.flushScheduler = flushScheduler;
@@ -52,6 +54,11 @@ final class SseContext {
     this.provisionalDelay = new ProvisionalDelay(pressure, loop.nanoTime());
     this.keepAlives = new KeepAliveTable(loop);
     this.timers = new CoarseTimers(loop, TIMER_SLOT_NANOS);
+  }
+
+  /** Returns whether the loop leaves the sends of deferrable output to its send thread. */
+  boolean usesSendThread(long nowNanos) {
+    return pressure.getDeferralShare(DeferrableWork.READER_SENDS, nowNanos) > 0;
   }
 
   /** Returns the loop's empty buffer for the encoding of one part of a {@link GzipBody}. */

@@ -8,6 +8,7 @@ import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.flush.FlushTarget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.DirectSocket;
+import io.epochstream.runtime.netty.SharedSocket;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * comments.
  *
  * <p>At most one write is in progress in the channel, and the cursors pause meanwhile. Otherwise
- * the channel holds no output, so a chunk can use {@link DirectSocket}.
+ * the channel holds no output, so a chunk can use {@link DirectSocket} or {@link SharedSocket}.
  */
 final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAliveTable.Entry {
   /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
@@ -59,6 +60,9 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
 
   /** Null unless the client accepts gzip, and the response starts with stored records. */
   private @Nullable GzipBody gzipBody;
+
+  /** Null until the loop first leaves a send to its send thread. */
+  private @Nullable SharedSocket sharedSocket;
 
   private int keepAliveIndex = KeepAliveTable.NO_INDEX;
   private State state = State.OPEN;
@@ -200,10 +204,25 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
 
   @Override
   protected void flushOutput(long nowNanos) {
+    flushChunk(nowNanos, /* usesSendThread= */ false);
+  }
+
+  @Override
+  protected void flushDeferrableOutput(long nowNanos) {
+    flushChunk(nowNanos, state == State.OPEN && shared.usesSendThread(nowNanos));
+  }
+
+  private void flushChunk(long nowNanos, boolean usesSendThread) {
+    if (!writeInProgress && !tryReclaimSocket()) {
+      return;
+    }
     if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
       setKeepAliveDeadline(
           nowNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos));
-      sendChunk(removeChunk());
+      ByteBuffer chunk = removeChunk();
+      if (!usesSendThread || !tryQueueSend(chunk)) {
+        sendChunk(chunk);
+      }
     }
     updateBackpressure();
     if (writeInProgress) {
@@ -215,6 +234,33 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
       state = State.FINISHED;
       exchange.endStreamingResponse();
     }
+  }
+
+  /** Sends what the send thread has not. Returns false during its send, which a flush follows. */
+  private boolean tryReclaimSocket() {
+    if (sharedSocket == null || !sharedSocket.hasUnsentBytes()) {
+      return true;
+    }
+    ByteBuffer unsent = shared.getWriteBuffer();
+    if (!sharedSocket.tryReclaim(unsent)) {
+      return false;
+    }
+    if (unsent.flip().hasRemaining()) {
+      sendChunk(unsent);
+    }
+    return true;
+  }
+
+  private boolean tryQueueSend(ByteBuffer chunk) {
+    if (socket == null || !headersFlushed) {
+      return false;
+    }
+    if (sharedSocket == null) {
+      sharedSocket =
+          SharedSocket.tryCreate(
+              context.channel(), socket, () -> loop.execute(() -> requestFlush(FlushPriority.URGENT)));
+    }
+    return sharedSocket != null && sharedSocket.tryQueueSend(chunk);
   }
 
   private boolean isTrailerDue() {

@@ -45,6 +45,7 @@ final class DirectReadHandler implements IoHandler {
   /** Collected before any is read, so that the cache misses for their objects overlap. */
   private final List<Handle> readableHandles = new ArrayList<>();
 
+  private final SendThread sendThread = new SendThread();
   private final WorkingSet.Loader loader = new WorkingSet.Loader();
   private final ByteBuffer socketBuffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
   private final long socketBufferAddress =
@@ -77,6 +78,20 @@ final class DirectReadHandler implements IoHandler {
       handle.reader = reader;
       handle.workingSet = workingSet;
     }
+  }
+
+  /** See {@link SharedSocket#tryCreate}. */
+  @Nullable SharedSocket tryShareSocket(Channel channel, Socket socket, Runnable reclaimRequest) {
+    Handle handle = handlesByChannelHandle.get(channel.unsafe());
+    if (handle == null) {
+      return null;
+    }
+    handle.sharedSocket = new SharedSocket(socket, sendThread, reclaimRequest);
+    return handle.sharedSocket;
+  }
+
+  long getSendThreadBusyNanos() {
+    return sendThread.getBusyNanos();
   }
 
   @Override
@@ -158,6 +173,7 @@ final class DirectReadHandler implements IoHandler {
 
   @Override
   public void destroy() {
+    sendThread.close();
     delegate.destroy();
   }
 
@@ -167,6 +183,7 @@ final class DirectReadHandler implements IoHandler {
     private @Nullable Socket socket;
     private @Nullable Reader reader;
     private @Nullable WorkingSet workingSet;
+    private @Nullable SharedSocket sharedSocket;
     private int receivedBytes;
 
     Handle(EpollIoHandle channelHandle) {
@@ -230,6 +247,10 @@ final class DirectReadHandler implements IoHandler {
     @Override
     public void unregistered() {
       handlesByChannelHandle.remove(channelHandle, this);
+      // Netty deregisters a channel before it closes the descriptor.
+      if (sharedSocket != null) {
+        sharedSocket.stopSends();
+      }
       reader = null;
       workingSet = null;
       channelHandle.unregistered();

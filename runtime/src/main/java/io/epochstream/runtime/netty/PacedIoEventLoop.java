@@ -95,9 +95,9 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     timersWaitForPoll = true;
   }
 
-  /** Returns the busy time up to the end of the latest poll. */
+  /** Returns the busy time up to the end of the latest poll, plus that of the send thread. */
   long getBusyNanos() {
-    return busyNanos.get();
+    return busyNanos.get() + getDirectReadHandler().getSendThreadBusyNanos();
   }
 
   @Override

@@ -16,7 +16,7 @@ import org.slf4j.event.Level;
 
 /**
  * Keeps a busy node's other threads off the CPUs of its I/O loops, as {@link ReservationPolicy}
- * decides, and lowers the priority of its collector, compiler, store and reader threads. A loop
+ * decides, and lowers the priority of its collector, compiler, store, reader and send threads. A loop
  * that needs 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
  * journal/cpu-reservation.md.
  *
@@ -28,7 +28,7 @@ public final class CpuReservation {
 
   /** Omits C1: a loop runs new or deoptimized code in the interpreter until C1 has compiled it. */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("Shenandoah GC|ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-");
+      Pattern.compile("Shenandoah GC|ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-|send-");
 
   /**
    * A thread with this nice value still gets a tenth of a CPU beside a busy thread of any process.
@@ -37,6 +37,9 @@ public final class CpuReservation {
 
   /** These threads may also use a reserved CPU, whose idle time a burst of new readers needs. */
   private static final String READER_NAME_PREFIX = "bulk-read-";
+
+  /** These threads do a loop's work, and may also use its CPU. */
+  private static final String SENDER_NAME_PREFIX = "send-";
 
   /** Below this share of its CPUs, a node saves the cost of reading its threads. */
   private static final double MIN_SAMPLED_SHARE = 0.25;
@@ -51,7 +54,7 @@ public final class CpuReservation {
   private final ReservationPolicy policy = new ReservationPolicy();
   private final LoopSeparation separation =
       new LoopSeparation(LinuxScheduler::trySetThreadAffinity);
-  private final Set<Long> unrestrictedReaderIds = new HashSet<>();
+  private final Set<Long> widenedThreadIds = new HashSet<>();
 
   /** The previous sample by thread id, which is empty while the node is not busy. */
   private Map<Long, ThreadSample> previousThreads = Map.of();
@@ -107,17 +110,20 @@ public final class CpuReservation {
             ? ThreadSample.readAllThreads()
             : List.of();
     List<Long> loopIds = new ArrayList<>();
-    List<Long> readerIds = new ArrayList<>();
+    List<Long> unrestrictedIds = new ArrayList<>();
     double loopCores = 0;
     double loopWaitCores = 0;
     for (ThreadSample thread : threads) {
       ThreadSample previous = previousThreads.get(thread.id());
+      boolean isSender = thread.name().startsWith(SENDER_NAME_PREFIX);
       if (previous == null && BACKGROUND_NAME.matcher(thread.name()).lookingAt()) {
         LinuxScheduler.raiseNiceValue(thread.id(), BACKGROUND_NICE_VALUE);
-      } else if (previous != null && thread.name().startsWith(READER_NAME_PREFIX)) {
-        readerIds.add(thread.id());
-        // A loop that waits for a reader thread does not compete with another process.
-        loopWaitCores -= (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
+      } else if (previous != null && (isSender || thread.name().startsWith(READER_NAME_PREFIX))) {
+        unrestrictedIds.add(thread.id());
+        double threadCores = (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
+        // A loop that waits for such a thread does not compete with another process.
+        loopWaitCores -= threadCores;
+        loopCores += isSender ? threadCores : 0;
       } else if (previous != null && thread.name().startsWith(LOOP_NAME_PREFIX)) {
         loopIds.add(thread.id());
         loopCores += (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
@@ -139,16 +145,16 @@ public final class CpuReservation {
     } else {
       separation.adaptToLoad(nodeCores, threads, allowedCpus);
     }
-    for (long readerId : readerIds) {
-      if (reserved && unrestrictedReaderIds.add(readerId)) {
-        LinuxScheduler.trySetThreadAffinity(readerId, allowedCpus);
+    for (long threadId : unrestrictedIds) {
+      if (reserved && widenedThreadIds.add(threadId)) {
+        LinuxScheduler.trySetThreadAffinity(threadId, allowedCpus);
       }
     }
   }
 
   private void reserveCpus(List<Long> loopIds) throws IOException, InterruptedException {
     reserved = true;
-    unrestrictedReaderIds.clear();
+    widenedThreadIds.clear();
     int otherCpuCount = allowedCpus.size() - loopIds.size();
     List<Integer> loopCpus = allowedCpus.subList(otherCpuCount, allowedCpus.size());
     LOG.debug("Reserving CPUs {} for the I/O loops", loopCpus);
