@@ -26,9 +26,6 @@ final class SendThread implements AutoCloseable {
   /** A longer send has waited for a CPU. */
   private static final long MAX_COUNTED_SEND_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
-  /** Linux would otherwise let a woken loop wait for the end of this thread's time slice. */
-  private static final int SENDS_PER_YIELD = 16;
-
   /** Lock-free, because the loop must not wait for a thread of low priority. */
   private final Queue<SharedSocket> queue = new ConcurrentLinkedQueue<>();
 
@@ -84,18 +81,16 @@ final class SendThread implements AutoCloseable {
 
   /** Returns false if the queue was empty. */
   private boolean drainQueue(ByteBuffer buffer) {
-    long sendCount = 0;
+    boolean foundSocket = false;
     for (SharedSocket socket = queue.poll(); socket != null; socket = queue.poll()) {
       removedCount.lazySet(removedCount.get() + 1);
       long startNanos = System.nanoTime();
       socket.sendQueuedBytes(buffer);
       busyNanos.lazySet(
           busyNanos.get() + Math.min(System.nanoTime() - startNanos, MAX_COUNTED_SEND_NANOS));
-      if (++sendCount % SENDS_PER_YIELD == 0) {
-        Thread.yield();
-      }
+      foundSocket = true;
     }
-    return sendCount > 0;
+    return foundSocket;
   }
 
   /** Must be called on the loop. */

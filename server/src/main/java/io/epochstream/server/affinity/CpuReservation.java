@@ -28,7 +28,7 @@ public final class CpuReservation {
 
   /** Omits C1: a loop runs new or deoptimized code in the interpreter until C1 has compiled it. */
   private static final Pattern BACKGROUND_NAME =
-      Pattern.compile("Shenandoah GC|ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-|send-");
+      Pattern.compile("Shenandoah GC|ZWorker|C2 Compiler|rocksdb:|store-|bulk-read-");
 
   /**
    * A thread with this nice value still gets a tenth of a CPU beside a busy thread of any process.
@@ -40,6 +40,9 @@ public final class CpuReservation {
 
   /** These threads do a loop's work, and may also use its CPU. */
   private static final String SENDER_NAME_PREFIX = "send-";
+
+  /** Provisional events rank between commits and background work. */
+  private static final int SENDER_NICE_VALUE = 5;
 
   /** Below this share of its CPUs, a node saves the cost of reading its threads. */
   private static final double MIN_SAMPLED_SHARE = 0.25;
@@ -118,6 +121,8 @@ public final class CpuReservation {
       boolean isSender = thread.name().startsWith(SENDER_NAME_PREFIX);
       if (previous == null && BACKGROUND_NAME.matcher(thread.name()).lookingAt()) {
         LinuxScheduler.raiseNiceValue(thread.id(), BACKGROUND_NICE_VALUE);
+      } else if (previous == null && isSender) {
+        LinuxScheduler.raiseNiceValue(thread.id(), SENDER_NICE_VALUE);
       } else if (previous != null && (isSender || thread.name().startsWith(READER_NAME_PREFIX))) {
         unrestrictedIds.add(thread.id());
         double threadCores = (thread.cpuNanos() - previous.cpuNanos()) / elapsedNanos;
