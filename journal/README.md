@@ -174,6 +174,7 @@ that a later one has replaced in whole or in part.
 | [huge-pages](huge-pages.md) | Use huge pages for the heap, with less evacuation against the stall of their first touch |
 | [page-touches](page-touches.md) | Touch fewer memory pages per append, because more prefetching gains nothing. **Partly replaced** by [io-loop-cost](io-loop-cost.md), whose prefetching does |
 | [io-loop-cost](io-loop-cost.md) | Decode after all receives, prefetch from flat lists, and shorten the linger and the event hold. The number of sends is near its lower bound |
+| [send-thread](send-thread.md) | Under CPU pressure, send readers' deferrable output from a second thread, and start resumes faster |
 | [object-reuse](object-reuse.md) | Pool operations and event buffers, but nothing that crosses threads |
 | [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah. |
 

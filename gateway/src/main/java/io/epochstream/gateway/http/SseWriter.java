@@ -258,7 +258,9 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
     if (sharedSocket == null) {
       sharedSocket =
           SharedSocket.tryCreate(
-              context.channel(), socket, () -> loop.execute(() -> requestFlush(FlushPriority.URGENT)));
+              context.channel(),
+              socket,
+              () -> loop.execute(() -> requestFlush(FlushPriority.URGENT)));
     }
     return sharedSocket != null && sharedSocket.tryQueueSend(chunk);
   }

@@ -36,7 +36,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** An event stream over a real socket, on a node under CPU pressure whose send thread is blocked. */
+/**
+ * An event stream over a real socket, on a node under CPU pressure whose send thread is blocked.
+ */
 @Timeout(120)
 class SendThreadDeliveryTest {
   private static final Epoch EPOCH = new Epoch(0, 1, 1);
@@ -57,7 +59,12 @@ class SendThreadDeliveryTest {
     FlushScheduler scheduler = new FlushScheduler(loop);
     HttpGateway gateway =
         new HttpGateway(
-            loop, scheduler, createHighPressure(), cluster, cluster, HttpConnectionFixture.SETTINGS);
+            loop,
+            scheduler,
+            createHighPressure(),
+            cluster,
+            cluster,
+            HttpConnectionFixture.SETTINGS);
     listener =
         PortListener.bind(
             acceptLoop,

@@ -48,7 +48,8 @@ final class SendThread implements AutoCloseable {
     addedCount++;
     queue.add(socket);
     if (thread == null) {
-      thread = new DefaultThreadFactory("send", /* daemon= */ true).newThread(this::sendUntilClosed);
+      thread =
+          new DefaultThreadFactory("send", /* daemon= */ true).newThread(this::sendUntilClosed);
       thread.start();
     } else if (waitsForUnpark) {
       waitsForUnpark = false;

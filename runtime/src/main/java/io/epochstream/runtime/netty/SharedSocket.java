@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A channel's socket whose loop may leave one send at a time to its {@link SendThread}. Before the
- * loop writes to the channel in any way, {@link #hasUnsentBytes} must be false or {@link #tryReclaim} must succeed. The public methods must
- * be called on the loop.
+ * loop writes to the channel in any way, {@link #hasUnsentBytes} must be false or {@link
+ * #tryReclaim} must succeed. The public methods must be called on the loop.
  */
 public final class SharedSocket {
   /** Bounds the memory of the thread's queue, and the time of one send. */
@@ -53,8 +53,8 @@ public final class SharedSocket {
   }
 
   /**
-   * Consumes {@code bytes} and queues them, or returns false if the caller must send them. The channel must
-   * hold no output, and {@link #hasUnsentBytes} must be false.
+   * Consumes {@code bytes} and queues them, or returns false if the caller must send them. The
+   * channel must hold no output, and {@link #hasUnsentBytes} must be false.
    */
   public boolean tryQueueSend(ByteBuffer bytes) {
     if (bytes.remaining() > MAX_QUEUED_BYTES || sendThread.isQueueFull()) {

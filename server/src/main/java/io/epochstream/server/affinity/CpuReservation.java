@@ -16,8 +16,8 @@ import org.slf4j.event.Level;
 
 /**
  * Keeps a busy node's other threads off the CPUs of its I/O loops, as {@link ReservationPolicy}
- * decides, and lowers the priority of its collector, compiler, store, reader and send threads. A loop
- * that needs 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
+ * decides, and lowers the priority of its collector, compiler, store, reader and send threads. A
+ * loop that needs 80% of a CPU otherwise gets 50% whenever one of those runs beside it. See
  * journal/cpu-reservation.md.
  *
  * <p>Without Linux, {@code taskset} and {@code renice} it only logs that once.
