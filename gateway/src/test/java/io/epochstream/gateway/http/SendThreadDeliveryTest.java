@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushScheduler;
@@ -172,7 +173,7 @@ class SendThreadDeliveryTest {
   }
 
   private void sendText(Socket socket, String text) throws IOException {
-    socket.connect(new InetSocketAddress("127.0.0.1", listener.getPort()));
+    socket.connect(new InetSocketAddress(InetAddresses.forString("127.0.0.1"), listener.getPort()));
     socket.setSoTimeout(READ_TIMEOUT_MS);
     socket.getOutputStream().write(text.getBytes(UTF_8));
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
@@ -138,7 +139,8 @@ class SharedSocketTest {
   }
 
   private Channel acceptChannel() throws IOException, InterruptedException {
-    java.net.Socket client = new java.net.Socket("127.0.0.1", listener.getPort());
+    java.net.Socket client =
+        new java.net.Socket(InetAddresses.forString("127.0.0.1"), listener.getPort());
     clients.add(client);
     client.getOutputStream().write("GET ".getBytes(US_ASCII));
     return acceptedChannels.take();
