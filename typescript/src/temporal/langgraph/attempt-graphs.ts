@@ -21,7 +21,7 @@ export interface RunState {
 }
 
 /** The task that the caller runs in. */
-export const taskStorage = new AsyncLocalStorage<{ run: RunState; taskId: string }>();
+export const taskStorage: AsyncLocalStorage<{ run: RunState; taskId: string }> = new AsyncLocalStorage();
 
 /** What the graphs of one activity attempt share. */
 export class AttemptGraphs implements Framework {
