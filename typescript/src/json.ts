@@ -44,6 +44,11 @@ export function parseJson(json: string, parseNumber: NumberParser = parseBigIntO
 
 /** Like `JSON.stringify`, but writes a `bigint` as a number. */
 export function stringifyJson(value: unknown): string | undefined {
+  try {
+    return JSON.stringify(value);
+  } catch {
+    // A replacer is several times slower, so only a `bigint` gets it. Any other error is thrown again.
+  }
   let marker: string | undefined;
   const json = JSON.stringify(value, (_, member: unknown) =>
     typeof member === "bigint" ? `${(marker ??= createMarker())}${member}` : member,

@@ -1,10 +1,12 @@
 import { EventEmitter } from "node:events";
 import { activityInfo, CompleteAsyncError, heartbeat, sleep } from "@temporalio/activity";
 import { ExternalStorage } from "@temporalio/common";
+import { MemorySaver } from "@langchain/langgraph";
 import { NativeConnection } from "@temporalio/worker";
 import { test } from "vitest";
 import { startCompletionProxy } from "../../conformance/adapters/completion-proxy.js";
 import { getWriter, restoreCheckpoint, saveCheckpoint, savepoint, write } from "../dist/temporal/index.js";
+import { buildGraph, Scenario } from "./support/langgraph-scenario.js";
 import { createFixture, getRootFailure, plugin, STREAM_PREFIX } from "./support/temporal-fixture.js";
 import { bundleWorkflows, WORKFLOWS_PATH } from "./support/temporal-server.js";
 
@@ -48,6 +50,16 @@ test.concurrent("a retry continues from a checkpoint, without rolled-back record
   };
   const { reader } = await startWorkflow(["model"]);
   await reader.expectTranscript("0 in 1", "1 in 1", "2 in 2", "3 in 2", "end:completed");
+});
+
+test.concurrent("a retry that resumes a LangGraph graph commits each node once", async (context) => {
+  const { scripts, startWorkflow } = await createFixture(context);
+  const scenario = new Scenario("stream");
+  const steps = [{ plan: scenario.createNode("Plan") }, { answer: scenario.createNode("Canberra", 1) }];
+  const graph = buildGraph(steps, {}, { checkpointer: new MemorySaver() });
+  scripts.model = (attempt) => scenario.runGraph(graph, attempt === 1 ? { text: "" } : null);
+  const { reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript("P", "lan", "C", "anberra", "end:completed");
 });
 
 test.concurrent("writes that are not awaited keep their order and their values", async (context) => {
