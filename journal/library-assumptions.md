@@ -90,6 +90,7 @@ name; the test fails if an SDK upgrade changes it.
 | --- | --- | --- |
 | An event without an id keeps the reader's position | By the standard, the id buffer of each response starts empty, and any event copies it to `Last-Event-ID`. After a failed resume, a literal implementation would start over and repeat every record. We did not see a browser do so | The `failure` event repeats the request's id |
 | Netty delivers the body that the sender meant | It removes only the chunking. A gzip body reached the cluster as the record of a text or binary stream | Other codings get 400 |
+| An abort rejects a pending read of a `fetch` body | In Node.js 20 the read stays pending if the abort comes while the last bytes of a gzip response are decompressed. With aborts near the end of a tail, 78 of 1,744 reads hung, and 0 of 747 without gzip. A load test showed it as a missing end marker, but the bytes were right | The TypeScript client cancels the body itself. Other callers of `fetch` must do the same, or send `Accept-Encoding: identity` |
 
 ## Assumptions that held
 

@@ -1,6 +1,7 @@
 import { type BackendResult, convertFailure } from "./backend.js";
 import { createUnavailableError, EpochStreamError, hasCode, readResponseError } from "./error.js";
 import { getUtf8Length } from "./json.js";
+import { createChunkReader } from "./response-body.js";
 import { RequestTimer } from "./timeout.js";
 import { TokenCache } from "./token-cache.js";
 
@@ -215,7 +216,7 @@ export class NodePool {
         throw await readResponseError(response);
       }
       this.#lastLatencyMs = performance.now() - startMs;
-      const text = await readText(response, (partialText) => {
+      const text = await readText(response, timer.signal, (partialText) => {
         timer.restart(timeoutMs);
         onText?.(response.headers, partialText);
       });
@@ -289,12 +290,16 @@ function startProbes(url: string, getDeadlineMs: () => number, onResponse: () =>
 }
 
 /** Like `response.text()`, but calls `onProgress` at the start and after each chunk. */
-async function readText({ body }: Response, onProgress: (text: string) => void): Promise<string> {
-  const reader = body?.getReader();
+async function readText(
+  response: Response,
+  signal: AbortSignal,
+  onProgress: (text: string) => void,
+): Promise<string> {
+  const readChunk = createChunkReader(response, signal);
   const decoder = new TextDecoder();
   for (let text = ""; ;) {
     onProgress(text);
-    const chunk = (await reader?.read())?.value;
+    const chunk = await readChunk();
     text += decoder.decode(chunk, { stream: chunk !== undefined });
     if (chunk === undefined) {
       return text;

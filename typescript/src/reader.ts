@@ -14,6 +14,7 @@ import {
   HEDGE_DELAYS_MS,
   type ReaderTimeouts,
 } from "./reader-timeouts.js";
+import { createChunkReader } from "./response-body.js";
 import { TextJoiner } from "./text-joiner.js";
 
 export interface ReadOptions {
@@ -198,15 +199,15 @@ async function* fetchEvents(
     if (!response.ok || !response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
       throw await awaitWithTimeout(readResponseError(response));
     }
-    const body = response.body!.getReader();
+    const readChunk = createChunkReader(response, controller.signal);
     const parser = new EventParser();
     let timeoutMs = idleTimeoutMs;
     for (;;) {
-      const chunk = await awaitWithTimeout(body.read(), timeoutMs);
-      if (chunk.done) {
+      const chunk = await awaitWithTimeout(readChunk(), timeoutMs);
+      if (chunk === undefined) {
         return;
       }
-      for (const fields of parser.parseChunk(chunk.value)) {
+      for (const fields of parser.parseChunk(chunk)) {
         timeoutMs = fields.event === "provisional" ? activeTimeoutMs : idleTimeoutMs;
         yield fields;
       }
