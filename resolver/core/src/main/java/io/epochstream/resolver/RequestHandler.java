@@ -12,9 +12,7 @@ import io.epochstream.protocol.ResolverRequest.Reason;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -38,8 +36,8 @@ final class RequestHandler {
 
   private final OutcomeSource source;
   private final Range<Long> ownHashes;
-  private final Lane ownLane;
-  private final Lane foreignLane;
+  private final RequestLane ownLane;
+  private final RequestLane foreignLane;
 
   /**
    * The requests that arrived while an equal one was in progress, which may predate their cause.
@@ -50,8 +48,6 @@ final class RequestHandler {
 
   private record Key(Reason reason, Object subject) {}
 
-  private record Lane(ScanRequests requests, int maxRequestCount, Set<Key> pendingKeys) {}
-
   RequestHandler(
       OutcomeSource source,
       Range<Long> ownHashes,
@@ -59,8 +55,8 @@ final class RequestHandler {
       ScanRequests foreignRequests) {
     this.source = source;
     this.ownHashes = ownHashes;
-    ownLane = new Lane(ownRequests, MAX_OWN_REQUESTS, new HashSet<>());
-    foreignLane = new Lane(foreignRequests, MAX_FOREIGN_REQUESTS, new HashSet<>());
+    ownLane = new RequestLane(ownRequests, MAX_OWN_REQUESTS);
+    foreignLane = new RequestLane(foreignRequests, MAX_FOREIGN_REQUESTS);
     nextLogNanos = ownRequests.loop.nanoTime();
   }
 
@@ -69,32 +65,35 @@ final class RequestHandler {
     if ((!isOwn && request.repeatCount() == 0) || !belongsToSource(request)) {
       return;
     }
-    Lane lane = isOwn ? ownLane : foreignLane;
+    RequestLane lane = isOwn ? ownLane : foreignLane;
     AttemptInfo attempt = request.attempt();
     Key key = new Key(request.reason(), attempt == null ? request.stream() : attempt.id());
-    if (lane.pendingKeys().contains(key)) {
-      if (request.reason() == Reason.RUN_ENDED) {
-        followUps.put(key, () -> handleRequest(request, queueId));
-      }
-    } else if (lane.pendingKeys().size() < lane.maxRequestCount()) {
-      lane.pendingKeys().add(key);
-      CompletableFuture<?> result =
-          attempt == null
-              ? resolveStream(lane.requests(), request)
-              : resolveAttempt(lane.requests(), request, attempt, queueId);
-      var unused =
-          result.whenComplete(
-              (value, error) -> {
-                lane.pendingKeys().remove(key);
-                if (error != null) {
-                  logFailure(request, OutcomeDelivery.unwrapFailure(error));
-                }
-                Runnable followUp = followUps.remove(key);
-                if (followUp != null) {
-                  followUp.run();
-                }
-              });
+    if (request.reason() == Reason.RUN_ENDED && lane.hasRequest(key)) {
+      followUps.put(key, () -> handleRequest(request, queueId));
+    } else {
+      lane.offerRequest(
+          key, request.repeatCount() > 0, () -> runRequest(lane, key, request, queueId));
     }
+  }
+
+  private void runRequest(RequestLane lane, Key key, ResolverRequest request, long queueId) {
+    AttemptInfo attempt = request.attempt();
+    CompletableFuture<?> result =
+        attempt == null
+            ? resolveStream(lane.requests, request)
+            : resolveAttempt(lane.requests, request, attempt, queueId);
+    var unused =
+        result.whenComplete(
+            (value, error) -> {
+              lane.finishRequest(key);
+              if (error != null) {
+                logFailure(request, OutcomeDelivery.unwrapFailure(error));
+              }
+              Runnable followUp = followUps.remove(key);
+              if (followUp != null) {
+                followUp.run();
+              }
+            });
   }
 
   private boolean belongsToSource(ResolverRequest request) {
@@ -150,7 +149,7 @@ final class RequestHandler {
   }
 
   private void logFailure(ResolverRequest request, Throwable cause) {
-    long nowNanos = ownLane.requests().loop.nanoTime();
+    long nowNanos = ownLane.requests.loop.nanoTime();
     if (!(cause instanceof StreamNotFoundException) && nowNanos - nextLogNanos >= 0) {
       nextLogNanos = nowNanos + LOG_INTERVAL_NANOS;
       LOG.warn(

@@ -97,6 +97,10 @@ final class RequestScheduler {
       return tasks.isEmpty();
     }
 
+    int getTaskCount() {
+      return tasks.size();
+    }
+
     /** Runs {@code listener} whenever the last queued task has started. */
     void setDrainListener(Runnable listener) {
       drainListener = listener;

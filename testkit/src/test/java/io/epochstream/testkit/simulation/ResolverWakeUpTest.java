@@ -77,6 +77,24 @@ class ResolverWakeUpTest {
     assertSuccessorsCommit(AttemptId.DEFAULT_PRODUCER, SUCCESSOR_TIMEOUT, /* expectedOffset= */ 1);
   }
 
+  /** The engine's rate suffices for the stale requests only after 10 s. */
+  @Test
+  void successorPrecedesABacklogOfRequestsForDecidedAttempts() {
+    List<String> backlog = createNames("backlog", 2000);
+    group.startResolvers(1, WITHOUT_SCANS.withMaxRequestsPerSecond(200));
+    group.prepareAttempts(backlog);
+    for (String stream : backlog) {
+      client
+          .getAdmin()
+          .requestResolution(ResolverGroupFixture.getAttemptId(stream), /* reported= */ false);
+    }
+    group.cluster.runFor(Duration.ofMillis(100));
+    group.commitAttempts(backlog);
+    loseCommits();
+
+    assertSuccessorsCommit(AttemptId.DEFAULT_PRODUCER, SUCCESSOR_TIMEOUT, /* expectedOffset= */ 1);
+  }
+
   @Test
   void runningAttemptOfAnotherProducerIsCheckedAgainForEachLaterOpen() {
     group.startResolvers(1, WITHOUT_SCANS);
