@@ -146,6 +146,7 @@ that a later one has replaced in whole or in part.
 | [replica-copy](replica-copy.md) | Copy records in file order, and resume from a position in the source's segments |
 | [scrubbing](scrubbing.md) | Rebuild a damaged row from a peer's records, and discard nothing |
 | [connection-bursts](connection-bursts.md) | Most slow commits of a burst waited in the generator's sockets; start resolvers after a random delay |
+| [admission-queue](admission-queue.md) | A leader holds writes by age, has a reserve of memory, and starts attempts as others finish |
 | [order-of-priority](order-of-priority.md) | Defer work by one pressure level, and refuse opens only after all other work has yielded |
 | [saturation](saturation.md) | Delay acknowledgements and provisional records on a saturated node, to keep commits fast |
 | [receive-budget](receive-budget.md) | Reserve memory for a whole request before reading it |

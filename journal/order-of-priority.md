@@ -72,6 +72,7 @@ limit of 500 ms. A resumed reader's small backlog comes from memory, without a r
 | `overload.toml` against one node with two CPUs and no replicas, on a contended host | The level was 10 throughout the burst, and a `prepare` spent up to 442 ms on the node at p99. The generator lagged by 1.9 s, which hides the admitted attempts' latency and the goodput. Commits were normal 3 s after the burst |
 
 `AttemptRateLimiter` and `OpenPacer` stay. They are the last step of this order and the clients' half of it, and also serve slow disks and followers, which the level does not see.
+[A queue and credits](admission-queue.md) later replaced the limiter.
 `LeaderDelayMonitor` only logs.
 
 ## What remained after the first runs

@@ -27,8 +27,8 @@ A third test found that the attempt's records were then uploaded with each resen
 
 **Cost.** In an overload, a new attempt can wait about 3 s behind older ones, instead of 1 s.
 
-**Still open.** The oldest attempts of a longer queue get only spare capacity. Both seeds passed with the fix, but 66202686 failed again after unrelated
+**Open at first, and [fixed later](../admission-queue.md).** The oldest attempts of a longer queue get only spare capacity. Both seeds passed with the fix, but 66202686 failed again after unrelated
 changes of timing. Its queues were then FIFO: the open needed 2 s to reach a leader after a fault, and was then refused three times.
 
 **Test.** `OpenStarvationTest` and three tests of overloaded streams in `OpenPacingTest`.
-`slowDiskWithASmallMemoryBudgetKeepsTheWaitBound` runs both seeds and a slower disk, and is the expected failure.
+`slowDiskWithASmallMemoryBudgetKeepsTheWaitBound` runs a slower disk.
