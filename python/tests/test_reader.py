@@ -122,7 +122,7 @@ async def test_reports_trimmed_position_and_invalid_input(client, stream):
     with pytest.raises(EpochStreamError, match="INVALID_REQUEST"):
         await read_state(client, stream, view="unknown")
     with pytest.raises(ValueError, match="is not an event id"):
-        client.read_events(stream, last_event_id="1|invalid")
+        client.read_events(stream, last_event_id="[invalid")
 
 
 @pytest.mark.parametrize("chunk_size", [1, 2, 7, 1000])

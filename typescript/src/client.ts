@@ -62,6 +62,6 @@ export class EpochStreamClient {
     streams: string | readonly string[],
     options: ReadOptions = {},
   ): AsyncGenerator<StreamEvent<T>, void> {
-    return readEvents<T>(this.#pool, [streams].flat(), options);
+    return readEvents<T>(this.#pool, streams, options);
   }
 }

@@ -9,7 +9,7 @@ export interface StreamPosition {
 }
 
 /**
- * Where a read is in all its streams. Its id is the node's own for one stream without a successor, and otherwise the
+ * Where a read is in all its streams. Its id is the node's own for one name without a successor, and otherwise the
  * JSON of the positions, so that a read of another set of streams can resume from it.
  */
 export class ReadPosition {
@@ -19,7 +19,11 @@ export class ReadPosition {
   /** Holds the current positions and some earlier ones. An array that an id refers to only grows. */
   #history: StreamPosition[];
 
-  constructor(streams: readonly string[], lastEventId: string | undefined) {
+  readonly #isSet: boolean;
+
+  /** `isSet` is true for an array of any length, which a later read may extend. */
+  constructor(streams: readonly string[], isSet: boolean, lastEventId: string | undefined) {
+    this.#isSet = isSet;
     const isComposite = lastEventId?.startsWith("[");
     const stored = new Map(
       isComposite ? parseId(lastEventId!).map((position) => [position.name, position]) : [],
@@ -56,7 +60,7 @@ export class ReadPosition {
     const history = this.#history;
     const { length } = history;
     const last = history[length - 1]!;
-    if (this.#positions.size === 1 && last.next === undefined) {
+    if (!this.#isSet && last.next === undefined) {
       Object.assign(event, { id: last.eventId });
     } else {
       const get = () =>

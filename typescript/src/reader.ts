@@ -51,9 +51,10 @@ const PREAMBLE_EVENTS = new Set<string | undefined>(["start", "reset", "generati
 
 export async function* readEvents<T>(
   pool: NodePool,
-  streams: readonly string[],
+  names: string | readonly string[],
   options: ReadOptions,
 ): AsyncGenerator<StreamEvent<T>, void> {
+  const streams = [names].flat();
   const { signal } = options;
   // A URL would carry U+FFFD instead, which names another stream.
   const malformedName = streams.find((stream) => /\p{Surrogate}/u.test(stream));
@@ -61,7 +62,7 @@ export async function* readEvents<T>(
     throw new TypeError(`the stream name ${JSON.stringify(malformedName)} has an unpaired surrogate`);
   }
   const timeouts = createTimeouts(options.idleTimeoutMs);
-  const position = new ReadPosition(streams, options.lastEventId);
+  const position = new ReadPosition(streams, typeof names !== "string", options.lastEventId);
   const provisional =
     options.view === "provisional" ? new ProvisionalPosition(options.lastEventId ? streams : []) : undefined;
   const textJoiner = new TextJoiner();

@@ -1,4 +1,4 @@
-// Measures how soon Chromium shows a conversation of 50 turns at 10 Mbit/s, with the manual's render loop.
+// Measures how soon Chromium shows a conversation of 50 turns at 10 Mbit/s, with the manual's render loops.
 // Usage: node test/long-conversation.js [FILE]. The tokens are the words of FILE, or else 19 common words.
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
@@ -33,21 +33,31 @@ async function writeConversation(client, words) {
 }
 
 /** Runs in the page. Returns the time until the frame after the complete text, and that text. */
-async function showConversation({ stream, options }) {
+async function showConversation({ stream, options, rendersByAttempt }) {
   const { epochstream, document, requestAnimationFrame } = globalThis;
   const output = document.querySelector("#output");
   const startMs = performance.now();
   const state = new epochstream.StreamState();
   const client = new epochstream.EpochStreamClient({ urls: "/" });
+  const joinText = (records) => records.map((record) => record.delta).join("");
+  const renderAttempts = () => {
+    const texts = state.getAttempts().map(({ records }) => joinText(records));
+    texts.forEach((text, index) => {
+      const element = output.children[index] ?? output.appendChild(document.createElement("p"));
+      if (element.textContent !== text) element.textContent = text;
+    });
+    [...output.children].slice(texts.length).forEach((element) => element.remove());
+  };
   let frame;
   for await (const event of client.readEvents(stream, { view: "provisional", caughtUp: true, ...options })) {
     state.applyEvent(event);
     frame ??= requestAnimationFrame(() => {
       frame = undefined;
-      output.textContent = state
-        .getRecords()
-        .map((record) => record.delta)
-        .join("");
+      if (rendersByAttempt) {
+        renderAttempts();
+      } else {
+        output.textContent = joinText(state.getRecords());
+      }
     });
     if (event.type === "caught-up") {
       break;
@@ -68,26 +78,35 @@ try {
     globalName: "epochstream",
   });
   console.log(`${texts.join("").length} characters`);
-  for (const turnCount of [3, TURN_COUNT]) {
+  for (const [turnCount, rendersByAttempt] of [3, TURN_COUNT].flatMap((count) => [
+    [count, true],
+    [count, false],
+  ])) {
     const lastAttempts = turnCount * ATTEMPTS_PER_TURN;
     const options = turnCount === TURN_COUNT ? {} : { lastAttempts };
     const results = [];
     for (let run = 0; run < RUN_COUNT; run++) {
       const page = await browser.newPage();
       await page.goto(`${url}/healthz`);
-      await page.setContent(`<p id="output"></p><script>${script}</script>`);
+      await page.setContent(`<div id="output"></div><script>${script}</script>`);
       const session = await page.context().newCDPSession(page);
       let wireBytes = 0;
       session.on("Network.dataReceived", (event) => (wireBytes += event.encodedDataLength));
       await session.send("Network.enable");
       const conditions = { offline: false, latency: 40, downloadThroughput: 1_250_000, uploadThroughput: -1 };
       await session.send("Network.emulateNetworkConditions", conditions);
-      const { durationMs, text } = await page.evaluate(showConversation, { stream: STREAM, options });
+      const { durationMs, text } = await page.evaluate(showConversation, {
+        stream: STREAM,
+        options,
+        rendersByAttempt,
+      });
       assert.equal(text, texts.slice(-lastAttempts).join(""));
       results.push(`${durationMs} ms (${wireBytes} bytes)`);
       await page.close();
     }
-    console.log(`${turnCount} turns: ${results.join(", ")}`);
+    console.log(
+      `${turnCount} turns, ${rendersByAttempt ? "one element per attempt" : "one element"}: ${results.join(", ")}`,
+    );
   }
 } finally {
   await browser.close();

@@ -147,3 +147,18 @@ test("a fork of one stream repeats no provisional record of another", async (con
     "provisional",
   ]);
 });
+
+test("a set of one stream grows and keeps its position", async (context) => {
+  const streams = ["sets/growing/first", "sets/growing/second"];
+  await commitRecords(client, streams[0], [0, 1, 1], [1]);
+  const first = startRead(context, client, streams.slice(0, 1));
+  await expect.poll(first.listRecords).toEqual([1]);
+  first.stop();
+  await commitRecords(client, streams[0], [0, 2, 1], [2], { close: true });
+  await commitRecords(client, streams[1], [0, 1, 1], [3], { close: true });
+
+  const second = startRead(context, client, streams, { lastEventId: first.events.at(-1).id });
+
+  await second.finished;
+  expect(second.listRecords()).toEqual([2, 3]);
+});

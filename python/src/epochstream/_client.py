@@ -85,7 +85,7 @@ class Client:
 
     def read_events(
         self,
-        stream: str,
+        streams: str | Sequence[str],
         *,
         view: Literal["committed", "provisional"] = "committed",
         offset: str | None = None,
@@ -97,7 +97,11 @@ class Client:
         idle_timeout_seconds: float = 2.5,
         on_retry: Callable[[EpochStreamError], object] | None = None,
     ) -> AsyncGenerator[Event, None]:
-        """Yields the stream's events until its end. It waits for a stream that does not exist.
+        """Yields the events of up to 1,000 streams from one connection, until all have ended.
+
+        It waits for a stream that does not exist. Of several, one that is deleted or trimmed yields
+        `Failure`, which is raised once the others have ended. To change a list of streams, start
+        another read with the last event's `id`.
 
         It resumes on the next node after a failure, or after `idle_timeout_seconds` without a
         byte. Reconnects never stop by themselves: raise in `on_retry` to end the read.
@@ -112,7 +116,7 @@ class Client:
             idle_timeout_seconds,
             on_retry,
         )
-        return Reader(self._pool, stream, last_event_id, options).read_events()
+        return Reader(self._pool, streams, last_event_id, options).read_events()
 
     async def read_records(
         self,

@@ -10,6 +10,7 @@ _EVENT_TYPES: dict[str, type[events.Event]] = {
     "commit": events.Commit,
     "withdraw": events.Withdraw,
     "reset": events.Reset,
+    "failure": events.Failure,
     "caught-up": events.CaughtUp,
     "generation": events.Generation,
     "superseded": events.Superseded,

@@ -1,87 +1,109 @@
+import functools
 import json
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, replace
 from typing import Any
-from urllib.parse import quote, unquote
 
 from . import events
-from ._encoding import encode_json
+from ._encoding import create_fields, encode_json
 from ._types import Epoch
 
-# Proxies limit the length of a URL. A resume without the position starts with a `reset` event.
-_MAX_PROVISIONAL_PARAMETER_LENGTH = 4096
-_ID_SEPARATOR = "|"
+
+@dataclass(frozen=True)
+class StreamPosition:
+    name: str
+    """The name that the read requested."""
+    event_id: str | None = None
+    """The node's id of the stream's last event."""
+    next: str | None = None
+    """The generation that has superseded the stream, and that `event_id` belongs to."""
 
 
 class ReadPosition:
     """What a read has yielded, so that a resume neither skips nor repeats a record.
 
-    Its id has the format of the TypeScript reader: a node's event id, and after a superseded
-    generation also the successor's name and event id.
+    Its id has the format of the TypeScript reader. That is the node's own for a read of one name
+    without a successor, and otherwise the JSON of the positions, which any other set can resume.
     """
 
-    def __init__(self, stream: str, last_event_id: str | None) -> None:
-        self.current_stream = stream
-        self.node_event_id: str | None = None
-        self._requested_stream = stream
-        self._superseded_event_id: str | None = None
-        # None while the caller may hold provisional records from an earlier read.
-        self._record_counts: dict[tuple[str, Epoch], dict[str, int]] | None = {}
+    def __init__(self, streams: str | Sequence[str], last_event_id: str | None) -> None:
+        self._is_set = not isinstance(streams, str)
+        names = [streams] if isinstance(streams, str) else streams
+        self._positions = {name: StreamPosition(name) for name in names}
+        if not self._positions:
+            raise ValueError("streams is empty, expected at least one name")
         if last_event_id:
-            self._parse_id(last_event_id)
-            self._record_counts = None
+            for position in self._parse_id(last_event_id):
+                if position.name in self._positions:
+                    self._positions[position.name] = position
+        # The current positions and some earlier ones. A list that an id refers to only grows.
+        self._history = self.list_positions()
+        # Lacks the streams of which the caller may hold provisional records from an earlier read.
+        self._record_counts: dict[str, dict[tuple[str, Epoch], dict[str, int]]] = (
+            {} if last_event_id else {name: {} for name in names}
+        )
 
-    @property
-    def is_in_successor(self) -> bool:
-        return self._superseded_event_id is not None
+    def list_positions(self) -> list[StreamPosition]:
+        return list(self._positions.values())
 
-    def format_id(self) -> str:
-        if self._superseded_event_id is None:
-            return self.node_event_id or ""
-        successor = {"next": self.current_stream}
-        if self.node_event_id is not None:
-            successor["eventId"] = self.node_event_id
-        suffix = quote(encode_json([[self._requested_stream, successor]]), safe="")
-        return self._superseded_event_id + _ID_SEPARATOR + suffix
+    def set_event_id(self, name: str, event_id: str) -> None:
+        if self._positions[name].event_id != event_id:
+            self._set_position(replace(self._positions[name], event_id=event_id))
 
-    def start_successor(self, next_stream: str) -> None:
-        self._superseded_event_id = self._superseded_event_id or self.node_event_id or ""
-        self.current_stream = next_stream
-        self.node_event_id = None
-        self._record_counts = {}
+    def start_successor(self, name: str, next_stream: str) -> None:
+        self._set_position(StreamPosition(name, next=next_stream))
+
+    def capture_id(self) -> str | Callable[[], str]:
+        """Returns the current id. That of a set is large, so it is formatted only when read."""
+        last = self._history[-1]
+        if not self._is_set and last.next is None:
+            return last.event_id or ""
+        return functools.partial(_format_id, self._history, len(self._history))
 
     def apply_event(self, event: events.Event) -> None:
-        if isinstance(event, events.Reset):
-            self._record_counts = {}
-        elif self._record_counts is not None and isinstance(event, events.AttemptEvent):
-            key = (event.producer, event.epoch)
-            if isinstance(event, events.Provisional):
-                counts = self._record_counts[key] = {
-                    "recordCount": event.sequence + len(event.records)
-                }
-                if event.rollback_count:
-                    counts["rollbackCount"] = event.rollback_count
-            else:
-                self._record_counts.pop(key, None)
+        attempts = self._record_counts.get(event.stream)
+        if isinstance(event, events.Reset | events.Superseded | events.Failure | events.End):
+            self._record_counts[event.stream] = {}
+        elif attempts is not None and isinstance(event, events.Provisional):
+            attempts[event.producer, event.epoch] = create_fields(
+                record_count=event.sequence + len(event.records),
+                rollback_count=event.rollback_count or None,
+            )
+        elif attempts is not None and isinstance(event, events.AttemptEvent):
+            attempts.pop((event.producer, event.epoch), None)
 
-    def format_provisional_parameter(self) -> str | None:
-        if self._record_counts is None or self.node_event_id is None:
+    def list_held_attempts(self, name: str) -> list[dict[str, Any]] | None:
+        """Returns None if there is nothing to resume, or the caller may hold other records."""
+        attempts = self._record_counts.get(name)
+        if attempts is None or self._positions[name].event_id is None:
             return None
-        stream = self.current_stream
-        text = encode_json(
-            [
-                {"stream": stream, "producer": producer, "epoch": epoch, **counts}
-                for (producer, epoch), counts in self._record_counts.items()
-            ]
-        ).decode()
-        return text if len(quote(text, safe="")) <= _MAX_PROVISIONAL_PARAMETER_LENGTH else None
+        return [
+            {"producer": producer, "epoch": epoch, **counts}
+            for (producer, epoch), counts in attempts.items()
+        ]
 
-    def _parse_id(self, event_id: str) -> None:
-        self.node_event_id, _, suffix = event_id.partition(_ID_SEPARATOR)
-        if suffix:
-            try:
-                successor: dict[str, Any] = dict(json.loads(unquote(suffix)))[self.current_stream]
-                self.start_successor(successor["next"])
-            except (ValueError, TypeError, KeyError):
+    def _set_position(self, position: StreamPosition) -> None:
+        self._positions[position.name] = position
+        self._history.append(position)
+        if len(self._history) > 2 * len(self._positions):
+            self._history = self.list_positions()
+
+    def _parse_id(self, event_id: str) -> list[StreamPosition]:
+        if not event_id.startswith("["):
+            if len(self._positions) > 1:
                 raise ValueError(
-                    f"last_event_id {event_id!r} is not an event id of {self.current_stream!r}"
-                ) from None
-            self.node_event_id = successor.get("eventId")
+                    f"last_event_id {event_id!r} is not an event id of a list of streams"
+                )
+            return [StreamPosition(name, event_id) for name in self._positions]
+        try:
+            return [
+                StreamPosition(str(item["name"]), item.get("eventId"), item.get("next"))
+                for item in json.loads(event_id)
+            ]
+        except (ValueError, TypeError, KeyError):
+            raise ValueError(f"last_event_id {event_id!r} is not an event id") from None
+
+
+def _format_id(history: list[StreamPosition], length: int) -> str:
+    positions = {position.name: position for position in history[:length]}
+    return encode_json([create_fields(**vars(item)) for item in positions.values()]).decode()

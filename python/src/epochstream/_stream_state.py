@@ -8,7 +8,7 @@ from ._types import Epoch
 
 
 class StreamState:
-    """The records that a reader should show, after the events of one read."""
+    """The records that a reader should show, after the events of one stream."""
 
     def __init__(self) -> None:
         self.end_reason: str | None = None
@@ -46,7 +46,7 @@ class StreamState:
                 self._records_by_offset.update(enumerate(records, event.offset))
             case events.Withdraw():
                 attempts.pop((event.producer, event.epoch), None)
-            case events.Reset():
+            case events.Reset() | events.Failure():
                 attempts.clear()
             case events.Superseded(discarded=None):
                 attempts.clear()

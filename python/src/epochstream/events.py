@@ -1,6 +1,6 @@
 """The events of `read_events`."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,6 +13,19 @@ class Event:
     """The name that the read requested."""
     id: str
     """Pass it as `last_event_id` to resume after this event, on any node."""
+
+
+def _get_id(event: Event) -> str:
+    value: str | Callable[[], str] = vars(event)["id"]
+    return value if isinstance(value, str) else value()
+
+
+def _set_id(event: Event, value: str | Callable[[], str]) -> None:
+    vars(event)["id"] = value
+
+
+# A reader of many streams passes a function, because formatting each id would visit all of them.
+Event.id = property(_get_id, _set_id)  # type: ignore[assignment]
 
 
 @dataclass(frozen=True)
@@ -58,6 +71,15 @@ class Withdraw(AttemptEvent):
 @dataclass(frozen=True)
 class Reset(Event):
     """All provisional records are void. The surviving ones follow."""
+
+
+@dataclass(frozen=True)
+class Failure(Event):
+    """One of several streams was deleted, or trimmed past the reader. The others continue."""
+
+    status: int
+    code: str
+    detail: str
 
 
 @dataclass(frozen=True)

@@ -119,6 +119,12 @@ public final class EpochStreamClient implements AutoCloseable {
     return new StreamReader(createPublisher(stream, view, start));
   }
 
+  /** Returns a reader with an empty set of streams. The caller must close it. */
+  public StreamSetReader openSetReader(TailView view) {
+    requireNonNull(view, "view");
+    return new StreamSetReader((stream, start) -> createPublisher(stream, view, start));
+  }
+
   /**
    * Returns a publisher that gives each subscriber the events from {@code start}. Signals arrive on
    * the client's I/O thread, so a subscriber must not block.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.EpochStreamException;
@@ -17,6 +18,7 @@ import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamClosedException;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.client.StreamReader;
+import io.epochstream.client.StreamSetReader;
 import io.epochstream.client.UnavailableException;
 import io.epochstream.client.feed.FeedItem;
 import io.epochstream.client.feed.FeedPage;
@@ -26,8 +28,10 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
@@ -92,6 +96,65 @@ class EpochStreamClientTest {
   @AfterEach
   void closeClient() {
     client.close();
+  }
+
+  @Test
+  void setReaderFollowsAThousandStreamsThroughADeleteAndAChangeOfTheSet() {
+    List<String> streams = IntStream.range(0, 1000).mapToObj(index -> "set/" + index).toList();
+    try (StreamSetReader reader = client.openSetReader(TailView.COMMITTED)) {
+      streams.forEach(stream -> reader.addStream(stream, TailPosition.START));
+      appendToEach(streams, "1");
+      assertThat(pollRecords(reader, 1000))
+          .containsExactlyInAnyOrderElementsOf(Lists.transform(streams, stream -> stream + "=1"));
+
+      client.getAdmin().deleteStream("set/0", StreamAdmin.ANY_INCARNATION).join();
+      assertThat(pollRecords(reader, 1)).containsExactly("set/0=STREAM_NOT_FOUND");
+      assertThat(reader.removeStream("set/0")).isFalse();
+      assertThat(reader.removeStream("set/1")).isTrue();
+      assertThat(reader.addStream("set/2", TailPosition.START)).isFalse();
+      assertThat(reader.addStream("set/new", TailPosition.START)).isTrue();
+      appendToEach(List.of("set/1", "set/2", "set/new"), "2");
+      assertThat(pollRecords(reader, 2)).containsExactlyInAnyOrder("set/2=2", "set/new=2");
+
+      for (int index = 0; index < 40; index++) {
+        appendToEach(List.of("set/2"), "3");
+      }
+      assertThat(pollRecords(reader, 40)).containsOnly("set/2=3");
+    }
+  }
+
+  private void appendToEach(List<String> streams, String record) {
+    List<CompletableFuture<Response.Written>> writes = new ArrayList<>();
+    for (String stream : streams) {
+      var create = new Command.Create(stream, "text/plain", Expiry.NEVER, RecordBatch.EMPTY, false);
+      var append =
+          new Command.PlainAppend(
+              stream, "text/plain", RecordBatch.ofStrings(record), false, null, null);
+      writes.add(
+          client
+              .getAdmin()
+              .sendRequest(create, Response.Written.class)
+              .thenCompose(
+                  created -> client.getAdmin().sendRequest(append, Response.Written.class)));
+    }
+    writes.forEach(CompletableFuture::join);
+  }
+
+  /** Returns {@code STREAM=RECORD} for each record, and {@code STREAM=CODE} for each failure. */
+  private static List<String> pollRecords(StreamSetReader reader, int count) {
+    List<String> texts = new ArrayList<>();
+    while (texts.size() < count) {
+      StreamSetReader.Item item = reader.pollItem(Duration.ofSeconds(60)).orElseThrow();
+      if (item instanceof StreamSetReader.Failure failure) {
+        texts.add(item.stream() + "=" + failure.cause().getRefusal().code());
+      } else if (((StreamSetReader.Event) item).event() instanceof TailEvent.Records event) {
+        event
+            .records()
+            .toList()
+            .forEach(record -> texts.add(item.stream() + "=" + new String(record, UTF_8)));
+      }
+    }
+    return texts;
   }
 
   @Test
