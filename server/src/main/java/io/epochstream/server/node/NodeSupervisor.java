@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import io.epochstream.storage.DamagedBlockException;
+
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the process running when a write finds the disk full. It stops the {@link NodeServer} as a
  * crash would, releases the {@link SpaceReserve}, and starts another, which recovers from the log.
- * See journal/full-disk.md.
+ * See journal/full-disk.md. A damaged row that cannot be repaired causes such a restart too, which
+ * quarantines the store, so that a rebuild finds the node running.
  */
 final class NodeSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSupervisor.class);
@@ -67,16 +70,20 @@ final class NodeSupervisor implements AutoCloseable {
     while (closed.getCount() > 0) {
       long startNanos = System.nanoTime();
       long startFreeBytes = hasFailed ? getFreeBytes(listReserves()) : 0;
-      AtomicReference<@Nullable Throwable> writeFailure = new AtomicReference<>();
-      if (tryStartServer(writeFailure)) {
+      AtomicReference<@Nullable Throwable> restartCause = new AtomicReference<>();
+      if (tryStartServer(restartCause)) {
         if (!hasStarted) {
           hasStarted = true;
           startListener.run();
         }
-        superviseServer(writeFailure);
+        superviseServer(restartCause);
       }
-      Throwable failure = writeFailure.get();
-      if (failure != null) {
+      Throwable failure = restartCause.get();
+      if (failure instanceof DamagedBlockException) {
+        LOG.error(
+            "The node restarts, because no replica or backup has a damaged row: {}",
+            failure.getMessage());
+      } else if (failure != null) {
         hasFailed = true;
         LOG.error(
             "The disk is full, so the node releases its reserve and restarts: {}",
@@ -89,13 +96,13 @@ final class NodeSupervisor implements AutoCloseable {
     }
   }
 
-  private boolean tryStartServer(AtomicReference<@Nullable Throwable> writeFailure)
+  private boolean tryStartServer(AtomicReference<@Nullable Throwable> restartCause)
       throws IOException {
     Consumer<Throwable> handler =
         failure -> {
           // A server that is being stopped fails in other ways too.
-          if (FullDisk.isCauseOf(failure) || writeFailure.get() != null) {
-            writeFailure.compareAndSet(null, failure);
+          if (FullDisk.isCauseOf(failure) || failure instanceof DamagedBlockException || restartCause.get() != null) {
+            restartCause.compareAndSet(null, failure);
           } else {
             failureHandler.accept(failure);
           }
@@ -111,20 +118,20 @@ final class NodeSupervisor implements AutoCloseable {
       if (!FullDisk.isCauseOf(e)) {
         throw e;
       }
-      writeFailure.set(e);
+      restartCause.set(e);
       return false;
     }
   }
 
   /** Returns once the server has stopped. */
-  private void superviseServer(AtomicReference<@Nullable Throwable> writeFailure)
+  private void superviseServer(AtomicReference<@Nullable Throwable> restartCause)
       throws IOException, InterruptedException {
     List<SpaceReserve> reserves = listReserves();
-    while (writeFailure.get() == null && !awaitClose()) {
+    while (restartCause.get() == null && !awaitClose()) {
       reserves.forEach(SpaceReserve::updateFile);
     }
     try {
-      stopServer(/* isGraceful= */ writeFailure.get() == null);
+      stopServer(/* isGraceful= */ restartCause.get() == null);
     } catch (UncheckedIOException e) {
       // A file system that defers writes, such as NFS, reports the lack of space again on close.
       if (!FullDisk.isCauseOf(e)) {

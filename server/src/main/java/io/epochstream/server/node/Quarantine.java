@@ -1,4 +1,5 @@
 package io.epochstream.server.node;
+import static io.epochstream.server.salvage.SalvageFiles.LOG_KEPT_FILE_NAME;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,9 +30,6 @@ final class Quarantine {
   private static final String INCOMPLETE_SUFFIX = ".incomplete";
 
   private static final String RETAINED_FILE_NAME = "retained";
-
-  /** Marks an entry whose log has stayed in the data directory. */
-  private static final String LOG_KEPT_FILE_NAME = "log-kept";
 
   private final Path dataDirectory;
   private final Path path;

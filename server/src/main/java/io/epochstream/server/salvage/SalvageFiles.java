@@ -18,6 +18,9 @@ public interface SalvageFiles {
   /** The space that copies leave free, because a full disk would stop the node's own log. */
   long MIN_FREE_BYTES = 256L << 20;
 
+  /** Marks an entry without a log, because that was intact and has stayed in the data directory. */
+  String LOG_KEPT_FILE_NAME = "log-kept";
+
   /**
    * One log in quarantine, with the store that was written beside it.
    *

@@ -47,6 +47,10 @@ class NodeSupervisorTest {
   @BeforeEach
   void startNode() {
     new FoundingRequest(1, 1).writeTo(new FileDisk(directory));
+    startSupervisor();
+  }
+
+  private void startSupervisor() {
     RuntimeDecorator decorator =
         new RuntimeDecorator() {
           @Override
@@ -106,6 +110,23 @@ class NodeSupervisorTest {
     createStream(url, "/v1/stream/before", "acknowledged");
 
     assertThat(fatalFailure.get(1, TimeUnit.MINUTES)).hasRootCauseMessage(writeError);
+  }
+
+  @Test
+  void rowWithoutAnotherCopyRestartsTheNodeForARebuild() throws Exception {
+    createStream(url, "/v1/stream/damaged", "acknowledged");
+    supervisor.close();
+    run.get(1, TimeUnit.MINUTES);
+    DirectoryFixtures.flipBit(directory.resolve("store/0000000000.chunks"), "acknowledged");
+    startSupervisor();
+
+    var unused = CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/damaged", ""));
+    waitUntil(() -> Files.exists(directory.resolve("quarantine/damaged-0001")));
+    waitUntil(() -> sendRequest(url, "GET", "/v1/node", "").body().contains("RECOVERING"));
+    RebuildFixture.runRebuild(url, "acceptDataLoss=true");
+
+    waitUntil(() -> sendRequest(url, "GET", "/v1/stream/damaged", "").body().equals("acknowledged"));
+    assertThat(fatalFailure).isNotDone();
   }
 
   private <T> T injectFailures(Class<T> type, T delegate) {
