@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import java.util.concurrent.Callable;
+
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
 import io.epochstream.shard.store.ShardRow;
@@ -45,11 +47,17 @@ final class SnapshotInstallation implements ReplicatedStateMachine.SnapshotInsta
     flushDueNanos = context.loop.nanoTime() + FLUSH_INTERVAL_NANOS;
   }
 
+  /** The one write thread bounds the rate of all copies, so another thread encodes the page. */
   @Override
   public void writePage(byte[] page, Runnable callback) {
+    context.bulkReadExecutor.submit(
+        () -> pages.prepareCopyPage(sourceId, page), write -> submitWrite(write, callback));
+  }
+
+  private void submitWrite(Callable<Optional<PartialCopy>> write, Runnable callback) {
     if (storeTasks.getGeneration() == generation) {
       storeTasks.submitWrite(
-          () -> Optional.ofNullable(pages.writeCopyPage(sourceId, page)),
+          write,
           progress -> {
             failed = progress.isEmpty();
             onProgress.accept(progress.filter(copy -> copy.position().length > 0).orElse(null));

@@ -1,5 +1,8 @@
 package io.epochstream.storage;
 
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
@@ -14,6 +17,14 @@ import org.jspecify.annotations.Nullable;
  */
 public interface KeyValueStore extends KeyValueReader, AutoCloseable {
   void write(List<Mutation> mutations);
+
+  /**
+   * Encodes {@code rows} on the calling thread, so that their write only waits for the disk. The
+   * result writes them once, atomically with its argument, whose keys must differ from theirs.
+   */
+  default Consumer<Mutation> prepareWrite(List<Mutation.Put> rows) {
+    return last -> write(Stream.concat(rows.stream(), Stream.of(last)).toList());
+  }
 
   /** Makes all earlier writes durable. */
   void flush();

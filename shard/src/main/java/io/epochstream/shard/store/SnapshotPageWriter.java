@@ -1,5 +1,9 @@
 package io.epochstream.shard.store;
 
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import java.util.Optional;
+
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.ShardRoute;
@@ -35,28 +39,29 @@ public final class SnapshotPageWriter {
 
   /** Stores a plain page, and returns the number of its rows. */
   public int writePage(byte[] page) {
-    List<Mutation> mutations = decodeRows(ValueFormat.openValue(page));
-    store.write(mutations);
-    return mutations.size();
+    List<Mutation.Put> rows = decodeRows(ValueFormat.openValue(page));
+    store.write(List.copyOf(rows));
+    return rows.size();
   }
 
   /**
-   * Stores a {@link CopyPage} from the node {@code sourceId}, together with its position.
+   * Decodes and compresses a {@link CopyPage} from the node {@code sourceId}, and changes no row.
    *
-   * @return that progress, or null if the stored records are not those that the page continues. The
-   *     store then has no progress either
+   * @return the write of the page and its position. That returns the progress, or nothing if the
+   *     stored records are not those that the page continues. The store then has no progress either
    */
-  public @Nullable PartialCopy writeCopyPage(int sourceId, byte[] encoded) {
+  public Callable<Optional<PartialCopy>> prepareCopyPage(int sourceId, byte[] encoded) {
     CopyPage page = CopyPage.decode(encoded);
-    if (!page.passedRows().stream().allMatch(this::retainRows)) {
-      emptyRow.writeTo(store);
-      return null;
-    }
-    PartialCopy progress = new PartialCopy(sourceId, page.position());
-    List<Mutation> mutations = decodeRows(ValueFormat.openValue(page.rows()));
-    mutations.add(emptyRow.toMutation(progress));
-    store.write(mutations);
-    return progress;
+    Consumer<Mutation> write = store.prepareWrite(decodeRows(ValueFormat.openValue(page.rows())));
+    return () -> {
+      if (!page.passedRows().stream().allMatch(this::retainRows)) {
+        emptyRow.writeTo(store);
+        return Optional.empty();
+      }
+      PartialCopy progress = new PartialCopy(sourceId, page.position());
+      write.accept(emptyRow.toMutation(progress));
+      return Optional.of(progress);
+    };
   }
 
   /**
@@ -90,8 +95,8 @@ public final class SnapshotPageWriter {
     return expectedRows.isEmpty();
   }
 
-  private List<Mutation> decodeRows(ByteBuf input) {
-    List<Mutation> mutations = new ArrayList<>();
+  private List<Mutation.Put> decodeRows(ByteBuf input) {
+    List<Mutation.Put> mutations = new ArrayList<>();
     while (input.isReadable()) {
       byte[] key = Fields.readBytes(input);
       byte[] value = Fields.readBytes(input);

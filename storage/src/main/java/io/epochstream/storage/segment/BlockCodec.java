@@ -68,6 +68,11 @@ final class BlockCodec implements AutoCloseable {
     return output.writerIndex() - start;
   }
 
+  /** Returns the size of an uncompressed block with only {@code row}. */
+  static int getMaxStoredBytes(Mutation.Put row) {
+    return HEADER_BYTES + ROW_HEADER_BYTES + row.key().length + row.value().length;
+  }
+
   static boolean hasRow(ByteBuffer rows, RowLocation location, byte[] key) {
     int offset = location.offset();
     return offset + location.sizeBytes() <= rows.limit()

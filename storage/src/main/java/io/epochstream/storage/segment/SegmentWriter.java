@@ -1,5 +1,10 @@
 package io.epochstream.storage.segment;
 
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
+import static java.util.Objects.requireNonNullElseGet;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -30,11 +35,14 @@ final class SegmentWriter implements AutoCloseable {
   private final BlockCodec codec;
   private final long ownerStamp;
   private final NavigableMap<Integer, SegmentUsage> segments;
-  private final IntList rowSizes = new IntArrayList();
+  private final Queue<BlockCodec> idleCodecs = new ConcurrentLinkedQueue<>();
   private final ByteBuf output = Unpooled.buffer(0);
   private int activeSegmentId;
   private @Nullable DiskFile activeFile;
   private @Nullable RuntimeException failure;
+
+  /** Blocks and their padding, which can be appended at any aligned offset. */
+  record EncodedRows(ByteBuf bytes, List<EncodedBlock> blocks) {}
 
   SegmentWriter(
       Disk disk,
@@ -79,10 +87,13 @@ final class SegmentWriter implements AutoCloseable {
     }
     DiskFile file = openActiveFile();
     int fileOffset = getUsage(activeSegmentId).fileBytes();
-    int startOffset = fileOffset;
     long rowBytes = 0;
-    for (int index = 0; index < rows.size(); index += rowSizes.size()) {
-      rowBytes += encodeBlock(rows.subList(index, rows.size()), fileOffset, indexChanges);
+    for (int index = 0; index < rows.size(); ) {
+      EncodedBlock block =
+          EncodedBlock.encodeRows(rows.subList(index, rows.size()), codec, settings.blockBytes(), output);
+      block.addLocations(activeSegmentId, fileOffset, indexChanges);
+      rowBytes += block.decodedBytes();
+      index += block.rows().size();
       if (output.writerIndex() >= WRITE_BYTES) {
         fileOffset +=
             writeOutput(file, fileOffset, output.writerIndex() / WRITE_BYTES * WRITE_BYTES);
@@ -90,10 +101,54 @@ final class SegmentWriter implements AutoCloseable {
     }
     BlockCodec.encodePadding(output, disk.getBlockBytes(), ownerStamp);
     fileOffset += writeOutput(file, fileOffset, output.writerIndex());
+    finishAppend(file, fileOffset, rowBytes, indexChanges);
+  }
+
+  /** Encodes {@code rows} for {@link #appendBlocks}. Needs no lock. */
+  EncodedRows encodeRows(List<Mutation.LazyPut> rows, int estimatedBytes) {
+    BlockCodec ownCodec =
+        requireNonNullElseGet(idleCodecs.poll(), () -> new BlockCodec(settings.compression()));
+    ByteBuf bytes = Unpooled.buffer(estimatedBytes + 2 * disk.getBlockBytes());
+    List<EncodedBlock> blocks = new ArrayList<>();
+    for (int index = 0; index < rows.size(); ) {
+      EncodedBlock block =
+          EncodedBlock.encodeRows(rows.subList(index, rows.size()), ownCodec, settings.blockBytes(), bytes);
+      blocks.add(block);
+      index += block.rows().size();
+    }
+    idleCodecs.add(ownCodec);
+    BlockCodec.encodePadding(bytes, disk.getBlockBytes(), ownerStamp);
+    return new EncodedRows(bytes, blocks);
+  }
+
+  /** Like {@link #appendRows}, for the result of {@link #encodeRows}. */
+  void appendBlocks(EncodedRows rows, List<Mutation> indexChanges) {
+    if (rows.blocks().isEmpty()) {
+      return;
+    }
+    DiskFile file = openActiveFile();
+    int fileOffset = getUsage(activeSegmentId).fileBytes();
+    long rowBytes = 0;
+    for (EncodedBlock block : rows.blocks()) {
+      block.addLocations(activeSegmentId, fileOffset, indexChanges);
+      rowBytes += block.decodedBytes();
+    }
+    int sizeBytes = rows.bytes().readableBytes();
+    for (int index = 0; index < sizeBytes; ) {
+      // A short remainder would cost another request.
+      int length = sizeBytes - index < WRITE_BYTES * 3 / 2 ? sizeBytes - index : WRITE_BYTES;
+      file.write(fileOffset + index, rows.bytes().nioBuffer(index, length));
+      index += length;
+    }
+    finishAppend(file, fileOffset + sizeBytes, rowBytes, indexChanges);
+  }
+
+  private void finishAppend(
+      DiskFile file, int endOffset, long rowBytes, List<Mutation> indexChanges) {
     file.sync();
-    setUsage(
-        getUsage(activeSegmentId).addBytes(fileOffset - startOffset, rowBytes, 0), indexChanges);
-    if (fileOffset >= settings.segmentBytes()) {
+    SegmentUsage usage = getUsage(activeSegmentId);
+    setUsage(usage.addBytes(endOffset - usage.fileBytes(), rowBytes, 0), indexChanges);
+    if (endOffset >= settings.segmentBytes()) {
       startNextSegment();
     }
   }
@@ -132,37 +187,8 @@ final class SegmentWriter implements AutoCloseable {
 
   @Override
   public void close() {
+    idleCodecs.forEach(BlockCodec::close);
     closeActiveFile();
-  }
-
-  /**
-   * Encodes a prefix of {@code rows}, leaves their sizes in {@link #rowSizes} and returns the sum.
-   */
-  private int encodeBlock(
-      List<Mutation.LazyPut> rows, int fileOffset, List<Mutation> indexChanges) {
-    // Only compression gains from large blocks, and they make each read larger.
-    int targetBytes = codec.compressesNextBlock() ? settings.blockBytes() : 0;
-    int start = BlockCodec.startBlock(output);
-    rowSizes.clear();
-    do {
-      rowSizes.add(BlockCodec.writeRow(rows.get(rowSizes.size()), output));
-    } while (rowSizes.size() < rows.size() && output.writerIndex() - start < targetBytes);
-    int decodedBytes = output.writerIndex() - start - BlockCodec.HEADER_BYTES;
-    codec.finishBlock(output, start);
-    BlockAddress address =
-        new BlockAddress(activeSegmentId, fileOffset + start, output.writerIndex() - start);
-    double storedShare = (double) address.sizeBytes() / decodedBytes;
-    int rowOffset = 0;
-    for (int i = 0; i < rowSizes.size(); i++) {
-      byte[] key = rows.get(i).key();
-      int rowBytes = rowSizes.getInt(i);
-      indexChanges.add(
-          IndexSpace.LOCATIONS.createPut(
-              key, new RowLocation(address, rowOffset, rowBytes).encode()));
-      SizeSample.addRow(key, rowBytes, storedShare, indexChanges);
-      rowOffset += rowBytes;
-    }
-    return rowOffset;
   }
 
   private int writeOutput(DiskFile file, int fileOffset, int length) {

@@ -1,5 +1,7 @@
 package io.epochstream.storage.segment;
 
+import java.util.function.Consumer;
+
 import io.epochstream.storage.BulkScan;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.DamagedBlockException;
@@ -79,6 +81,31 @@ public final class SegmentedStore implements KeyValueStore {
 
   @Override
   public void write(List<Mutation> mutations) {
+    writeAfter(indexChanges -> {}, mutations);
+  }
+
+  @Override
+  public Consumer<Mutation> prepareWrite(List<Mutation.Put> rows) {
+    List<Mutation> otherRows = new ArrayList<>();
+    List<Mutation.LazyPut> chunkRows = new ArrayList<>();
+    int chunkBytes = 0;
+    for (Mutation.Put row : rows) {
+      if (row.table() == Table.CHUNKS) {
+        chunkRows.add(Mutation.LazyPut.of(row));
+        chunkBytes += BlockCodec.getMaxStoredBytes(row);
+      } else {
+        otherRows.add(row);
+      }
+    }
+    SegmentWriter.EncodedRows encoded = writer.encodeRows(chunkRows, chunkBytes);
+    return last -> {
+      otherRows.add(last);
+      writeAfter(indexChanges -> writer.appendBlocks(encoded, indexChanges), otherRows);
+    };
+  }
+
+  /** {@code appender} adds its index changes to its argument. */
+  private void writeAfter(Consumer<List<Mutation>> appender, List<Mutation> mutations) {
     List<Mutation> indexChanges = new ArrayList<>(mutations.size() + 16);
     List<Mutation.LazyPut> rows = new ArrayList<>();
     List<Mutation.DeleteRange> deletions = new ArrayList<>();
@@ -103,6 +130,7 @@ public final class SegmentedStore implements KeyValueStore {
           RowDeletion.deleteRanges(index, deletions, indexChanges)
               .forEach(
                   (segmentId, bytes) -> writer.addDeletedBytes(segmentId, bytes, indexChanges));
+          appender.accept(indexChanges);
           writer.appendRows(rows, indexChanges);
           index.write(indexChanges);
         });

@@ -1,5 +1,7 @@
 package io.epochstream.storage.segment;
 
+import java.util.function.Consumer;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,6 +92,35 @@ class SegmentedStoreTest {
 
   private int getDiskBytes() {
     return disk.listFiles().stream().mapToInt(name -> disk.readFile(name).length).sum();
+  }
+
+  /** The largest size needs several disk requests. */
+  @ParameterizedTest
+  @CsvSource({"0", "30", "700000"})
+  void preparedRowsAreWrittenAfterTheWritesThatOvertookThem(int valueBytes) {
+    NavigableMap<Integer, String> expected = new TreeMap<>();
+    List<Mutation.Put> rows = new ArrayList<>();
+    for (int number = 0; number < 4; number++) {
+      expected.put(
+          number, number % 2 == 0 ? "x".repeat(valueBytes) : createRandomValue(number, valueBytes));
+      rows.add((Mutation.Put) createPut(number, expected.get(number)));
+    }
+    rows.add(new Mutation.Put(Table.STATE, toKey(1), toKey(2)));
+    Consumer<Mutation> write = store.prepareWrite(rows);
+    store.write(List.of(createPut(10, "earlier")));
+    assertThat(readRows(store)).containsOnlyKeys(10);
+
+    write.accept(new Mutation.Put(Table.STATE, toKey(3), toKey(4)));
+    store.write(List.of(createPut(11, "later")));
+
+    expected.putAll(Map.of(10, "earlier", 11, "later"));
+    store = SegmentedStore.open(index.copy(), disk.copy(), OWNER, SMALL);
+    assertThat(readRows(store)).isEqualTo(expected);
+    assertThat(store.get(Table.STATE, toKey(1))).isEqualTo(toKey(2));
+    assertThat(store.get(Table.STATE, toKey(3))).isEqualTo(toKey(4));
+    store.write(List.of(createDeletion(0, 10)));
+    reclaimAllSpace();
+    assertThat(readRows(store)).isEqualTo(expected.tailMap(10));
   }
 
   @Test
