@@ -101,7 +101,8 @@ final class SegmentWriter implements AutoCloseable {
     }
     BlockCodec.encodePadding(output, disk.getBlockBytes(), ownerStamp);
     fileOffset += writeOutput(file, fileOffset, output.writerIndex());
-    finishAppend(file, fileOffset, rowBytes, indexChanges);
+    file.sync();
+    recordAppend(fileOffset, rowBytes, indexChanges);
   }
 
   /** Encodes {@code rows} for {@link #appendBlocks}. Needs no lock. */
@@ -140,12 +141,11 @@ final class SegmentWriter implements AutoCloseable {
       file.write(fileOffset + index, rows.bytes().nioBuffer(index, length));
       index += length;
     }
-    finishAppend(file, fileOffset + sizeBytes, rowBytes, indexChanges);
+    file.sync();
+    recordAppend(fileOffset + sizeBytes, rowBytes, indexChanges);
   }
 
-  private void finishAppend(
-      DiskFile file, int endOffset, long rowBytes, List<Mutation> indexChanges) {
-    file.sync();
+  private void recordAppend(int endOffset, long rowBytes, List<Mutation> indexChanges) {
     SegmentUsage usage = getUsage(activeSegmentId);
     setUsage(usage.addBytes(endOffset - usage.fileBytes(), rowBytes, 0), indexChanges);
     if (endOffset >= settings.segmentBytes()) {
