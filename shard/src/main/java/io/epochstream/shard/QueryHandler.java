@@ -50,6 +50,12 @@ final class QueryHandler {
   private static final int MAX_RUNNING_SCANS = 2;
   private static final int SCANNED_STREAMS_PER_TASK = 256;
 
+  /** A read of a damaged row is repeated this often, which covers a repair from a peer. */
+  private static final int MAX_REPAIR_POLLS = 5;
+
+  private static final long REPAIR_POLL_NANOS = 100_000_000;
+  private static final String REPAIR_DETAIL = "awaits its repair from another replica";
+
   private static final Response RETRY = new Response.NotLeader(false);
 
   private final AppliedState state;
@@ -189,8 +195,7 @@ final class QueryHandler {
       if (response != null) {
         callback.accept(response);
       } else {
-        queueRead(
-            selectScheduler(read), stream, callback, reply -> readCommitted(read, stream, reply));
+        queueRead(selectScheduler(read), stream, callback, reply -> readAfterRepair(read, stream, MAX_REPAIR_POLLS, reply));
       }
     } else if (query instanceof Query.ReadStaged read) {
       Response response = readStagedInline(read, stream);
@@ -424,6 +429,27 @@ final class QueryHandler {
         : new Response.StagedRecords(records, attempt.getRollbackCount());
   }
 
+  private void readAfterRepair(
+      Query.Read query, CachedStream stream, int remainingPolls, Consumer<Response> callback) {
+    Runnable retry = () -> readAfterRepair(query, stream, remainingPolls - 1, callback);
+    readCommitted(query, stream,
+        response -> {
+          if (remainingPolls > 0
+              && response instanceof Response.Refused refusal
+              && refusal.detail().endsWith(REPAIR_DETAIL)) {
+            schedulePoll(() -> selectScheduler(query).queueRead(retry));
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  /** The executor drops {@code task}, like any read, once this handler's role has ended. */
+  private void schedulePoll(Runnable task) {
+    state.context.loop.schedule(
+        REPAIR_POLL_NANOS, () -> readExecutor.submit(() -> true, unused -> task.run()));
+  }
+
   private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
     Response refusal = checkOffset(stream.getState(), query.incarnation(), query.offset());
     if (refusal != null) {
@@ -613,8 +639,8 @@ final class QueryHandler {
     if (reader.hasReachedDamagedRow()) {
       return new Response.Refused(
           ErrorCode.OVERLOADED,
-          "this node's copy of stream \"%s\" is damaged at %s, and awaits its repair from another replica"
-              .formatted(stream, position));
+          "this node's copy of stream \"%s\" is damaged at %s, and %s"
+              .formatted(stream, position, REPAIR_DETAIL));
     }
     return new Response.Refused(
         ErrorCode.STREAM_CONFLICT,
