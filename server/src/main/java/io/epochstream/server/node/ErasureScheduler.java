@@ -102,7 +102,7 @@ final class ErasureScheduler {
           if (replication.areVotersAlive()) {
             if (recentBytes < IDLE_LOG_BYTES && log.getSizeBytes() > 2 * IDLE_LOG_BYTES) {
               log.startCleanSegment(replication::expireLog);
-            } else if (oldBytes > WriteAheadLog.DEFAULT_SEGMENT_BYTES) {
+            } else if (oldBytes > 2 * IDLE_LOG_BYTES) {
               replication.expireLog(startPosition);
             }
           }

@@ -67,11 +67,16 @@ final class TieringFixture implements AutoCloseable {
 
   TieringFixture(
       BackupSettings settings, @Nullable Duration offloadAfter, VersionRange featureLevels) {
+    this(settings, offloadAfter, featureLevels, /* retainedLogBytes= */ 128 << 10);
+  }
+
+  TieringFixture(
+      BackupSettings settings, @Nullable Duration offloadAfter, VersionRange featureLevels, long retainedLogBytes) {
     NodeSettings node =
         new NodeSettings(
                 ReplicaSettings.DEFAULT.withWriteThresholds(1 << 20, 100),
                 ReplicationSettings.DEFAULTS.withLogLimits(
-                    32 << 10, 128 << 10, 128 << 10, 16 << 10),
+                    retainedLogBytes / 4, retainedLogBytes, 16 << 10),
                 SimulationSettings.FIXED_PLACEMENT,
                 8 << 10)
             .withFeatureLevels(featureLevels);

@@ -1,5 +1,7 @@
 package io.epochstream.testkit.simulation;
 
+import io.epochstream.storage.Disk;
+
 import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_AFTER;
 import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_TIME;
 import static io.epochstream.testkit.simulation.TieringFixture.listProblems;
@@ -396,6 +398,28 @@ class TieringTest {
     fixture.assertRecords(stream, 0);
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(listProblems(fixture.getStore())).isEmpty();
+  }
+
+  /** The log is checked every 10 s at this age, and gets about 5 MB in that time. */
+  @Test
+  void busyLogKeepsOnlyItsRecentEntries() {
+    fixture =
+        new TieringFixture(
+            BackupSettings.DEFAULTS, OFFLOAD_AFTER, Feature.SUPPORTED_LEVELS, /* retainedLogBytes= */ 512 << 20);
+    cluster = fixture.cluster;
+    for (int second = 0; second < 50; second++) {
+      fixture.createStream("s" + second, 2500, /* close= */ true);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    Disk disk = cluster.nodes.get(0).getStorage().disk();
+    long logBytes =
+        disk.listFiles().stream()
+            .filter(name -> name.endsWith(".wal"))
+            .mapToLong(name -> disk.readFile(name).length)
+            .sum();
+    assertThat(logBytes).isBetween(4L << 20, 16L << 20);
+    fixture.assertRecords("s0", 0);
   }
 
   @Test
