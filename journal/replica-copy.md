@@ -39,10 +39,26 @@ Three nodes on one shared machine with nine CPUs held 1,795 MiB of pages in six 
 So the requests fell thirtyfold, but the time hardly: this disk serves small reads quickly, and 230 MiB/s is near the two sources' limit of 128 MiB/s each. That is a quarter of the 948 MiB/s that `dd` read directly.
 No run used a volume with few requests per second.
 
+## Without load
+
+We took the sources' limit for the bottleneck. It now rises to 2 GiB/s as the node's load falls, and returns to 128 MiB/s for a second after a sync of the log has taken 10 ms. With two sources that gained nothing: the receiver's one write thread was always busy.
+Per GiB it spent 2.7 s in writes, 0.9 s in syncs, and 1.4 s on decoding and compression. Those last two steps now run on the bulk read threads.
+
+An erased node copied 2,113 MiB of pages in six shards, on nine CPUs. All three nodes shared one disk, on which `dd` wrote 360 to 400 MiB/s and read 740 to 1,070. One client appended about 80 times a second.
+
+| Version | MiB/s, in two alternating runs | Append p99 during the copy, in ms | Before it |
+| --- | --- | --- | --- |
+| Fixed limit | 193, 173 | 13, 14 | 11, 13 |
+| Limit by load | 184, 181 | 13, 12 | 12, 12 |
+| The same, in a second session | 164, 165 | 17, 14 | 12, 13 |
+| And encoding on other threads | 217, 208 | 17, 18 | 14, 12 |
+
+That is over half of the write rate, and 0.3 of the read rate. One sync for several pages could gain another sixth.
+
 ## Limits
 
 The copy starts again with another source, after a split, and if compaction has removed the position's segment. The receiver prefers the earlier source for as long as that made progress within 30 s. A copy no longer
-clusters a stream's rows. A source still sends at most 128 MiB/s of uncompressed pages.
+clusters a stream's rows.
 
 **Tests.** `ReplicaCopyTest` replaces an expected failure whose state machine had no records to keep.
 

@@ -78,3 +78,37 @@ All runs missed latency limits with and without a store, and the generator's lag
 
 The first of those runs had 5.2 million appends and 240,000 preloaded streams. It wrote 687 MB of log in 301 objects, 485 MB of records in 191, and 237 MB of bases in 84. It had made 1,312 reads after 4.4 million appends.
 The [manual's costs](../docs/tiering.md#cost) divide these by the appends alone. Amazon S3 was never used; the S3 client ran against SeaweedFS.
+
+## The log, and the CPU
+
+The directory had doubled at ten times the history because of the log, which shrank only after a whole age without writes, and the runs paused for less. A busy log now also releases the entries that are older than the age.
+The same workload with an age of 15 s, so that its pause of 35 s exceeds the age, and the two sizes side by side on four CPUs each:
+
+| Closed streams of 64 KB, and 1,000 recent ones | 4,000 | 40,000 | Ratio |
+| --- | --- | --- | --- |
+| `store/` | 51 MB | 56 MB | 1.10 |
+| Whole data directory | 148 MB | 153 MB | 1.03 |
+| Rebuild of a node, three times | 3.8 to 4.5 s | 3.2 to 3.3 s | 0.8 |
+| New node with three splits and their moves | 13.9 s | 13.2 s | 0.95 |
+
+The copies take 0.6 s of a rebuild, and the start of the process most of the rest. So the earlier ratio of 1.6 was probably the host's load. The three replicas log a split within 15 ms of each other at both sizes.
+
+We had suspected the second upload, the checksums and the S3 client. A profile of one node showed that the cost follows the streams, not the bytes. Saltgrove at scale 0.05 has 150,000 streams with one record, which all leave at once with an age of 20 s.
+
+| Cost | Share of a node's CPU without a store | Change |
+| --- | --- | --- |
+| Two new RocksDB iterators per offloaded stream, on each replica | 15% | One iterator per write. It falls back to a bounded scan after 64 tombstones, so a mass delete cannot slow it |
+| Sweeps over unchanged rows | 6% | 1,000 rows a second instead of 4,000 |
+| A Zstandard context per block of a record object | Up to 2% | Reused |
+| The S3 client, with signatures and checksums | 4%, mostly per request | None |
+
+The changes were not timed one by one. Afterwards three clusters ran side by side, on six CPUs each, at 19,400 appends/s with SeaweedFS over HTTP. The table has the nodes' CPU seconds in 160 s, after 60 s of warm-up.
+
+| Cluster | CPU | Ratio | Best and worst 20 s |
+| --- | --- | --- | --- |
+| No object store | 421 | | |
+| Backup | 447 | 1.06 | 1.01, 1.26 |
+| Backup, and tiering at an age of 20 s | 525 | 1.25 | 1.11, 1.51 |
+
+The worst window has the bases of all shards, and a profiler on one node of each cluster. Tiering still misses 1.1: it also compacts segments and the index, whose rows die in another order than they were written.
+An age of hours should free whole segments, but was not measured.

@@ -195,7 +195,11 @@ final class QueryHandler {
       if (response != null) {
         callback.accept(response);
       } else {
-        queueRead(selectScheduler(read), stream, callback, reply -> readAfterRepair(read, stream, MAX_REPAIR_POLLS, reply));
+        queueRead(
+            selectScheduler(read),
+            stream,
+            callback,
+            reply -> readAfterRepair(read, stream, MAX_REPAIR_POLLS, reply));
       }
     } else if (query instanceof Query.ReadStaged read) {
       Response response = readStagedInline(read, stream);
@@ -432,7 +436,9 @@ final class QueryHandler {
   private void readAfterRepair(
       Query.Read query, CachedStream stream, int remainingPolls, Consumer<Response> callback) {
     Runnable retry = () -> readAfterRepair(query, stream, remainingPolls - 1, callback);
-    readCommitted(query, stream,
+    readCommitted(
+        query,
+        stream,
         response -> {
           if (remainingPolls > 0
               && response instanceof Response.Refused refusal

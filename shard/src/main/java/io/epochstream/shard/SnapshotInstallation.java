@@ -1,12 +1,11 @@
 package io.epochstream.shard;
 
-import java.util.concurrent.Callable;
-
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.shard.store.SnapshotPageWriter;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

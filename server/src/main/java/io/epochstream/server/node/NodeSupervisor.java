@@ -1,12 +1,11 @@
 package io.epochstream.server.node;
 
-import io.epochstream.storage.DamagedBlockException;
-
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.server.security.NodeSecurity;
+import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.FullDisk;
 import java.io.IOException;
@@ -101,7 +100,9 @@ final class NodeSupervisor implements AutoCloseable {
     Consumer<Throwable> handler =
         failure -> {
           // A server that is being stopped fails in other ways too.
-          if (FullDisk.isCauseOf(failure) || failure instanceof DamagedBlockException || restartCause.get() != null) {
+          if (FullDisk.isCauseOf(failure)
+              || failure instanceof DamagedBlockException
+              || restartCause.get() != null) {
             restartCause.compareAndSet(null, failure);
           } else {
             failureHandler.accept(failure);

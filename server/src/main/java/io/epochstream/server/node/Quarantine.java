@@ -1,6 +1,6 @@
 package io.epochstream.server.node;
-import static io.epochstream.server.salvage.SalvageFiles.LOG_KEPT_FILE_NAME;
 
+import static io.epochstream.server.salvage.SalvageFiles.LOG_KEPT_FILE_NAME;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;

@@ -195,7 +195,7 @@ public final class Salvage {
       (entry.replaced() ? logs.replaced() : logs.current()).add(log);
       localLogs.add(log);
       if (log.getGapCount() > 0
- && entry.logDisk().readFile(SalvageFiles.LOG_KEPT_FILE_NAME) == null) {
+          && entry.logDisk().readFile(SalvageFiles.LOG_KEPT_FILE_NAME) == null) {
         notes.add(
             "the log in %s has %d damaged or missing ranges, which may have held writes beyond the reported indexes"
                 .formatted(entry.name(), log.getGapCount()));

@@ -120,12 +120,14 @@ class NodeSupervisorTest {
     DirectoryFixtures.flipBit(directory.resolve("store/0000000000.chunks"), "acknowledged");
     startSupervisor();
 
-    var unused = CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/damaged", ""));
+    var unused =
+        CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/damaged", ""));
     waitUntil(() -> Files.exists(directory.resolve("quarantine/damaged-0001")));
     waitUntil(() -> sendRequest(url, "GET", "/v1/node", "").body().contains("RECOVERING"));
     RebuildFixture.runRebuild(url, "acceptDataLoss=true");
 
-    waitUntil(() -> sendRequest(url, "GET", "/v1/stream/damaged", "").body().equals("acknowledged"));
+    waitUntil(
+        () -> sendRequest(url, "GET", "/v1/stream/damaged", "").body().equals("acknowledged"));
     assertThat(fatalFailure).isNotDone();
   }
 

@@ -1,9 +1,5 @@
 package io.epochstream.shard.store;
 
-import java.util.concurrent.Callable;
-import java.util.function.Consumer;
-import java.util.Optional;
-
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.ShardRoute;
@@ -18,7 +14,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 
 /**
  * Stores the pages of a {@link SnapshotPageReader} in a discarded shard. The shard row is held back

@@ -1,10 +1,10 @@
 package io.epochstream.storage.segment;
 
+import io.epochstream.storage.Mutation;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
-import io.epochstream.storage.Mutation;
 
 /**
  * A block in a buffer, before it has a position in a segment.
@@ -13,7 +13,11 @@ import io.epochstream.storage.Mutation;
  * @param rowSizes the decoded size of each of {@code rows}
  */
 record EncodedBlock(
-    int bufferIndex, int sizeBytes, int decodedBytes, List<Mutation.LazyPut> rows, IntList rowSizes) {
+    int bufferIndex,
+    int sizeBytes,
+    int decodedBytes,
+    List<Mutation.LazyPut> rows,
+    IntList rowSizes) {
   /** Appends a block with a prefix of {@code rows} to {@code output}. */
   static EncodedBlock encodeRows(
       List<Mutation.LazyPut> rows, BlockCodec codec, int blockBytes, ByteBuf output) {
@@ -27,7 +31,11 @@ record EncodedBlock(
     int decodedBytes = output.writerIndex() - start - BlockCodec.HEADER_BYTES;
     codec.finishBlock(output, start);
     return new EncodedBlock(
-        start, output.writerIndex() - start, decodedBytes, rows.subList(0, rowSizes.size()), rowSizes);
+        start,
+        output.writerIndex() - start,
+        decodedBytes,
+        rows.subList(0, rowSizes.size()),
+        rowSizes);
   }
 
   /** Adds the index rows for a buffer that is written at {@code fileOffset}. */

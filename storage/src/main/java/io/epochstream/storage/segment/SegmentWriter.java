@@ -1,11 +1,7 @@
 package io.epochstream.storage.segment;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
-import static java.util.Objects.requireNonNullElseGet;
-
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.common.collect.Iterables;
 import io.epochstream.storage.Disk;
@@ -13,11 +9,12 @@ import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.Mutation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +87,8 @@ final class SegmentWriter implements AutoCloseable {
     long rowBytes = 0;
     for (int index = 0; index < rows.size(); ) {
       EncodedBlock block =
-          EncodedBlock.encodeRows(rows.subList(index, rows.size()), codec, settings.blockBytes(), output);
+          EncodedBlock.encodeRows(
+              rows.subList(index, rows.size()), codec, settings.blockBytes(), output);
       block.addLocations(activeSegmentId, fileOffset, indexChanges);
       rowBytes += block.decodedBytes();
       index += block.rows().size();
@@ -113,7 +111,8 @@ final class SegmentWriter implements AutoCloseable {
     List<EncodedBlock> blocks = new ArrayList<>();
     for (int index = 0; index < rows.size(); ) {
       EncodedBlock block =
-          EncodedBlock.encodeRows(rows.subList(index, rows.size()), ownCodec, settings.blockBytes(), bytes);
+          EncodedBlock.encodeRows(
+              rows.subList(index, rows.size()), ownCodec, settings.blockBytes(), bytes);
       blocks.add(block);
       index += block.rows().size();
     }

@@ -1,7 +1,5 @@
 package io.epochstream.storage.segment;
 
-import java.util.function.Consumer;
-
 import io.epochstream.storage.BulkScan;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.DamagedBlockException;
@@ -18,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -71,7 +71,10 @@ final class TieringFixture implements AutoCloseable {
   }
 
   TieringFixture(
-      BackupSettings settings, @Nullable Duration offloadAfter, VersionRange featureLevels, long retainedLogBytes) {
+      BackupSettings settings,
+      @Nullable Duration offloadAfter,
+      VersionRange featureLevels,
+      long retainedLogBytes) {
     NodeSettings node =
         new NodeSettings(
                 ReplicaSettings.DEFAULT.withWriteThresholds(1 << 20, 100),

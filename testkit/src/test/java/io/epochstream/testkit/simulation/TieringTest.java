@@ -1,7 +1,5 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.storage.Disk;
-
 import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_AFTER;
 import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_TIME;
 import static io.epochstream.testkit.simulation.TieringFixture.listProblems;
@@ -26,6 +24,7 @@ import io.epochstream.protocol.VersionRange;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.shard.ShardCounters.Counter;
+import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -405,7 +404,10 @@ class TieringTest {
   void busyLogKeepsOnlyItsRecentEntries() {
     fixture =
         new TieringFixture(
-            BackupSettings.DEFAULTS, OFFLOAD_AFTER, Feature.SUPPORTED_LEVELS, /* retainedLogBytes= */ 512 << 20);
+            BackupSettings.DEFAULTS,
+            OFFLOAD_AFTER,
+            Feature.SUPPORTED_LEVELS,
+            /* retainedLogBytes= */ 512 << 20);
     cluster = fixture.cluster;
     for (int second = 0; second < 50; second++) {
       fixture.createStream("s" + second, 2500, /* close= */ true);
