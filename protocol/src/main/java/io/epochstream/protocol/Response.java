@@ -94,7 +94,11 @@ public sealed interface Response {
    */
   @InternalApi
   record FeedDescribed(long endHash, List<FeedSegment> segments, long retainedSequence)
-      implements Response {}
+      implements Response {
+    public FeedSegment getOwnLog() {
+      return segments.get(segments.size() - 1);
+    }
+  }
 
   /**
    * The matching entries of one feed log before {@code nextSequence}.

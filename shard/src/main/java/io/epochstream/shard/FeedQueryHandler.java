@@ -2,7 +2,6 @@ package io.epochstream.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.epochstream.core.feed.FeedHistory;
 import io.epochstream.protocol.ErrorCode;
@@ -65,7 +64,7 @@ final class FeedQueryHandler {
 
   private void readEntries(Query.ReadFeed query, Consumer<Response> callback) {
     List<FeedSegment> segments = listSegments();
-    FeedSegment log = Iterables.getLast(segments);
+    FeedSegment log = segments.get(segments.size() - 1);
     long sequence = query.position().sequence();
     if (query.position().historyId() != log.historyId() || sequence > log.endSequence()) {
       callback.accept(LOST_HISTORY);

@@ -1,6 +1,5 @@
 package io.epochstream.client.feed;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.protocol.FeedPosition;
 import io.epochstream.protocol.FeedSegment;
 import io.epochstream.protocol.Query;
@@ -50,7 +49,7 @@ final class FeedStartLocator {
   }
 
   private void locateInShard(Response.FeedDescribed shard, long startHash, long sliceEndHash) {
-    FeedSegment log = Iterables.getLast(shard.segments());
+    FeedSegment log = shard.getOwnLog();
     long endHash = Math.min(shard.endHash(), sliceEndHash);
     LongConsumer onLocated =
         sequence -> {
@@ -78,15 +77,15 @@ final class FeedStartLocator {
   private void findEarliestSequence(
       List<FeedSegment> segments, long sequence, LongConsumer onFound) {
     List<FeedSegment> ancestors = segments.subList(0, segments.size() - 1);
-    if (ancestors.isEmpty() || sequence > Iterables.getLast(segments).firstSequence()) {
+    if (ancestors.isEmpty() || sequence > segments.get(ancestors.size()).firstSequence()) {
       onFound.accept(sequence);
       return;
     }
-    FeedSegment ancestor = Iterables.getLast(ancestors);
+    FeedSegment ancestor = ancestors.get(ancestors.size() - 1);
     describeFeed(
         ancestor.hash(),
         shard -> {
-          if (Iterables.getLast(shard.segments()).historyId() == ancestor.historyId()) {
+          if (shard.getOwnLog().historyId() == ancestor.historyId()) {
             findEarliestSequence(ancestors, Math.min(sequence, shard.retainedSequence()), onFound);
           } else {
             onFound.accept(sequence);

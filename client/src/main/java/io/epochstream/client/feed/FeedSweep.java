@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class FeedSweep {
   private static final int MAX_RUNNING_QUERIES = 32;
 
-  /** After this time, a page that has entries does not wait for a slow or unavailable shard. */
+  /**
+   * After its first entries, a page waits this much longer for the other shards than it has waited
+   * for those. An unavailable shard then blocks no page, and a slow cluster starves no shard.
+   */
   private static final long PARTIAL_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** After this time, a page starts no query even if its prefix has matched nothing. */
@@ -44,14 +47,13 @@ final class FeedSweep {
   private final List<Step> steps = new ArrayList<>();
   private final long startNanos;
   private final long firstHash;
-  private final Cancellable timer;
   private final int queryLimit;
+  private Cancellable timer = () -> {};
   private Response.@Nullable Refused outage;
   private long resumeHash;
   private int entryCount;
   private int reservedCount;
   private int runningCount;
-  private boolean isLate;
   private boolean finished;
 
   FeedSweep(
@@ -70,22 +72,10 @@ final class FeedSweep {
     queryLimit = Math.max(1, request.limit() / Math.min(MAX_RUNNING_QUERIES, positions.size()));
     firstHash = positions.get(0).startHash();
     startNanos = loop.nanoTime();
-    timer =
-        loop.schedule(
-            PARTIAL_PAGE_NANOS,
-            () -> {
-              isLate = true;
-              if (entryCount > 0) {
-                finishPage();
-              }
-            });
   }
 
   /** Starts the sweep, and continues it after each response. */
   void startQueries() {
-    if (isLate && entryCount > 0) {
-      finishPage();
-    }
     while (!finished
         && !queuedPositions.isEmpty()
         && runningCount < MAX_RUNNING_QUERIES
@@ -147,6 +137,9 @@ final class FeedSweep {
   private void addStep(
       List<SequencedFeedEntry> entries, FeedPosition next, boolean hasMore, int limit) {
     steps.add(new Step(entries, next));
+    if (entryCount == 0 && !entries.isEmpty()) {
+      timer = loop.schedule(loop.nanoTime() - startNanos + PARTIAL_PAGE_NANOS, this::finishPage);
+    }
     entryCount += entries.size();
     if (hasMore) {
       queuedPositions.add(next);

@@ -2,7 +2,6 @@ package io.epochstream.testkit.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.feed.FeedItem;
@@ -111,7 +110,7 @@ final class FeedSimulation {
             instanceof Response.CommitPage page
         && !page.commits().isEmpty()) {
       commits.addAll(page.commits());
-      offset = Iterables.getLast(commits).getEndOffset();
+      offset = commits.get(commits.size() - 1).getEndOffset();
     }
     return commits;
   }

@@ -91,6 +91,10 @@ public final class Simulation {
                 () -> new RebuildSimulation(cluster).runRebuild(), () -> hasLossyRebuild(cluster));
           } else if (runIndex % FEED_RUNS_PER_DATA_LOSS == 4) {
             feed.runScenario(() -> new RestoreSimulation(cluster).runRestores(), () -> true);
+          } else if (runIndex % (2 * FEED_RUNS_PER_DATA_LOSS) == 2) {
+            feed.runScenario(new TieringSimulation(cluster, runIndex)::runScenario, () -> true);
+          } else if (runIndex % FEED_RUNS_PER_DATA_LOSS == 2) {
+            feed.runScenario(new BackupSimulation(cluster)::runScenario, () -> true);
           } else {
             feed.runScenario(() -> runWorkloads(cluster, runIndex), () -> false);
           }
