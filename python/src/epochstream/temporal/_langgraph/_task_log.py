@@ -28,6 +28,8 @@ class TaskOutput:
     task_id: str
     savepoint: SavepointNode | None = None
     """Holds the records in the current attempt, unless it is None or rolled back."""
+    start_id: str = field(default_factory=lambda: _create_id())
+    """Orders the outputs, because parallel tasks finish in any order."""
     is_stored: bool = False
     has_failed: bool = False
     has_items: bool = False
@@ -89,6 +91,7 @@ class TaskLog:
         fields = {
             "step": output.step,
             "task_id": output.task_id,
+            "start_id": output.start_id,
             "has_failed": has_failed,
             "has_items": output.has_items,
         }
@@ -131,9 +134,10 @@ class TaskLog:
             if "records" not in change:
                 self.outputs.pop(key, None)
                 continue
-            output = self.outputs.setdefault(
-                key, TaskOutput(change["step"], change["task_id"], is_stored=True)
+            new_output = TaskOutput(
+                change["step"], change["task_id"], start_id=change["start_id"], is_stored=True
             )
+            output = self.outputs.setdefault(key, new_output)
             output.records[change["kept_count"] :] = change["records"]
             output.has_items = change["has_items"]
             output.unread_items, output.has_failed = change["items"], change["has_failed"]
@@ -142,6 +146,7 @@ class TaskLog:
             output.savepoint = (
                 SavepointNode() if is_own else self._checkpoint_tags.get(self._format_tag(key))
             )
+        self.outputs = dict(sorted(self.outputs.items(), key=lambda item: item[1].start_id))
 
     def _format_tag(self, key: Key) -> str:
         """Lets a heartbeat checkpoint say that it holds the task's records."""
@@ -167,7 +172,11 @@ class TaskLog:
 
 def _create_change(key: Key, **fields: object) -> Change:
     """Its id orders it, because concurrent saves may finish in any order."""
-    return {"id": f"{_format_attempt()}{next(_change_numbers):012}", "key": key, **fields}
+    return {"id": _create_id(), "key": key, **fields}
+
+
+def _create_id() -> str:
+    return f"{_format_attempt()}{next(_change_numbers):012}"
 
 
 def _format_attempt() -> str:
