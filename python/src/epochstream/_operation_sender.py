@@ -2,7 +2,7 @@ import asyncio
 import dataclasses
 import json
 import time
-from collections.abc import Awaitable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
 from ._errors import EpochStreamError
@@ -70,10 +70,12 @@ class OperationSender:
 
         return self.pool.send_with_resends(send_copy, True, ambiguous_codes)
 
-    async def wait_for_interval(self) -> None:
-        """Returns when the node wants the next appends."""
-        if self._socket is not None:
-            await self._socket.wait_for_interval()
+    def call_after_interval(self, callback: Callable[[], None]) -> None:
+        """Calls back when the node wants the next appends, which may be at once."""
+        if self._socket is None:
+            callback()
+        else:
+            self._socket.call_after_interval(callback)
 
     def end_interval(self) -> None:
         if self._socket is not None:

@@ -5,6 +5,7 @@ import dataclasses
 import json
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import Any
 
 import aiohttp
@@ -39,7 +40,8 @@ class OperationSocket:
         self._has_lines = asyncio.Event()
         self._interval_seconds = 0.0
         self._last_send_time = time.monotonic()
-        self._interval: tuple[asyncio.Event, asyncio.TimerHandle] | None = None
+        self._interval_timer: asyncio.TimerHandle | None = None
+        self._interval_callbacks: list[Callable[[], None]] = []
         self._timeout_seconds = timeout_seconds
         # Counted in ticks, so that a blocked event loop is not taken for a silent node.
         self._silence_seconds = 0.0
@@ -66,22 +68,24 @@ class OperationSocket:
         self._next_index += 1
         return reply
 
-    async def wait_for_interval(self) -> None:
+    def call_after_interval(self, callback: Callable[[], None]) -> None:
         """A busy node advises an interval between messages, which any operation ends."""
-        if self._interval is None and self._interval_seconds and not self._lines:
+        if self._interval_timer is None and self._interval_seconds and not self._lines:
             delay_seconds = self._last_send_time + self._interval_seconds - time.monotonic()
             if delay_seconds > 0:
-                timer = self._loop.call_later(delay_seconds, self.end_interval)
-                self._interval = (asyncio.Event(), timer)
-        if self._interval is not None:
-            await self._interval[0].wait()
+                self._interval_timer = self._loop.call_later(delay_seconds, self.end_interval)
+        if self._interval_timer is None:
+            callback()
+        else:
+            self._interval_callbacks.append(callback)
 
     def end_interval(self) -> None:
-        if self._interval is not None:
-            has_ended, timer = self._interval
-            self._interval = None
-            timer.cancel()
-            has_ended.set()
+        if self._interval_timer is not None:
+            self._interval_timer.cancel()
+            callbacks = self._interval_callbacks
+            self._interval_timer, self._interval_callbacks = None, []
+            for callback in callbacks:
+                callback()
 
     def fail(self, reason: str, error_type: type[EpochStreamError] = EpochStreamError) -> None:
         detail = f"the WebSocket to {self.target.url} failed: {reason}"

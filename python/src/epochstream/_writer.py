@@ -73,6 +73,7 @@ class AttemptWriter:
         # The sequences below this one skip the interval: the first, and those that `flush` awaits.
         self._urgent_end_sequence = 1
         self._send_task: asyncio.Task[None] | None = None
+        self._is_send_scheduled = False
         self._error: Exception | None = None
 
     async def append(self, record: object) -> None:
@@ -113,11 +114,26 @@ class AttemptWriter:
         self._check_writable(operation)
         self._unsent_records.append(write)
         self._next_sequence += 1
-        if self._send_task is None:
+        self._schedule_send()
+
+    def _schedule_send(self) -> None:
+        """A task that waited for the interval would cost each record an event loop iteration."""
+        if self._send_task is not None or self._is_send_scheduled or not self._unsent_records:
+            return
+        self._is_send_scheduled = True
+        if self._acknowledged_count < self._urgent_end_sequence:
+            self._start_send()
+        else:
+            self._sender.call_after_interval(self._start_send)
+
+    def _start_send(self) -> None:
+        if self._is_send_scheduled:
+            self._is_send_scheduled = False
             self._send_task = asyncio.create_task(self._send_queue())
 
     async def flush(self) -> None:
         """Waits until the cluster has acknowledged all appended records."""
+        self._start_send()
         if self._send_task is not None:
             self._urgent_end_sequence = self._next_sequence
             self._sender.end_interval()
@@ -155,20 +171,22 @@ class AttemptWriter:
         return await self._sender.send_operation(operation, body, _AMBIGUOUS_OUTCOME_CODES)
 
     async def _send_queue(self) -> None:
+        """Sends one operation, and the further ones that skip the interval."""
         try:
             while self._unsent_records:
                 write = self._unsent_records.popleft()
-                if self._acknowledged_count >= self._urgent_end_sequence:
-                    await self._sender.wait_for_interval()
                 if isinstance(write, bytes):
                     await self._send_records(self._take_records(write))
                 else:
                     await self._send_rollback(write)
+                if self._acknowledged_count >= self._urgent_end_sequence:
+                    break
         except Exception as error:  # noqa: BLE001 - The next call raises it.
             self._error = error
             self._unsent_records.clear()
         finally:
             self._send_task = None
+        self._schedule_send()
 
     def _take_records(self, first_record: bytes) -> list[bytes]:
         records = [first_record]
