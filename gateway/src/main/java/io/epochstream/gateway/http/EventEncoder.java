@@ -141,8 +141,8 @@ final class EventEncoder {
     } else if (event instanceof TailEvent.Records records) {
       output.writeRaw(RECORDS_EVENT).writeRaw(quotedName);
       writeNumber(OFFSET, records.offset());
-      writeAttempt(records.producer(), records.epoch());
       writeCommitTime(records.committedAtMs());
+      writeAttempt(records.producer(), records.epoch());
       RecordFormats.writeRecordsField(output, records.records(), kind);
     } else if (event instanceof TailEvent.Commit commit) {
       output.writeRaw(COMMIT_EVENT).writeRaw(quotedName);

@@ -38,6 +38,8 @@ public final class Http2UnavailableResponder extends SimpleChannelInboundHandler
   }
 
   /**
+   * Appends the handlers to the pipeline of an HTTP/2 socket.
+   *
    * @param detail one line of ASCII
    * @param healthBody the JSON that answers {@code /healthz}, or null to refuse that too
    */
