@@ -82,8 +82,11 @@ class SendThreadDeliveryTest {
     blockSendThread(firstChannel.join());
     sendText(
         reader,
-        "GET /v1/events?stream=s&view=provisional&caughtUp=true&keepAliveMs=300000 HTTP/1.1\r\n"
-            + "Host: localhost\r\n\r\n");
+        """
+        GET /v1/events?stream=s&view=provisional&caughtUp=true&keepAliveMs=300000 HTTP/1.1\r
+        Host: localhost\r
+        \r
+        """);
     readUntil("event: caught-up");
     readUntil("\n\n\r\n");
 
