@@ -57,11 +57,6 @@ public interface EventLoop extends Executor {
     return 0;
   }
 
-  /** Returns whether the latest poll was full, so that further sockets are probably ready. */
-  default boolean hasInputBacklog() {
-    return false;
-  }
-
   /** Returns the monotonic clock. */
   long nanoTime();
 

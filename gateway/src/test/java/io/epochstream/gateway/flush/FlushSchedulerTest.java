@@ -12,17 +12,11 @@ import org.junit.jupiter.api.Test;
 class FlushSchedulerTest {
   private static final long WRITE_NANOS = 15_000;
 
-  private boolean inputWaits;
   private final ManualLoop loop =
       new ManualLoop() {
         @Override
         public void executeAheadOfBacklog(Runnable task) {
           tasks.addFirst(task);
-        }
-
-        @Override
-        public boolean hasInputBacklog() {
-          return inputWaits;
         }
       };
   private final FlushScheduler scheduler = new FlushScheduler(loop);
@@ -56,18 +50,6 @@ class FlushSchedulerTest {
     loop.runAllTimers();
 
     assertThat(backlog.get(1999).flushNanos).singleElement(LONG).isLessThan(4 * 2000 * WRITE_NANOS);
-  }
-
-  @Test
-  void inputBacklogLeavesTheWritesASeventhOfTheLoop() {
-    inputWaits = true;
-    List<Target> backlog = queueTargets(2000, FlushPriority.ACKNOWLEDGEMENT);
-    simulateSlowPolls(100);
-    loop.runAllTimers();
-
-    assertThat(backlog.get(1999).flushNanos)
-        .singleElement(LONG)
-        .isBetween(6 * 2000 * WRITE_NANOS, 8 * 2000 * WRITE_NANOS);
   }
 
   private void simulateSlowPolls(int count) {

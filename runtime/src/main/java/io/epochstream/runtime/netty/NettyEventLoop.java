@@ -160,11 +160,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   }
 
   @Override
-  public boolean hasInputBacklog() {
-    return pacedLoop != null && pacedLoop.wasPollFull();
-  }
-
-  @Override
   public long nanoTime() {
     return System.nanoTime();
   }

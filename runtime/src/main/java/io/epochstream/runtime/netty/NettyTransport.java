@@ -21,7 +21,7 @@ import java.util.concurrent.ThreadFactory;
 /** Selects epoll where it is available, and NIO elsewhere. */
 public final class NettyTransport {
   /** By default Netty serves all ready sockets, possibly thousands, before any timer or task. */
-  static final int MAX_EVENTS_PER_POLL = 128;
+  private static final int MAX_EVENTS_PER_POLL = 128;
 
   private NettyTransport() {}
 

@@ -39,7 +39,6 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
   private long urgentDeadlineNanos;
   private long minPollIntervalNanos;
   private boolean timersWaitForPoll;
-  private boolean pollWasFull;
   private long lastPollNanos = System.nanoTime();
   private long pollEndNanos = lastPollNanos;
 
@@ -101,10 +100,6 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     return busyNanos.get() + getDirectReadHandler().getSendThreadBusyNanos();
   }
 
-  boolean wasPollFull() {
-    return pollWasFull;
-  }
-
   @Override
   protected int runIo() {
     runUrgentTasks();
@@ -115,7 +110,6 @@ final class PacedIoEventLoop extends SingleThreadIoEventLoop {
     pollDeadlineNanos = nextScheduledTaskDeadlineNanos();
     pollContext.inputNanos = 0;
     int eventCount = ioHandler().run(pollContext);
-    pollWasFull = eventCount >= NettyTransport.MAX_EVENTS_PER_POLL;
 
     long endNanos = System.nanoTime();
     long idleNanos = endNanos - startNanos - pollContext.inputNanos;
