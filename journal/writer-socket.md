@@ -60,6 +60,25 @@ One worker, three nodes with tokens, Temporal's development server and Chromium 
 
 In that last run, an unpaced worker wrote 94,000 records/s in TypeScript and 57,000 in Python. With five agents, the whole worker took 0.11 and 0.12 cores. Workers without the plugin took 0.10 and 0.04 in a quieter run.
 
+## A second pass over the clients
+
+All runs shared a host with a load average of 30 to 90, and figures drifted by a third between them.
+
+| Change | Its own gain |
+| --- | --- |
+| orjson encodes Python's plain values | 6.7 to 0.8 µs per record, in a microbenchmark |
+| The activities of an event loop share one schedule of yields | Measured only with orjson: a paced `write` added 1 to 2 µs instead of 3 to 4 |
+| A Python writer starts its task when the interval ends | 0.19 to 0.12 cores for 300 agents, in one concurrent pair. Nothing for five agents |
+| TypeScript serializes without a replacer | 0.22 to 0.20 cores for 300 agents, in that pair. Nothing for five agents |
+
+Five agents stay near 0.11 cores, of which their own timers take 0.04. The profile is flat; each sent message is answered by two, because local and relayed acknowledgements arrive apart.
+Holding the first one would delay `prepare`, and a longer interval would cost the margin against Workflow Streams. Neither was built.
+
+A paced Python worker averaged 39,600 records/s before and 37,500 to 41,300 after. That measure includes about 3 s in which Temporal's development server starts the 100 activities:
+it gave 43,300 for TypeScript, and 43,700 for Python without the plugin. Each activity's 12 s of records took 12.1 to 12.6 s.
+
+Saltgrove at scale 0.1 took 4.11, 4.30 and 3.58 cores over the WebSocket, and 3.20 and 2.80 with the binary protocol. All five runs were invalid, and had no violation.
+
 ## A wrong content type
 
 The node first trusted an append's `contentType`, to save the query that a request needs. A model-run test then appended to a text stream as JSON, and the quotes were committed.
