@@ -77,7 +77,7 @@ Holding the first one would delay `prepare`, and a longer interval would cost th
 A paced Python worker averaged 39,600 records/s before and 37,500 to 41,300 after. That measure includes about 3 s in which Temporal's development server starts the 100 activities:
 it gave 43,300 for TypeScript, and 43,700 for Python without the plugin. Each activity's 12 s of records took 12.1 to 12.6 s.
 
-Saltgrove at scale 0.1 took 4.11, 4.30 and 3.58 cores over the WebSocket, and 3.20 and 2.80 with the binary protocol. All five runs were invalid, and had no violation.
+Saltgrove at scale 0.1 took 4.11, 4.30 and 3.58 cores over the WebSocket, and 3.20, 2.80 and 2.67 with the binary protocol. All six runs were invalid, and had no violation.
 
 ## A wrong content type
 
