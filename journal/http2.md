@@ -27,3 +27,16 @@ An `SseWriter` pauses its cursors while a write is incomplete, so a delayed flus
 that is reported as complete at once. The socket is flushed after the loop's task.
 
 A reader that gives up on a silent stream reuses its connection, where HTTP/1.1 opened a new one. After a silent loss of that connection, a page with one URL depends on the browser's own detection. That was not measured.
+
+## Behind a proxy
+
+Saltgrove at scale 0.03 (4,500 readers, 9,800 appends/s) ran on three nodes with HAProxy 2.6 and the generator, on nine CPUs of a shared VM. The readers spoke HTTP/1.1 to HAProxy, with `http-reuse always`
+and `option http-no-delay`. Each row is one run of 25 s after 20 s of warm-up, with no violation. All three missed latency limits, and the direct run had the worst p99, so these runs do not rank the latencies.
+
+| To the nodes | HAProxy, cores | Nodes, cores | The nodes' sockets | Commit p99, ms |
+| --- | --- | --- | --- | --- |
+| Direct | | 1.89 | 5,563 | 49 |
+| HTTP/1.1 | 0.27 | 1.94 | 5,583 | 26 |
+| HTTP/2 | 0.31 | 2.02 | 950 | 43 |
+
+The guess that shared writes would save CPU was wrong at this scale. With 950 sockets, each had about five readers, so probably few events shared a write. A larger scale was not run.

@@ -23,3 +23,16 @@ Two cases were wrong in the first sketch, which counted rows:
 A fork's notice discards earlier offsets, and a reader that scrolls up gets the notice first. `StreamState` therefore keeps the discarded ranges, and applies them to each earlier page.
 
 Commit rows already had their time. It is now also in the pages and changes on the wire, so it needed no disk format.
+
+## Measurements
+
+`typescript/test/long-conversation.js`: Chromium at an emulated 10 Mbit/s and 40 ms, three nodes, nine CPUs of a shared VM, five runs each. The time ends at the frame after the complete text.
+
+| Text | Turns | Bytes | One element, ms | One element per attempt, ms |
+| --- | --- | --- | --- | --- |
+| 19 common words, 0.73 MB | Last 3 | 31,000 | 119 to 128 | 113 to 206 |
+| | All 50 | 501,000 | 1,360 to 1,457; 1,288 to 1,518 in an earlier series | 675 to 722 |
+| The manual's words, 1.13 MB | Last 3 | 59,000 | 153 to 177 | 141 to 265 |
+| | All 50 | 983,000 | 2,191 to 2,411 | 1,060 to 1,124 |
+
+The transfer of 501,000 bytes takes 0.4 s, so the page was the limit: it replaced the whole text in each frame. The manual's loop now changes only the elements of changed attempts.

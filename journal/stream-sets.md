@@ -16,3 +16,8 @@ Changing the set is a reconnect, which [repeats no provisional record](provision
 
 The TypeScript reader still gives each event an id for the whole read. Building it would cost time in proportion to the set, so it is a getter over a prefix of
 an append-only array of positions. Following a superseded stream became one more change of the set, which deleted the connection per successor and the code that merged them.
+
+A live record of 47 bytes now takes 195 on the socket, with 1, 100 or 1,000 streams (1,000 records, each in its own event, with names of about 20 characters).
+
+Python has the same design, with the id as a property. Both clients first gave a list of one stream the node's own id, which names no stream, so that list could not grow. A list now always has the composite id.
+Java needs no id and no reconnect: its subscriptions already share the connections to the nodes, so `StreamSetReader` adds and cancels them, and merges their events in one queue.
