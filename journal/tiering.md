@@ -111,4 +111,5 @@ The changes were not timed one by one. Afterwards three clusters ran side by sid
 | Backup, and tiering at an age of 20 s | 525 | 1.25 | 1.11, 1.51 |
 
 The worst window has the bases of all shards, and a profiler on one node of each cluster. Tiering still misses 1.1: it also compacts segments and the index, whose rows die in another order than they were written.
+A second pair, at 46,000 appends/s on nine CPUs each, took 823 s with the backup and 766 s without, or 1.07 times. Both sessions ran on a busy host, at over 100 µs per append; the ratio is higher if the rest of a node is faster.
 An age of hours should free whole segments, but was not measured.
