@@ -425,6 +425,10 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     flushTimer.scheduleImmediateFlush();
   }
 
+  void awaitLeaderChange() {
+    liveness.awaitLeaderChange();
+  }
+
   void verifyPath() {
     liveness.verifyPath();
   }
