@@ -425,10 +425,6 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     flushTimer.scheduleImmediateFlush();
   }
 
-  void awaitLeaderChange() {
-    liveness.awaitLeaderChange();
-  }
-
   void verifyPath() {
     liveness.verifyPath();
   }

@@ -224,11 +224,6 @@ final class PendingRequest {
     return request instanceof Command.RenewTtl;
   }
 
-  /** Returns whether this is a command that never lingers. */
-  boolean isUrgentCommand() {
-    return request instanceof Command && !(request instanceof Command.Append);
-  }
-
   boolean isAttemptCommand() {
     return request instanceof Command.AttemptCommand;
   }

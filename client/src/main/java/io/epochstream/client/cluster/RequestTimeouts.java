@@ -1,6 +1,5 @@
 package io.epochstream.client.cluster;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
@@ -118,9 +117,6 @@ final class RequestTimeouts {
     }
     if (!pipeline.isRelayed()) {
       topology.searchLeader(hash, waitNanos);
-      if (Iterables.any(requests, PendingRequest::isUrgentCommand)) {
-        topology.awaitLeaderChange(hash);
-      }
     } else if (waitNanos >= RelaySelector.TIMEOUT_NANOS) {
       relays.onRelayFailed();
       pipeline.leaveRelay();

@@ -58,9 +58,6 @@ final class Topology {
   private static final long ONE_FOLLOWER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long ALL_FOLLOWERS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** About the time that the followers need to detect their leader's failure. */
-  private static final long SUSPECTED_FAILURE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   private static final int DISCOVERY_INTERVAL_TICKS = 10;
 
   /** Connecting to all seeds at once would flood a large cluster whenever its clients are late. */
@@ -318,16 +315,6 @@ final class Topology {
     if ((outageNanos > SEED_FALLBACK_NANOS && !isLeaderOnlySlow(shard))
         || (shard == null && connections.drawReadyConnection() == null)) {
       discoveryNeeded = true;
-    }
-  }
-
-  /** Tells the followers for {@code hash} that a caller waits, unless their leader answers. */
-  void awaitLeaderChange(long hash) {
-    CachedShard shard = routes.findShardByHash(hash);
-    NodeConnection leader =
-        shard == null || shard.leader == null ? null : shard.leader.getConnection();
-    if (leader == null || leader.getSilenceNanos() >= SUSPECTED_FAILURE_NANOS) {
-      listReplicaConnections(hash, leader).forEach(NodeConnection::awaitLeaderChange);
     }
   }
 

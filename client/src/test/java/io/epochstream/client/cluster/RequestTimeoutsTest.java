@@ -34,17 +34,6 @@ class RequestTimeoutsTest {
   }
 
   @Test
-  void pingsTheFollowersOfASilentLeaderOnlyForACommandThatNeverLingers() {
-    shard.sendRequests(APPEND);
-    shard.runMillis(4 * TICK_MS);
-    assertThat(shard.nodes.values()).map(node -> node.pingCount).containsExactly(0, 0, 0);
-
-    shard.sendRequests(OPEN);
-    shard.runMillis(4 * TICK_MS);
-    assertThat(shard.nodes.values()).map(node -> node.pingCount).containsExactly(0, 1, 1);
-  }
-
-  @Test
   void failsEachRequestAtItsOwnDeadline() {
     shard.sendRequests(OPEN);
     shard.runMillis(TICK_MS);

@@ -56,9 +56,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private static final int MAX_SUBSCRIPTIONS = 1 << 18;
 
-  /** For this long after a ping, the client counts as waiting for a new leader. */
-  private static final long LEADER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   /** The estimated size of a handle's objects and array elements, without the text of its names. */
   private static final int BINDING_BYTES = 256;
 
@@ -94,7 +91,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private long frameReceivedNanos;
   private long bytesReceivedNanos;
-  private long lastPingNanos;
   private boolean frameUrgent;
   private boolean handshakeComplete;
   private boolean closed;
@@ -120,7 +116,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
     this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
-    lastPingNanos = group.ioLoop.nanoTime() - LEADER_WAIT_NANOS;
   }
 
   /**
@@ -353,7 +348,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   @Override
   public void onPing() {
-    lastPingNanos = group.ioLoop.nanoTime();
     output.getUrgentEncoder().writePong();
   }
 
@@ -423,22 +417,6 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       output.getUrgentEncoder().writeRoutingTable(table);
     }
     leaders.forEach(output.getUrgentEncoder()::writeLeader);
-  }
-
-  /**
-   * Sends {@code leaders}. With {@code mayDelay} they join a frame within the linger, unless the client waits for them. A write to each of many connections would delay the new leader's first commits. See journal/returning-node.md.
-   */
-  void pushLeaderChange(Collection<ShardLeader> leaders, boolean mayDelay) {
-    int lingerMs = output.getAdvice().lingerMs();
-    boolean isUrgent =
-        !mayDelay || lingerMs == 0
-            || !subscriptions.isEmpty()
-            || group.ioLoop.nanoTime() - lastPingNanos < LEADER_WAIT_NANOS;
-    ServerMessageEncoder encoder =
-        isUrgent
-            ? output.getUrgentEncoder()
-            : output.getEncoder(FlushPriority.ACKNOWLEDGEMENT, lingerMs);
-    leaders.forEach(encoder::writeLeader);
   }
 
   private void sendFrame(ByteBuf frame) {

@@ -43,9 +43,6 @@ public final class SessionGroup {
   /** The one-record appends that a shard loop sustains with slack, from all I/O loops together. */
   public static final int NODE_APPENDS_PER_SECOND = 70_000;
 
-  /** Writing a change of leader to this many connections takes about 2 ms. */
-  public static final int MAX_UNDELAYED_PUSH_COUNT = 128;
-
   private static final ChannelOptions RELAY_OPTIONS =
       ChannelOptions.DEFAULT
           .withLinger(Duration.ofMillis(3))
@@ -270,8 +267,7 @@ public final class SessionGroup {
                   previous != null && previous.nodeId() == 0 && previous.term() == leader.term()
                       ? List.of(previous, leader)
                       : List.of(leader);
-              boolean mayDelay = sessions.size() > MAX_UNDELAYED_PUSH_COUNT;
-              sessions.forEach(session -> session.pushLeaderChange(update, mayDelay));
+              sessions.forEach(session -> session.pushRoutes(current, update));
             }
           });
     }

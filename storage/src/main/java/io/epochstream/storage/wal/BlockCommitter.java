@@ -25,14 +25,8 @@ final class BlockCommitter {
   /** With a sync of 5 ms, the end file covers a block 10 ms after its acknowledgement. */
   static final long END_FILE_DELAY_NANOS = 5_000_000;
 
-  /** How many consecutive slow syncs of the end file enable copies. */
+  /** How many more slow than fast syncs of the end file enable copies, and conversely. */
   static final int MODE_CHANGE_SYNC_COUNT = 8;
-
-  /**
-   * A disk that had a fast sync within this time is not slow but congested, and copies would add to
-   * its queue. See journal/returning-node.md.
-   */
-  static final long MAX_CONGESTION_NANOS = 30_000_000_000L;
 
   private final EventLoop loop;
   private final BlockingExecutor writeExecutor;
@@ -41,8 +35,7 @@ final class BlockCommitter {
   private final LogEndFile endFile;
   private @Nullable BlockingExecutor copyExecutor;
   private long slowSyncNanos = Long.MAX_VALUE;
-  private int slowSyncCount;
-  private long lastFastSyncNanos;
+  private int slowSyncScore;
   private boolean isDiskSlow;
   private int runningWriteCount;
   private long durablePosition;
@@ -60,7 +53,6 @@ final class BlockCommitter {
     this.writeExecutor = writeExecutor;
     this.writer = writer;
     this.durablePosition = durablePosition;
-    lastFastSyncNanos = loop.nanoTime() - MAX_CONGESTION_NANOS;
     copyWriter = new BlockCopyWriter(disk);
     endFile = new LogEndFile(disk, ownerStamp, durablePosition);
   }
@@ -160,14 +152,8 @@ final class BlockCommitter {
   }
 
   private void recordEndFileSync(long syncNanos) {
-    if (syncNanos < slowSyncNanos) {
-      slowSyncCount = 0;
-      lastFastSyncNanos = loop.nanoTime();
-    } else {
-      slowSyncCount = Math.min(slowSyncCount + 1, MODE_CHANGE_SYNC_COUNT);
-    }
-    isDiskSlow =
-        slowSyncCount == MODE_CHANGE_SYNC_COUNT
-            && loop.nanoTime() - lastFastSyncNanos >= MAX_CONGESTION_NANOS;
+    slowSyncScore += syncNanos >= slowSyncNanos ? 1 : -1;
+    slowSyncScore = Math.max(0, Math.min(slowSyncScore, MODE_CHANGE_SYNC_COUNT));
+    isDiskSlow = slowSyncScore == MODE_CHANGE_SYNC_COUNT || (isDiskSlow && slowSyncScore > 0);
   }
 }

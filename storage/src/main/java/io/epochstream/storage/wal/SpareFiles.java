@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SpareFiles {
   /**
-   * A faster log gets no filled files. They double its disk traffic while it grows, which is after
-   * an outage, when replicas also catch up. See journal/returning-node.md.
+   * A faster log gets no filled files: they double its disk traffic, and save little beside blocks
+   * that large.
    */
-  static final int MAX_FILL_BYTES_PER_SECOND = 8 << 20;
+  static final int MAX_FILL_BYTES_PER_SECOND = 48 << 20;
 
   /** A filled file only saves time, so it takes at most one part in this many of the free space. */
   private static final int MIN_FREE_SPACE_FACTOR = 16;

@@ -99,25 +99,16 @@ class BlockCopyTest {
   void copiesFollowTheDurationOfSyncs() {
     WriteAheadLog log = openLog(disk);
     log.enableBlockCopies(executor, 1_000);
-    assertThat(copiesBlockAfterSyncs(log, 1_000)).isTrue();
-    assertThat(copiesBlockAfterSyncs(log, 999)).isFalse();
-
-    // Slow syncs soon after a fast one indicate congestion.
-    assertThat(copiesBlockAfterSyncs(log, 1_000)).isFalse();
-    loop.advanceTime(Duration.ofNanos(BlockCommitter.MAX_CONGESTION_NANOS));
-    assertThat(copiesBlockAfterSyncs(log, 1_000)).isTrue();
-  }
-
-  private boolean copiesBlockAfterSyncs(WriteAheadLog log, long syncNanos) {
-    disk.setSyncListener(() -> loop.advanceClocks(syncNanos));
-    for (int i = 0; i < BlockCommitter.MODE_CHANGE_SYNC_COUNT; i++) {
-      appendEntry(log, 10);
+    for (long syncNanos : new long[] {999, 1_000, 999}) {
+      disk.setSyncListener(() -> loop.advanceClocks(syncNanos));
+      for (int i = 0; i < BlockCommitter.MODE_CHANGE_SYNC_COUNT; i++) {
+        appendEntry(log, 10);
+        loop.runAllTimers();
+      }
+      long endPosition = appendEntry(log, 10);
+      assertThat(LogEndFile.readPosition(disk, OWNER) < endPosition).isEqualTo(syncNanos == 1_000);
       loop.runAllTimers();
     }
-    long endPosition = appendEntry(log, 10);
-    boolean isCopied = LogEndFile.readPosition(disk, OWNER) < endPosition;
-    loop.runAllTimers();
-    return isCopied;
   }
 
   @Test

@@ -25,7 +25,6 @@ import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.CpuPressure;
-import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.MemoryAccount;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -44,7 +43,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Feeds raw frames to a session, over an in-memory connection. */
 class SessionGuardTest implements Connection {
   private static final String HELLO = "0103030000";
-  private static final String HELLO_WITH_LINGER = "0103030064";
   private static final String PING = "07";
   private static final String SUBSCRIBE = "05000173010000";
 
@@ -85,27 +83,6 @@ class SessionGuardTest implements Connection {
     assertThat(sentFrames).singleElement().asString().contains(expectedDetail);
     assertThat(closed).isTrue();
     assertThat(cluster.requests).isEmpty();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"'', 0", PING + ", 1", SUBSCRIBE + ", 1"})
-  void loadedNodePushesANewLeaderAtOnceOnlyToAWaitingClient(String message, int promptFrameCount) {
-    node.keepsSubscribers = true;
-    group.setDelayShareSource(() -> 1);
-    cluster.runForMillis(1000);
-    for (int i = 0; i < SessionGroup.MAX_UNDELAYED_PUSH_COUNT; i++) {
-      group
-          .acceptConnection(this)
-          .onFrame(Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(HELLO_WITH_LINGER)));
-    }
-    receiveFrame(HELLO_WITH_LINGER + message);
-    sentFrames.clear();
-
-    cluster.electLeader(1, 0);
-    cluster.runForMillis(DelayBudget.LINGER_MS / 2);
-    assertThat(sentFrames).hasSize(promptFrameCount);
-    cluster.runForMillis(DelayBudget.LINGER_MS);
-    assertThat(sentFrames).hasSize(SessionGroup.MAX_UNDELAYED_PUSH_COUNT + 1);
   }
 
   @Test
