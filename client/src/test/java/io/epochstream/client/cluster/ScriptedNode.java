@@ -26,6 +26,7 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   final NodeConnection client;
   int relayedRequestCount;
   int handleCount;
+  int pingCount;
   private final ManualLoop loop;
   private final Set<Long> deferredIds = new HashSet<>();
   private final ClientMessageDecoder decoder = new ClientMessageDecoder(this, Limits.DEFAULT);
@@ -120,7 +121,9 @@ final class ScriptedNode implements Connection, ClientMessageDecoder.Handler {
   public void onUnsubscribe(long subscriptionId, boolean releasesLease) {}
 
   @Override
-  public void onPing() {}
+  public void onPing() {
+    pingCount++;
+  }
 
   @Override
   public void onRouteRequest(int region) {}
