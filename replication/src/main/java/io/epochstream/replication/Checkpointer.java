@@ -33,8 +33,7 @@ final class Checkpointer {
    */
   private static final int READER_RETENTION_FACTOR = 4;
 
-  /** How long a voter that has returned from an outage may still need the older entries. */
-  static final long CATCH_UP_NANOS = 60_000_000_000L;
+  
 
   /**
    * A checkpoint cuts every write batch and memtable short. Within this time of the previous one,
@@ -57,6 +56,7 @@ final class Checkpointer {
   private final Map<Integer, Replica> replicas;
   private final CatchUpThrottle throttle;
   private final PressureExchange pressure;
+  private final OutageTracker outages;
 
   /** The throttle's total at the latest time when no pin held an entry. */
   private long unpinnedSentBytes;
@@ -65,7 +65,7 @@ final class Checkpointer {
   private boolean running;
   private long lastStartNanos;
   private long lastStartPosition;
-  private long lastOutageNanos;
+  
 
   /** No entry before this log position is retained for a peer that is not catching up. */
   private long expiredPosition;
@@ -77,7 +77,7 @@ final class Checkpointer {
     nodeId = node.nodeId();
     loop = node.loop();
     lastStartNanos = loop.nanoTime() - PREFERRED_INTERVAL_NANOS;
-    lastOutageNanos = loop.nanoTime() - CATCH_UP_NANOS;
+    outages = new OutageTracker(loop);
     wal = node.wal();
     transport = node.transport();
     settings = node.settings();
@@ -91,7 +91,20 @@ final class Checkpointer {
     spareDiskBytes = spareBytes;
   }
 
+  void answerCatchUpQuery(int peerId) {
+    // A starting node may not have opened all the replicas in its log.
+    if (replicas.keySet().containsAll(wal.getPinningGroups(0))
+        && replicas.values().stream().noneMatch(Replica::mayLackEntries)) {
+      transport.notifyPeer(peerId, new PeerMessage.CatchUpReport());
+    }
+  }
+
+  void recordCatchUpReport(int peerId) {
+    outages.recordCatchUpReport(peerId);
+  }
+
   void maintainLog() {
+    trackOutages();
     releaseEntries();
     replicas.values().forEach(replica -> saveCommitIndex(replica.getLog()));
     long limitBytes =
@@ -116,9 +129,23 @@ final class Checkpointer {
   }
 
   boolean areVotersAlive() {
+    return listUnreachableVoters().isEmpty();
+  }
+
+  private List<Integer> listUnreachableVoters() {
     return replicas.values().stream()
         .flatMap(replica -> replica.getLog().getMembership().without(nodeId).voters().stream())
-        .allMatch(transport::isAlive);
+        .filter(voterId -> !transport.isAlive(voterId))
+        .toList();
+  }
+
+  private void trackOutages() {
+    
+    // Peers are also unreachable while a cluster starts, but its log is small then.
+    if (wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
+      outages.recordOutages(listUnreachableVoters());
+    }
+    outages.listReturnedVoters().forEach(voterId -> transport.notifyPeer(voterId, new PeerMessage.CatchUpQuery()));
   }
 
   /** An almost full node shortens its log, so that deletes have space to commit. */
@@ -218,11 +245,7 @@ final class Checkpointer {
 
   /** A voter that misses more than the retained log must copy all its shards, however large. */
   private long updateRetainedBytes() {
-    // Peers are also unreachable while a cluster starts, but its log is small then.
-    if (!areVotersAlive() && wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
-      lastOutageNanos = loop.nanoTime();
-    }
-    if (loop.nanoTime() - lastOutageNanos >= CATCH_UP_NANOS) {
+    if (!outages.needsOlderEntries()) {
       return settings.retainedLogBytes();
     }
     // The extension stays below the space that it leaves, so it never causes a refusal.

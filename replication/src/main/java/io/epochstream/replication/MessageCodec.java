@@ -88,6 +88,8 @@ final class MessageCodec {
   private static final int CLOCK_REPORT = 90;
   private static final int ROLLBACK_NOTICE = 35;
   private static final int CLOSE_SNAPSHOT = 36;
+  private static final int CATCH_UP_QUERY = 37;
+  private static final int CATCH_UP_REPORT = 38;
   private static final int DIAL_BACK_REQUEST = 60;
 
   /** Indexed by wire code. */
@@ -128,6 +130,10 @@ final class MessageCodec {
           LOSS_CAUSES.indexOf(loss.cause()),
           loss.committed().term(),
           loss.committed().index());
+    } else if (message instanceof PeerMessage.CatchUpQuery) {
+      writeNumbers(output, CATCH_UP_QUERY);
+    } else if (message instanceof PeerMessage.CatchUpReport) {
+      writeNumbers(output, CATCH_UP_REPORT);
     } else if (message instanceof PressureReport report) {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof PeerMessage.DelayReport report) {
@@ -258,6 +264,8 @@ final class MessageCodec {
               readBoolean(input),
               Membership.readNodeIds(input),
               readLogLoss(input));
+      case CATCH_UP_QUERY -> new PeerMessage.CatchUpQuery();
+      case CATCH_UP_REPORT -> new PeerMessage.CatchUpReport();
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
       case DELAY_REPORT ->
           new PeerMessage.DelayReport(Fields.readVarInt(input), readBoolean(input));

@@ -102,6 +102,12 @@ sealed interface PeerMessage {
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 
+  /** Asks a node that has returned from an outage for a {@link CatchUpReport}. */
+  record CatchUpQuery() implements PeerMessage {}
+
+  /** The sending node has all committed entries of its groups. See {@link OutageTracker}. */
+  record CatchUpReport() implements PeerMessage {}
+
   /**
    * A message of the {@link SlowNodeDetector}.
    *

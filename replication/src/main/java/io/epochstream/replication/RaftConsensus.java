@@ -196,6 +196,11 @@ final class RaftConsensus implements Leadership.Listener {
         && log.getMembership().contains(node.nodeId());
   }
 
+  /** Unlike {@link #isCurrentVoter}, this ends when a follower falls behind the same leader. */
+  boolean hasAllCommittedEntries() {
+    return leadership != null || (leaderId != 0 && hasCommittedEntries);
+  }
+
   boolean isCurrentVoter() {
     return leadership != null
         || (leaderId != 0 && hasCaughtUp && log.getQuorum().isActiveVoter(node.nodeId()));

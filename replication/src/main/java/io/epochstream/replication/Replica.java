@@ -167,6 +167,12 @@ final class Replica implements ReplicaGroup, RaftConsensus.Listener {
             && !(consensus.isCurrentVoter() && driver.isKeepingUp());
   }
 
+  /** Unlike {@link #isCatchingUp}, this includes a voter that awaits a peer. */
+  boolean mayLackEntries() {
+    return log.getMembership().voters().contains(node.nodeId())
+        && (recovery != null || consensus == null || !consensus.hasAllCommittedEntries());
+  }
+
   boolean isRebuildingVoter() {
     return recovery != null && recovery.isRebuildingVoter();
   }

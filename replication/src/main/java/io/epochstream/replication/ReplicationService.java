@@ -732,7 +732,11 @@ public final class ReplicationService {
     @Override
     public void onMessage(int peerId, int groupId, PeerMessage message) {
       Replica replica = replicas.get(groupId);
-      if (message instanceof PeerMessage.PressureReport report) {
+      if (message instanceof PeerMessage.CatchUpQuery) {
+        checkpointer.answerCatchUpQuery(peerId);
+      } else if (message instanceof PeerMessage.CatchUpReport) {
+        checkpointer.recordCatchUpReport(peerId);
+      } else if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
       } else if (message instanceof PeerMessage.DelayReport report) {
         node.slowNodes().recordReport(peerId, report);

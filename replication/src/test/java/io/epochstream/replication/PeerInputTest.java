@@ -54,6 +54,8 @@ class PeerInputTest {
           new PeerMessage.ReachabilityReport(8, List.of(2), true),
           new PeerMessage.LeaderlessReport(8, 2),
           new Probe(-1),
+          new PeerMessage.CatchUpQuery(),
+          new PeerMessage.CatchUpReport(),
           new PeerMessage.PressureReport(Pressure.DISK_FULL),
           new ProbeReply(
               -1,

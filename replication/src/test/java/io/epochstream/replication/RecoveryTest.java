@@ -90,9 +90,11 @@ class RecoveryTest {
     cluster.awaitProgress();
     assertThat(cluster.getChecker(0).installedSnapshotCount).isZero();
 
-    cluster.runMillis(TimeUnit.NANOSECONDS.toMillis(Checkpointer.CATCH_UP_NANOS) + 2000);
-    assertThat(cluster.getNode(1).wal.getSizeBytes())
-        .isLessThan(2 * cluster.settings.retainedLogBytes());
+    cluster.runMillis(TimeUnit.NANOSECONDS.toMillis(OutageTracker.CATCH_UP_NANOS) / 4);
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      assertThat(cluster.getNode(nodeId).wal.getSizeBytes()).as("log of node %s", nodeId)
+          .isLessThan(2 * cluster.settings.retainedLogBytes());
+    }
   }
 
   /**
