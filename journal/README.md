@@ -172,6 +172,7 @@ that a later one has replaced in whole or in part.
 | [jit-warm-up](jit-warm-up.md) | Lower the inlining limits, and compile the leader's code on a scratch shard |
 | [idle-cpu](idle-cpu.md) | Tick every 100 ms on an idle node |
 | [half-load-faults](half-load-faults.md) | Run the faults at half load with one node per machine |
+| [returning-node](returning-node.md) | Stop extending the log once a voter has caught up, and spare a new leader its clients' pings |
 | [huge-pages](huge-pages.md) | Use huge pages for the heap, with less evacuation against the stall of their first touch |
 | [page-touches](page-touches.md) | Touch fewer memory pages per append, because more prefetching gains nothing. **Partly replaced** by [io-loop-cost](io-loop-cost.md), whose prefetching does |
 | [io-loop-cost](io-loop-cost.md) | Decode after all receives, prefetch from flat lists, and shorten the linger and the event hold. The number of sends is near its lower bound |

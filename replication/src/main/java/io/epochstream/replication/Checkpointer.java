@@ -33,8 +33,6 @@ final class Checkpointer {
    */
   private static final int READER_RETENTION_FACTOR = 4;
 
-  
-
   /**
    * A checkpoint cuts every write batch and memtable short. Within this time of the previous one,
    * the next therefore waits for {@code retainedLogBytes} instead of {@code checkpointBytes}.
@@ -65,7 +63,6 @@ final class Checkpointer {
   private boolean running;
   private long lastStartNanos;
   private long lastStartPosition;
-  
 
   /** No entry before this log position is retained for a peer that is not catching up. */
   private long expiredPosition;
@@ -140,12 +137,14 @@ final class Checkpointer {
   }
 
   private void trackOutages() {
-    
+
     // Peers are also unreachable while a cluster starts, but its log is small then.
     if (wal.getSizeBytes() > settings.retainedLogBytes() / 2) {
       outages.recordOutages(listUnreachableVoters());
     }
-    outages.listReturnedVoters().forEach(voterId -> transport.notifyPeer(voterId, new PeerMessage.CatchUpQuery()));
+    outages
+        .listReturnedVoters()
+        .forEach(voterId -> transport.notifyPeer(voterId, new PeerMessage.CatchUpQuery()));
   }
 
   /** An almost full node shortens its log, so that deletes have space to commit. */

@@ -92,7 +92,8 @@ class RecoveryTest {
 
     cluster.runMillis(TimeUnit.NANOSECONDS.toMillis(OutageTracker.CATCH_UP_NANOS) / 4);
     for (int nodeId = 1; nodeId <= 3; nodeId++) {
-      assertThat(cluster.getNode(nodeId).wal.getSizeBytes()).as("log of node %s", nodeId)
+      assertThat(cluster.getNode(nodeId).wal.getSizeBytes())
+          .as("log of node %s", nodeId)
           .isLessThan(2 * cluster.settings.retainedLogBytes());
     }
   }
