@@ -50,11 +50,46 @@ costs such a window at each retry**, after 12, 48 and 192 s.
 - Under 10% loss, the [handover around a failed link](failed-link.md) moved all six shards back and forth between the two healthy nodes. A voter no longer reports a peer that it suspects itself.
 - A round trip misses a stall of the peer, because the echo uses the last frame that it read. With ten appends a second, stalls under 100 ms were detected late or not at all.
 
+## Faster verdicts and fewer moves
+
+The first version regressed from 0.3.0: a starved leader waited for its peers' verdict. It also missed 2 s more often than its one tested seed showed, and it flapped.
+
+| Change | Why |
+| --- | --- |
+| A starved node is slow at once if its loop has no idle time, and most peers report no contention | 0.3.0's rule had neither condition. On the 64 VMs the loops were under 50% busy, and every node waited for CPUs |
+| An overdue frame of a leader is a sample, a node reports its own late ticks, and a follower's last round trip stays the reference | A stall yields no round trips, so it looked prompt. Followers measure each other only once a second |
+| An idle node sheds too | It still serves reads and long polls |
+| Requests are collected in advance, and the number doubles after 500 ms if the latest interval was late | Each round trip of a slow node costs up to a retransmission timeout |
+| A follower relays a suspected leader's resignation | The successor's own copy can be lost |
+| Every later slowdown quadruples the backoff, also that of a follower. It is forgotten after five minutes instead of 48 s | A machine with bursts of steal looked new at each burst |
+| A node that backs off takes a shard only from one that has been slow for twice its own longest episode | Moves among equally unreliable nodes gain nothing |
+
+Simulated time until a slow node of three has lost both shards, in 60 seeds per cause. The first row already has the first three changes, except the late ticks.
+
+| Version: median, s; seeds over 2 s | Disk | Stolen CPU | Saturated link | 10% loss |
+| --- | --- | --- | --- | --- |
+| Doubling every 700 ms | 1.5; 0 | 1.7; 6 | 1.65; 0 | 1.75; 16 |
+| Requests in advance, 500 ms | 1.3; 0 | 1.5; 5 | 1.4; 0 | 1.5; 6 |
+| Late ticks reported | 1.3; 0 | 1.4; 0 | 1.4; 0 | 1.5; 8 |
+| Resignation relayed | 1.3; 0 | 1.4; 0 | 1.4; 0 | 1.5; 5 |
+
+In the five that remain, the verdict took 1.4 to 2.2 s, and has to cross the lossy link. Without scheduler statistics, a resolver's poll on a starved leader exceeded 3.5 s in 8 of 300 seeds before, and in none now.
+
+Twelve simulated nodes with 24 shards ran six times for 400 s. 80 or 100% of them lost their CPU for a mean of 1.5 to 10 s, every 15 to 120 s.
+
+| Version | Elections in 535 bursts | Seconds that shards were led by a node in a burst |
+| --- | --- | --- |
+| No moves, by arithmetic | 0 | 4,151 |
+| Before | 681 | 2,311 |
+| Now | 454 | 1,292 |
+
+Most of those moves are in the first bursts of each node. `IntermittentSlownessTest` shows that they end. A backoff that also started without a shed had 327 elections, but would punish the catch-up of a restarted node. None of this has run on the 64 VMs.
+
 ## Not built
 
 A slow node keeps its replicas. As a follower it delays no commit, and without replicas no peer would measure it, so its return would need a trial with a full copy.
 
 ## Details as of 0.4.0
 
-- A slow leader hands one shard to a follower whose `epochstream_loop_utilization` is below 0.7, and doubles that number every 700 ms.
+- A slow leader hands one shard to a follower whose `epochstream_loop_utilization` is below 0.7, and doubles that number every 500 ms.
 - A returning node leads no shard until all its voters have been current for 9 s, with its process below 0.85 of its CPUs. Below 0.7, a saturated leader shortens that to 3 s. A pause of over 1 s adds 3 s.

@@ -13,13 +13,26 @@ public record CpuTimes(long timeNanos, long cpuNanos, long runQueueNanos) {
   private static final double MIN_RUN_QUEUE_SHARE = 0.5;
   private static final double MAX_CPU_COUNT = 0.6;
 
+  // Well before the limits above, so that equally loaded nodes never fall on both sides.
+  private static final double MIN_CONTENDED_RUN_QUEUE_SHARE = 0.25;
+  private static final double MAX_CONTENDED_CPU_COUNT = 0.8;
+
   /**
    * Returns whether the shard loop mostly waited for a CPU, and other processes were the cause. The
    * node's own load, compilation and garbage collection would have used CPU time.
    */
   boolean isStarvedSince(CpuTimes start) {
+    return isWaitingSince(start, MIN_RUN_QUEUE_SHARE, MAX_CPU_COUNT);
+  }
+
+  /** A weaker form of {@link #isStarvedSince}. */
+  boolean isContendedSince(CpuTimes start) {
+    return isWaitingSince(start, MIN_CONTENDED_RUN_QUEUE_SHARE, MAX_CONTENDED_CPU_COUNT);
+  }
+
+  private boolean isWaitingSince(CpuTimes start, double minRunQueueShare, double maxCpuCount) {
     long elapsedNanos = timeNanos - start.timeNanos;
-    return runQueueNanos - start.runQueueNanos > MIN_RUN_QUEUE_SHARE * elapsedNanos
-        && cpuNanos - start.cpuNanos < MAX_CPU_COUNT * elapsedNanos;
+    return runQueueNanos - start.runQueueNanos > minRunQueueShare * elapsedNanos
+        && cpuNanos - start.cpuNanos < maxCpuCount * elapsedNanos;
   }
 }

@@ -40,6 +40,7 @@ final class FailureDetector {
    */
   private long uncountedNanos;
 
+  private boolean hasFastHeartbeats;
   private long promisedSilenceNanos;
   private long roundTripNanos;
   private long delayAllowanceNanos;
@@ -89,6 +90,7 @@ final class FailureDetector {
   /** Sets the interval within which the peer has promised its next frame. */
   void setHeartbeatInterval(long intervalNanos) {
     expectedSilenceNanos = intervalNanos - PeerLink.HEARTBEAT_NANOS;
+    hasFastHeartbeats = expectedSilenceNanos == 0;
   }
 
   /** Sets the timeout that the peer's latest frame has promised, or 0. */
@@ -122,6 +124,14 @@ final class FailureDetector {
 
   long getSilenceNanos() {
     return silenceNanos;
+  }
+
+  /**
+   * Returns for how long the loop of a leading peer has sent no frame, even if its watchdog has.
+   * The result is 0 for any other peer, whose silence proves nothing.
+   */
+  long getLeaderStallNanos() {
+    return hasFastHeartbeats ? stallNanos + silenceNanos : 0;
   }
 
   /** Returns whether the announced heartbeat interval has passed without a frame. */

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.epochstream.replication.PeerMessage.SheddingOffer;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -14,77 +14,118 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives away the leaderships of a {@link SlowNodeDetector slow} node. Its own load may be the
  * cause, and would then slow the receivers too. So it first sheds one group, preferably one that
- * prefers another node, and doubles that number for as long as it stays slow. A node that other
- * processes {@link StarvationDetector starve} sheds all groups at once. Owned by the shard loop.
+ * prefers another node, and doubles that number for as long as it stays late. A node that other
+ * processes {@link StarvationDetector starve} sheds all groups at once.
+ *
+ * <p>It collects the voters' requests before it may grant them, because its round trips are slow.
+ * Owned by the shard loop.
  */
 final class LeadershipShedder {
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipShedder.class);
 
   static final long OFFER_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Exceeds the time in which the peers notice that a node has recovered. */
-  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(700);
+  /** Exceeds the time in which the peers report an interval that began after a handover. */
+  private static final long DOUBLING_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A group without a write in this time moves last, and an idle node keeps its groups. */
+  /** A shorter interruption of the verdict does not restart the doubling. */
+  private static final long MAX_INTERRUPTION_NANOS = SECONDS.toNanos(1);
+
+  private static final long REQUEST_LIFETIME_NANOS = SECONDS.toNanos(1);
+
+  /** A group without a write in this time moves last. */
   private static final long ACTIVE_NANOS = SECONDS.toNanos(3);
 
   private record LogEnd(long index, long sinceNanos) {}
 
+  private record Request(int peerId, long nanos) {}
+
   private final NodeContext node;
-  private final StarvationDetector starvation;
+  private final Map<Integer, Replica> replicas;
+  private final Runnable shedListener;
+
+  /** The first request for each group, oldest first. */
+  private final Map<Integer, Request> requestsByGroup = new LinkedHashMap<>();
+
   private Map<Integer, LogEnd> logEndsByGroup = new HashMap<>();
   private long lastOfferNanos;
   private long slowSinceNanos;
+  private long lastSlowNanos;
+  private boolean inEpisode;
   private int shedCount;
 
-  LeadershipShedder(NodeContext node, StarvationDetector starvation) {
+  LeadershipShedder(NodeContext node, Map<Integer, Replica> replicas, Runnable shedListener) {
     this.node = node;
-    this.starvation = starvation;
+    this.replicas = replicas;
+    this.shedListener = shedListener;
     lastOfferNanos = node.loop().nanoTime();
-    slowSinceNanos = lastOfferNanos;
   }
 
-  boolean isStarved() {
-    return node.slowNodes().isSlow() && starvation.isStarved();
-  }
-
-  void runTick(Collection<Replica> replicas) {
+  /** Runs on each tick, and after each report that may have changed the verdict. */
+  void shedGroupsIfDue() {
     long nowNanos = node.loop().nanoTime();
-    starvation.sampleIfDue(nowNanos);
-    if (!node.slowNodes().isSlow()) {
+    boolean isSlow = node.slowNodes().isSlow();
+    boolean startsEpisode = isSlow && !inEpisode;
+    if (startsEpisode) {
       slowSinceNanos = nowNanos;
       shedCount = 0;
     }
-    if (nowNanos - lastOfferNanos < OFFER_INTERVAL_NANOS) {
+    lastSlowNanos = isSlow ? nowNanos : lastSlowNanos;
+    inEpisode = isSlow || (inEpisode && nowNanos - lastSlowNanos < MAX_INTERRUPTION_NANOS);
+    grantRequests();
+    if (!startsEpisode && nowNanos - lastOfferNanos < OFFER_INTERVAL_NANOS) {
       return;
     }
     lastOfferNanos = nowNanos;
     List<ReplicaLog> ledLogs =
-        replicas.stream()
+        replicas.values().stream()
             .filter(replica -> replica.getLeadership() != null)
             .map(Replica::getLog)
             .toList();
     recordLogEnds(ledLogs, nowNanos);
-    if (mayShed()) {
-      selectOfferedLogs(ledLogs, nowNanos).forEach(this::sendOffer);
+    if (isSlow) {
+      sendOffers(selectOfferedLogs(ledLogs, nowNanos));
     }
   }
 
-  /** Resigns in favor of {@code peerId}, and returns true, if this node must shed another group. */
-  boolean tryShed(int peerId, ReplicaLog log, Leadership leadership) {
-    if (!mayShed() || !log.getQuorum().isActiveVoter(peerId) || leadership.isResigning()) {
-      return false;
-    }
-    LOG.warn("Handing shard {} to node {}, because this node is slow", log.getGroupId(), peerId);
-    leadership.scheduleResignation(peerId);
-    shedCount++;
-    return true;
+  /** Records that {@code peerId} would lead {@code groupId} in place of this slow node. */
+  void addRequest(int peerId, int groupId) {
+    requestsByGroup.putIfAbsent(groupId, new Request(peerId, node.loop().nanoTime()));
+    grantRequests();
   }
 
-  private boolean mayShed() {
-    long doublingCount = (node.loop().nanoTime() - slowSinceNanos) / DOUBLING_NANOS;
-    return isStarved()
-        || (node.slowNodes().isSlow() && shedCount < Math.pow(2, (double) doublingCount));
+  private void grantRequests() {
+    long nowNanos = node.loop().nanoTime();
+    requestsByGroup.values().removeIf(request -> nowNanos - request.nanos > REQUEST_LIFETIME_NANOS);
+    while (!requestsByGroup.isEmpty() && mayShed(nowNanos)) {
+      int groupId = requestsByGroup.keySet().iterator().next();
+      int peerId = requestsByGroup.remove(groupId).peerId;
+      Replica replica = replicas.get(groupId);
+      if (replica != null) {
+        shedGroup(replica, peerId);
+      }
+    }
+  }
+
+  private void shedGroup(Replica replica, int peerId) {
+    Leadership leadership = replica.getLeadership();
+    if (leadership != null
+        && !leadership.isResigning()
+        && replica.getLog().getQuorum().isActiveVoter(peerId)) {
+      int groupId = replica.getLog().getGroupId();
+      LOG.warn("Handing shard {} to node {}, because this node is slow", groupId, peerId);
+      leadership.scheduleResignation(peerId);
+      shedCount++;
+      shedListener.run();
+    }
+  }
+
+  private boolean mayShed(long nowNanos) {
+    SlowNodeDetector detector = node.slowNodes();
+    long doublingCount = detector.isStillLate() ? (nowNanos - slowSinceNanos) / DOUBLING_NANOS : 0;
+    return inEpisode
+        && detector.isSlow()
+        && (detector.isStarved() || shedCount < Math.pow(2, (double) doublingCount));
   }
 
   private void recordLogEnds(List<ReplicaLog> ledLogs, long nowNanos) {
@@ -102,7 +143,7 @@ final class LeadershipShedder {
 
   private List<ReplicaLog> selectOfferedLogs(List<ReplicaLog> ledLogs, long nowNanos) {
     List<ReplicaLog> active = ledLogs.stream().filter(log -> isActive(log, nowNanos)).toList();
-    if (isStarved() || (active.isEmpty() && shedCount > 0)) {
+    if (node.slowNodes().isStarved() || active.isEmpty()) {
       return ledLogs;
     }
     List<ReplicaLog> borrowed =
@@ -117,9 +158,22 @@ final class LeadershipShedder {
     return end != null && nowNanos - end.sinceNanos() < ACTIVE_NANOS;
   }
 
-  private void sendOffer(ReplicaLog log) {
-    for (int peerId : log.getMembership().without(node.nodeId()).voters()) {
-      node.transport().send(peerId, log.getGroupId(), new SheddingOffer(isStarved()));
+  /**
+   * A voter requests the first group that it is offered. So the voters get different groups first,
+   * and none that already has a request.
+   */
+  private void sendOffers(List<ReplicaLog> logs) {
+    SheddingOffer offer = new SheddingOffer(node.slowNodes().isStarved());
+    for (int round = 0; round < node.replicationFactor(); round++) {
+      for (int index = 0; index < logs.size(); index++) {
+        ReplicaLog log = logs.get(index);
+        List<Integer> peerIds =
+            log.getMembership().without(node.nodeId()).voters().stream().sorted().toList();
+        if (round < peerIds.size() && !requestsByGroup.containsKey(log.getGroupId())) {
+          int peerId = peerIds.get((index + round) % peerIds.size());
+          node.transport().send(peerId, log.getGroupId(), offer);
+        }
+      }
     }
   }
 }

@@ -24,7 +24,7 @@ import java.util.function.LongSupplier;
  * window before the next.
  *
  * <p>Two rules prevent oscillation: a slow or saturated node requests nothing, and a node that has
- * shed a group backs off exponentially. See journal/slow-nodes.md. Owned by the shard loop.
+ * been slow {@link SlownessBackoff backs off}. See journal/slow-nodes.md. Owned by the shard loop.
  */
 final class LeadershipTransferScheduler {
   private static final int SATURATED_PERCENT = 85;
@@ -42,7 +42,7 @@ final class LeadershipTransferScheduler {
   private static final long DOUBLE_LOAD_DELAY_NANOS = 5 * LeadershipShedder.OFFER_INTERVAL_NANOS;
 
   /** An offer after this long without one starts a new series. */
-  private static final long OFFER_GAP_NANOS = 5 * LeadershipShedder.OFFER_INTERVAL_NANOS;
+  private static final long OFFER_GAP_NANOS = SECONDS.toNanos(2);
 
   /** How long the preferred leader must stay caught up before leadership returns to it. */
   private static final long CAUGHT_UP_NANOS = SECONDS.toNanos(2);
@@ -50,17 +50,8 @@ final class LeadershipTransferScheduler {
   /** The {@link WarmUpMeter warm-up} before leadership returns to a node under load. */
   private static final int WARM_UP_WINDOWS = 3;
 
-  /** Short, because a first slowdown is often only the compilation of code for a new load. */
-  private static final int MIN_BACKOFF_WINDOWS = 4;
-
   /** Bounds the wait of a restarted node that lacks the CPU to lead its groups again. */
   private static final int MAX_REGAIN_WINDOWS = 20;
-
-  private static final int BACKOFF_FACTOR = 4;
-  private static final int MAX_BACKOFF_WINDOWS = 256;
-
-  /** The backoff is this many times shorter if the load has ended, or a peer is saturated. */
-  private static final int BACKOFF_DIVISOR = 8;
 
   private final NodeContext node;
   private final Map<Integer, Replica> replicas;
@@ -69,6 +60,7 @@ final class LeadershipTransferScheduler {
   private final long windowNanos;
   private final LoopUtilization processUtilization = new LoopUtilization();
   private final WarmUpMeter warmUp;
+  private final SlownessBackoff backoff;
 
   /** The groups that were offered since the previous sample. */
   private final Set<Integer> offeredGroupIds = new HashSet<>();
@@ -83,9 +75,6 @@ final class LeadershipTransferScheduler {
 
   private long lastSampleNanos;
   private long lastMoveNanos;
-  private long lastShedNanos;
-  private long backoffNanos;
-  private boolean requestedSinceShed = true;
   private boolean hasRequested;
 
   /** The time that remains until {@link #isRegainingLeadership} ends regardless, or 0. */
@@ -94,9 +83,8 @@ final class LeadershipTransferScheduler {
   LeadershipTransferScheduler(
       NodeContext node,
       Map<Integer, Replica> replicas,
-      LoopUtilization utilization,
-      StarvationDetector starvation) {
-    shedder = new LeadershipShedder(node, starvation);
+      LoopUtilization utilization) {
+    shedder = new LeadershipShedder(node, replicas, this::recordShed);
     this.node = node;
     this.replicas = replicas;
     this.utilization = utilization;
@@ -106,7 +94,7 @@ final class LeadershipTransferScheduler {
     long startNanos = node.loop().nanoTime();
     lastSampleNanos = startNanos;
     lastMoveNanos = startNanos;
-    lastShedNanos = startNanos;
+    backoff = new SlownessBackoff(windowNanos, startNanos);
     offeredSinceNanos = startNanos;
     lastOfferNanos = startNanos;
     lastAcceptanceNanos = startNanos;
@@ -131,12 +119,8 @@ final class LeadershipTransferScheduler {
         && !replicas.values().stream().allMatch(Replica::isQuorumUnreachable);
   }
 
-  boolean isStarvedUnlikePeers() {
-    return shedder.isStarved();
-  }
-
   boolean isAvoidingLoad() {
-    return node.slowNodes().isSlow() || lastSampleNanos - lastShedNanos < backoffNanos;
+    return node.slowNodes().isSlow() || backoff.isAvoidingLoad(lastSampleNanos);
   }
 
   /**
@@ -165,8 +149,17 @@ final class LeadershipTransferScheduler {
     remainingRegainNanos = isDone ? 0 : Math.max(0, remainingRegainNanos - elapsedNanos);
   }
 
+  void shedGroupsIfDue() {
+    shedder.shedGroupsIfDue();
+  }
+
+  private void recordShed() {
+    lastMoveNanos = node.loop().nanoTime();
+    backoff.recordShed(lastMoveNanos);
+  }
+
   void runTick() {
-    shedder.runTick(replicas.values());
+    shedGroupsIfDue();
     long nowNanos = node.loop().nanoTime();
     if (nowNanos - lastSampleNanos < windowNanos / LoopUtilization.SAMPLES_PER_WINDOW) {
       return;
@@ -177,6 +170,7 @@ final class LeadershipTransferScheduler {
     warmUp.recordSample(elapsedNanos, isWarm());
     if (node.slowNodes().isSlow()) {
       warmUp.restart();
+      backoff.recordSlowness(nowNanos);
     }
     lastSampleNanos = nowNanos;
     // A node that has just returned has a low load, but is the last choice for a successor.
@@ -210,7 +204,7 @@ final class LeadershipTransferScheduler {
   /** Snapshot pages would delay a leader's commits, and its work would prolong the rebuild. */
   private boolean mayLead() {
     return !node.slowNodes().isSlow()
-        && !isBackingOff()
+        && !backoff.isRefusingGroups(lastSampleNanos)
         && node.transport().getAddressVerifier().isVerified()
         && !node.transport().hasRecentLinkFailure()
         && replicas.values().stream().noneMatch(Replica::isRebuildingVoter);
@@ -222,7 +216,6 @@ final class LeadershipTransferScheduler {
 
   private void requestGroup(GroupStatus group) {
     hasRequested = true;
-    requestedSinceShed = true;
     node.transport()
         .send(group.leaderId(), group.shardId(), new LeadershipRequest(getLoadPercent()));
   }
@@ -246,7 +239,7 @@ final class LeadershipTransferScheduler {
     if (!isFollowing(group) || group.leaderId() != peerId || !mayLead()) {
       return;
     }
-    if (urgent
+    if ((urgent && node.slowNodes().isFasterThanStarvedPeer(peerId))
         || (hasHeadroom()
             && nowNanos - lastAcceptanceNanos >= LeadershipShedder.OFFER_INTERVAL_NANOS
             && nowNanos - offeredSinceNanos >= computeAcceptanceDelayNanos())) {
@@ -263,7 +256,8 @@ final class LeadershipTransferScheduler {
         replicas.values().stream()
             .filter(replica -> prefersThisNode(replica.getLog().getMembership()))
             .count();
-    return DOUBLE_LOAD_DELAY_NANOS * (ledCount - preferredCount) / Math.max(1, preferredCount);
+    return DOUBLE_LOAD_DELAY_NANOS * Math.max(0, ledCount - preferredCount) / Math.max(1, preferredCount)
+        + backoff.getAcceptanceDelayNanos(lastSampleNanos);
   }
 
   private boolean hasHeadroom() {
@@ -274,18 +268,15 @@ final class LeadershipTransferScheduler {
   private void checkLedGroup(ReplicaLog log) {
     if (ledGroupIds.add(log.getGroupId())) {
       lastMoveNanos = lastSampleNanos;
+      backoff.recordTakeover(lastSampleNanos);
     } else if (!prefersThisNode(log.getMembership()) && isSaturated()) {
       node.transport()
           .send(log.getMembership().voters().get(0), log.getGroupId(), new LeadershipOffer());
     }
   }
 
-  private boolean isBackingOff() {
-    return lastSampleNanos - lastShedNanos < backoffNanos / BACKOFF_DIVISOR;
-  }
-
   private List<GroupStatus> selectGroupsToReclaim(List<GroupStatus> preferred) {
-    boolean backoffOver = lastSampleNanos - lastShedNanos >= backoffNanos;
+    boolean backoffOver = !backoff.isAvoidingLoad(lastSampleNanos);
     if (getLoadPercent() >= SATURATED_PERCENT || warmUp.getWarmNanos() < CAUGHT_UP_NANOS) {
       return List.of();
     } else if (utilization.getPercent() < (backoffOver ? IDLE_PERCENT : UNLOADED_PERCENT)) {
@@ -310,9 +301,8 @@ final class LeadershipTransferScheduler {
     if (leadership == null || !leadership.isEquallyConnected(peerId)) {
       return;
     }
-    if (shedder.tryShed(peerId, replica.getLog(), leadership)) {
-      lastMoveNanos = node.loop().nanoTime();
-      startBackoff();
+    if (node.slowNodes().isSlow()) {
+      shedder.addRequest(peerId, replica.getLog().getGroupId());
       return;
     }
     // A saturated leader reads replies late, so no follower seems to stay caught up for long.
@@ -325,17 +315,6 @@ final class LeadershipTransferScheduler {
         && leadership.transferTo(peerId) == ChangeResult.ACCEPTED) {
       lastMoveNanos = node.loop().nanoTime();
     }
-  }
-
-  /** Shedding several groups in a row counts as one failure. */
-  private void startBackoff() {
-    if (lastMoveNanos - lastShedNanos > BACKOFF_FACTOR * backoffNanos) {
-      backoffNanos = MIN_BACKOFF_WINDOWS * windowNanos;
-    } else if (requestedSinceShed) {
-      backoffNanos = Math.min(BACKOFF_FACTOR * backoffNanos, MAX_BACKOFF_WINDOWS * windowNanos);
-    }
-    lastShedNanos = lastMoveNanos;
-    requestedSinceShed = false;
   }
 
   private boolean isSaturated() {

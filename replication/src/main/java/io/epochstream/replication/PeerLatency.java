@@ -10,7 +10,7 @@ final class PeerLatency {
   /** The delay of an interval without samples. */
   static final long UNKNOWN = -1;
 
-  /** Covers the slowest heartbeat. */
+  /** Gives a second by default. */
   private static final int INTERVAL_COUNT = 5;
 
   /** The growth of the lowest round trip per interval, by which it follows a longer route. */
@@ -26,6 +26,7 @@ final class PeerLatency {
   static final class Series {
     private final long[] delaysNanos = new long[INTERVAL_COUNT];
     private long runningMaxNanos = UNKNOWN;
+    private long lastKnownNanos = UNKNOWN;
 
     Series() {
       Arrays.fill(delaysNanos, UNKNOWN);
@@ -39,6 +40,11 @@ final class PeerLatency {
       return Arrays.stream(delaysNanos).max().orElseThrow();
     }
 
+    /** Like {@link #getMaxDelayNanos}, but keeps an older delay until the next sample. */
+    long getMaxOrLastDelayNanos() {
+      return Math.max(getMaxDelayNanos(), lastKnownNanos);
+    }
+
     void recordSample(long nanos) {
       runningMaxNanos = Math.max(runningMaxNanos, nanos);
     }
@@ -47,6 +53,7 @@ final class PeerLatency {
       System.arraycopy(delaysNanos, 0, delaysNanos, 1, INTERVAL_COUNT - 1);
       delaysNanos[0] =
           runningMaxNanos == UNKNOWN ? UNKNOWN : Math.max(0, runningMaxNanos - usualNanos);
+      lastKnownNanos = runningMaxNanos == UNKNOWN ? lastKnownNanos : delaysNanos[0];
       runningMaxNanos = UNKNOWN;
     }
   }
@@ -79,6 +86,13 @@ final class PeerLatency {
     }
     roundTripCount++;
     queuedCount += nanos - getUsualNanos() > MIN_QUEUED_NANOS ? 1 : 0;
+  }
+
+  /** A stalled peer yields no round trips, so the delay of its overdue frame stands in for them. */
+  void recordStall(long overdueNanos) {
+    if (overdueNanos > 0) {
+      roundTrips.recordSample(overdueNanos);
+    }
   }
 
   void recordAppend(long nanos) {

@@ -71,7 +71,7 @@ sealed interface PeerMessage {
   record VoteReply(long term, boolean preVote, boolean granted, long leaseNanos)
       implements RaftMessage {}
 
-  /** The sender no longer leads. The node {@code successorId}, if not 0, campaigns at once. */
+  /** The leader of {@code term} no longer leads. The node {@code successorId}, if not 0, campaigns at once. */
   record Resignation(long term, int successorId) implements RaftMessage {}
 
   /** The leader has released the entries that the recipient needs. */
@@ -111,9 +111,11 @@ sealed interface PeerMessage {
   /**
    * A message of the {@link SlowNodeDetector}.
    *
-   * @param clientLoopDelayMs the delay of the sender's slowest I/O loop
+   * @param loopDelayMs the delay of the sender's slowest event loop
+   * @param isRecipientLate whether the latest interval supports {@code isRecipientSlow}
+   * @param isSenderContended see {@link StarvationDetector#isContended}
    */
-  record DelayReport(int clientLoopDelayMs, boolean isRecipientSlow) implements PeerMessage {}
+  record DelayReport(int loopDelayMs, boolean isRecipientSlow, boolean isRecipientLate, boolean isSenderContended) implements PeerMessage {}
 
   /** A message of the {@link LeadershipTransferScheduler}. It is only a hint, so it has no term. */
   sealed interface BalanceMessage extends PeerMessage {}

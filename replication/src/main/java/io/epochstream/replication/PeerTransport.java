@@ -326,6 +326,7 @@ final class PeerTransport {
     boolean peersResponsive = !peers.isEmpty();
     for (Peer peer : List.copyOf(peers.values())) {
       peer.detector.runTick(tickInterval.getNanos(), localDelayNanos);
+      peer.latency.recordStall(peer.detector.getLeaderStallNanos() - tickInterval.getIdleNanos());
       peer.unusedNanos += tickInterval.getNanos();
       peer.reachableNanos = isAlive(peer.id) ? peer.reachableNanos + tickInterval.getNanos() : 0;
       peer.linkFailed &= peer.reachableNanos < 2 * SILENT_SESSION_TIMEOUT_NANOS;

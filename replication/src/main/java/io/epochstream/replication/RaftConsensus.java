@@ -58,6 +58,7 @@ final class RaftConsensus implements Leadership.Listener {
   private final ReadIndexQueue reads;
   private @Nullable Leadership leadership;
   private int leaderId;
+  private @Nullable Resignation relayedResignation;
   private long leaderSilenceNanos;
 
   /**
@@ -276,10 +277,21 @@ final class RaftConsensus implements Leadership.Listener {
     } else if (message instanceof VoteRequest request) {
       election.handleVoteRequest(peerId, request);
     } else if (message instanceof Resignation resignation) {
+      relayResignation(peerId, resignation);
       lease.release(resignation.term());
       forgetLeader(resignation.successorId());
     } else if (message instanceof TransferRequired) {
       listener.onTransferRequired(peerId);
+    }
+  }
+
+  /** The other voters' copies may wait for a retransmission on a slow leader's link. */
+  private void relayResignation(int senderId, Resignation resignation) {
+    if (node.slowNodes().suspectsPeer(senderId) && !resignation.equals(relayedResignation)) {
+      relayedResignation = resignation;
+      log.getMembership().without(node.nodeId()).voters().stream()
+          .filter(voterId -> voterId != senderId)
+          .forEach(voterId -> send(voterId, resignation));
     }
   }
 

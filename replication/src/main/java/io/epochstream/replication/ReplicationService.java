@@ -123,7 +123,7 @@ public final class ReplicationService {
                 settings.idleCopyBytesPerSecond(),
                 wal::getSyncDelayNanos),
             new PressureExchange(localNodeId, loop, transport),
-            new SlowNodeDetector(loop, transport, settings.balanceWindow()),
+            new SlowNodeDetector(loop, transport, starvation, settings.balanceWindow()),
             groupId -> publishedVoterSource.apply(groupId),
             new HashMap<>(),
             lostLog,
@@ -133,7 +133,7 @@ public final class ReplicationService {
 
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addSource(loop::getBusyNanos);
-    leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization, starvation);
+    leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization);
     tickTimer = loop.schedule(FailureDetector.TICK_NANOS, this::runTick);
   }
 
@@ -695,7 +695,7 @@ public final class ReplicationService {
       forEachReplica(Replica::runTick);
       node.slowNodes().runTick(utilization.getPercent() >= MIN_PROBED_PERCENT);
       leadershipTransfers.runTick();
-      starvedUnlikePeers = leadershipTransfers.isStarvedUnlikePeers();
+      starvedUnlikePeers = node.slowNodes().isStarved();
       updateIsolation();
     }
     if (++tickCount % TICKS_PER_MAINTENANCE == 0) {
@@ -740,6 +740,8 @@ public final class ReplicationService {
         node.pressure().recordReport(peerId, report.pressure());
       } else if (message instanceof PeerMessage.DelayReport report) {
         node.slowNodes().recordReport(peerId, report);
+        // The next tick of a slow node can be late.
+        leadershipTransfers.shedGroupsIfDue();
       } else if (replica != null
           && !replica.getLog().isSealed()
           && message instanceof PeerMessage.BalanceMessage hint) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +25,12 @@ import org.slf4j.LoggerFactory;
  * <p>Each node compares every peer with the median of its other peers, and tells a peer that stands
  * out. Its own delays are part of all its samples, so neither a slow node nor a cluster that is
  * slow everywhere suspects anyone. A node is slow while two peers suspect it, which one bad link
- * cannot cause. See journal/slow-nodes.md. Owned by the shard loop.
+ * cannot cause.
+ *
+ * <p>That takes four intervals, because a single stall must move nothing. Scheduler statistics show
+ * sooner that a delay will last, so a node is also slow while it is {@linkplain
+ * StarvationDetector#isBacklogged backlogged} and most of its peers have no contention for their
+ * CPUs. See journal/slow-nodes.md. Owned by the shard loop.
  */
 final class SlowNodeDetector {
   private static final Logger LOG = LoggerFactory.getLogger(SlowNodeDetector.class);
@@ -45,11 +51,16 @@ final class SlowNodeDetector {
 
   private static final int MIN_SUSPECTING_PEERS = 2;
   private static final long MIN_REPORTED_LOOP_DELAY_MS = 5;
+  private static final long MIN_REPORTED_STALL_MS = 20;
 
   private record ReceivedReport(DelayReport report, long nanos) {}
 
   private record Suspicion(int lateIntervalBits, boolean active) {
     static final Suspicion NONE = new Suspicion(0, false);
+
+    boolean isLate() {
+      return active && (lateIntervalBits & 1) != 0;
+    }
 
     Suspicion addInterval(boolean late) {
       int bits = (lateIntervalBits << 1 | (late ? 1 : 0)) & HISTORY_MASK;
@@ -60,19 +71,22 @@ final class SlowNodeDetector {
 
   private final EventLoop loop;
   private final PeerTransport transport;
+  private final StarvationDetector starvation;
   private final List<LoopDelayProbe> clientLoopProbes = new ArrayList<>();
   private final Map<Integer, ReceivedReport> reportsByPeer = new HashMap<>();
   private final Map<Integer, Suspicion> suspicionsByPeer = new HashMap<>();
   private final long intervalNanos;
   private Runnable slowdownListener = () -> {};
   private long intervalStartNanos;
+  private int loopDelayMs;
   private boolean slow;
 
-  SlowNodeDetector(EventLoop loop, PeerTransport transport, Duration balanceWindow) {
+  SlowNodeDetector(EventLoop loop, PeerTransport transport, StarvationDetector starvation, Duration balanceWindow) {
     intervalNanos =
         Math.max(balanceWindow.toNanos() / INTERVALS_PER_WINDOW, 2 * PeerLink.HEARTBEAT_NANOS);
     this.loop = loop;
     this.transport = transport;
+    this.starvation = starvation;
     intervalStartNanos = loop.nanoTime();
   }
 
@@ -89,6 +103,21 @@ final class SlowNodeDetector {
     return slow;
   }
 
+  /** Returns whether a peer that suspects this node found it late in the latest interval too. */
+  boolean isStillLate() {
+    return reportsByPeer.values().stream().anyMatch(received -> received.report.isRecipientLate());
+  }
+
+  /** Returns whether this node is slow because other processes take its CPUs. */
+  boolean isStarved() {
+    return slow && starvation.isStarved();
+  }
+
+  /** Returns whether this node is a better leader than the starved {@code peerId}, however busy. */
+  boolean isFasterThanStarvedPeer(int peerId) {
+    return suspectsPeer(peerId) || !starvation.isContended();
+  }
+
   boolean suspectsPeer(int peerId) {
     return suspicionsByPeer.getOrDefault(peerId, Suspicion.NONE).active();
   }
@@ -101,9 +130,21 @@ final class SlowNodeDetector {
   /** Probes the client loops only if {@code isBusy}, because a probe wakes them. */
   void runTick(boolean isBusy) {
     long nowNanos = loop.nanoTime();
-    if (nowNanos - intervalStartNanos < intervalNanos) {
-      return;
+    boolean wasContended = starvation.isContended();
+    boolean wasBacklogged = starvation.isBacklogged();
+    starvation.sampleIfDue(nowNanos, loop.getBusyNanos());
+    if (starvation.isContended() && !wasContended) {
+      suspicionsByPeer.keySet().forEach(this::sendReport);
     }
+    if (starvation.isBacklogged() != wasBacklogged) {
+      updateVerdict();
+    }
+    if (nowNanos - intervalStartNanos >= intervalNanos) {
+      finishInterval(nowNanos, isBusy);
+    }
+  }
+
+  private void finishInterval(long nowNanos, boolean isBusy) {
     intervalStartNanos = nowNanos;
     reportsByPeer
         .values()
@@ -111,27 +152,43 @@ final class SlowNodeDetector {
             received -> nowNanos - received.nanos > REPORT_LIFETIME_INTERVALS * intervalNanos);
     updateVerdict();
 
-    long loopDelayMs = 0;
+    loopDelayMs = 0;
     for (LoopDelayProbe probe : clientLoopProbes) {
-      loopDelayMs = Math.max(loopDelayMs, NANOSECONDS.toMillis(probe.takeDelayNanos(nowNanos)));
+      long probeDelayMs = NANOSECONDS.toMillis(probe.takeDelayNanos(nowNanos));
+      loopDelayMs = Math.max(loopDelayMs, Ints.saturatedCast(probeDelayMs));
       if (isBusy) {
         probe.startProbe(nowNanos);
       }
     }
     Map<Integer, PeerLatency> latencies = transport.finishLatencyInterval();
+    if (isBusy) {
+      // A round trip misses a stall that ends before the peer's next frame is read.
+      long stallMs = NANOSECONDS.toMillis(transport.getLocalDelays().getLatestDelayNanos());
+      loopDelayMs = Math.max(loopDelayMs, stallMs < MIN_REPORTED_STALL_MS ? 0 : Ints.saturatedCast(stallMs));
+    }
     suspicionsByPeer.keySet().retainAll(latencies.keySet());
     for (int peerId : latencies.keySet()) {
       boolean late =
-          isLate(peerId, PeerLatency::getRoundTrips, latencies)
-              || isLate(peerId, PeerLatency::getAppends, latencies);
+          isLate(peerId, PeerLatency::getRoundTrips, Series::getMaxOrLastDelayNanos, latencies)
+              || isLate(peerId, PeerLatency::getAppends, Series::getMaxDelayNanos, latencies);
       Suspicion previous = suspicionsByPeer.getOrDefault(peerId, Suspicion.NONE);
       Suspicion suspicion = previous.addInterval(late);
       suspicionsByPeer.put(peerId, suspicion);
-      if (previous.active() || suspicion.active() || loopDelayMs >= MIN_REPORTED_LOOP_DELAY_MS) {
-        transport.notifyPeer(
-            peerId, new DelayReport(Ints.saturatedCast(loopDelayMs), suspicion.active()));
+      if (previous.active()
+          || suspicion.active()
+          || starvation.isContended()
+          || loopDelayMs >= MIN_REPORTED_LOOP_DELAY_MS) {
+        sendReport(peerId);
       }
     }
+  }
+
+  private void sendReport(int peerId) {
+    Suspicion suspicion = suspicionsByPeer.getOrDefault(peerId, Suspicion.NONE);
+    transport.notifyPeer(
+        peerId,
+        new DelayReport(
+            loopDelayMs, suspicion.active(), suspicion.isLate(), starvation.isContended()));
   }
 
   /**
@@ -139,15 +196,15 @@ final class SlowNodeDetector {
    * this node, so that stalls which all nodes have at different times are not late.
    */
   private boolean isLate(
-      int peerId, Function<PeerLatency, Series> getSeries, Map<Integer, PeerLatency> latencies) {
+      int peerId, Function<PeerLatency, Series> getSeries, ToLongFunction<Series> getReferenceNanos, Map<Integer, PeerLatency> latencies) {
     List<Long> otherNanos = new ArrayList<>();
     latencies.forEach(
         (otherId, latency) -> {
-          long delayNanos = getSeries.apply(latency).getMaxDelayNanos();
+          long delayNanos = getReferenceNanos.applyAsLong(getSeries.apply(latency));
           if (otherId != peerId
               && delayNanos != PeerLatency.UNKNOWN
               && transport.isAlive(otherId)) {
-            otherNanos.add(delayNanos + getReportedLoopDelayNanos(otherId));
+            otherNanos.add(Math.max(delayNanos, getReportedLoopDelayNanos(otherId)));
           }
         });
     if (otherNanos.isEmpty()) {
@@ -159,7 +216,7 @@ final class SlowNodeDetector {
             otherNanos.get(otherNanos.size() / 2), transport.getLocalDelays().getMaxDelayNanos());
     long delayNanos = getSeries.apply(requireNonNull(latencies.get(peerId))).getLatestDelayNanos();
     return !transport.isAlive(peerId)
-        || delayNanos + getReportedLoopDelayNanos(peerId)
+        || Math.max(delayNanos, getReportedLoopDelayNanos(peerId))
             > Math.max(referenceNanos + MIN_EXCESS_NANOS, MIN_EXCESS_FACTOR * referenceNanos);
   }
 
@@ -167,7 +224,7 @@ final class SlowNodeDetector {
     ReceivedReport received = reportsByPeer.get(peerId);
     return received == null || loop.nanoTime() - received.nanos > 2 * intervalNanos
         ? 0
-        : MILLISECONDS.toNanos(received.report.clientLoopDelayMs());
+        : MILLISECONDS.toNanos(received.report.loopDelayMs());
   }
 
   private void updateVerdict() {
@@ -177,15 +234,31 @@ final class SlowNodeDetector {
             .map(Map.Entry::getKey)
             .toList();
     boolean wasSlow = slow;
-    slow = suspectingIds.size() >= MIN_SUSPECTING_PEERS;
+    boolean isSuspected = suspectingIds.size() >= MIN_SUSPECTING_PEERS;
+    slow = isSuspected || (starvation.isBacklogged() && areMostPeersUncontended());
     if (slow && !wasSlow) {
-      LOG.warn(
-          "This node is slow: nodes {} wait over {} times as long for it as for their other peers",
-          suspectingIds,
-          MIN_EXCESS_FACTOR);
+      if (isSuspected) {
+        LOG.warn(
+            "This node is slow: nodes {} wait over {} times as long for it as for their other peers",
+            suspectingIds,
+            MIN_EXCESS_FACTOR);
+      } else {
+        LOG.warn("This node is slow: its shard loop waits for a CPU, unlike those of its peers");
+      }
       slowdownListener.run();
     } else if (wasSlow && !slow) {
       LOG.info("This node is no longer slow");
     }
+  }
+
+  private boolean areMostPeersUncontended() {
+    int balance = 0;
+    for (int peerId : suspicionsByPeer.keySet()) {
+      ReceivedReport received = reportsByPeer.get(peerId);
+      if (transport.isAlive(peerId)) {
+        balance += received != null && received.report.isSenderContended() ? -1 : 1;
+      }
+    }
+    return balance > 0;
   }
 }

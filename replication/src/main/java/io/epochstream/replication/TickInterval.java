@@ -61,6 +61,10 @@ final class TickInterval {
     return sinceOperationNanos < ACTIVE_NANOS;
   }
 
+  long getIdleNanos() {
+    return idleIntervalNanos;
+  }
+
   long getNanos() {
     return intervalNanos;
   }

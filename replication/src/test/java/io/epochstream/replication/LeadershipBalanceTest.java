@@ -2,7 +2,6 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -121,15 +120,11 @@ class LeadershipBalanceTest {
 
   /** Only the scheduler statistics show the starvation: the peers measure no delay. */
   @Test
-  void starvedNodeShedsAllGroupsWithinASecondEvenToSaturatedPeers() throws Exception {
+  void starvedNodeShedsAllGroupsWithinASecondEvenToSaturatedPeers() {
     setCpuShares(0.2, 1, 1);
     utilization = nodeId -> 100;
-    int electionCount = countElections(1);
 
-    KnownIssues.expectFailure(
-        "A starved leader keeps its shards for over 1 s",
-        "expected: 2 but was: 0",
-        () -> assertThat(electionCount).isEqualTo(2));
+    assertThat(countElections(1)).isEqualTo(2);
   }
 
   @Test

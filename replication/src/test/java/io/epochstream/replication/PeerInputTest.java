@@ -43,7 +43,7 @@ class PeerInputTest {
           new PeerMessage.RollbackNotice(),
           new PeerMessage.ClockReport(900, -60_000),
           new PeerMessage.DialBackRequest(),
-          new PeerMessage.DelayReport(300, true),
+          new PeerMessage.DelayReport(300, true, false, true),
           new AppendReply(8, 9, 301, true, 60),
           new AppendRejection(8, 9, POSITION),
           new StaleTerm(8),

@@ -32,12 +32,20 @@ final class TestCluster {
   final int voterCount;
   private final Map<Integer, GroupChecker> checkers = new TreeMap<>();
 
+  /** The number of initial nodes. Each group has consecutive ones as its voters. */
+  private final int ringSize;
+
   TestCluster(long seed, int voterCount, int groupCount) {
+    this(seed, voterCount, groupCount, voterCount);
+  }
+
+  TestCluster(long seed, int voterCount, int groupCount, int ringSize) {
+    this.ringSize = ringSize;
     scheduler = new Scheduler(seed);
     network = new TestNetwork(scheduler);
     this.voterCount = voterCount;
     this.groupCount = groupCount;
-    IntStream.range(0, voterCount).forEach(unused -> addNode());
+    IntStream.range(0, ringSize).forEach(unused -> addNode());
   }
 
   TestNode addNode() {
@@ -64,12 +72,13 @@ final class TestCluster {
   void startNode(TestNode node, boolean create) {
     node.boot();
     for (int groupId = 0; groupId < groupCount; groupId++) {
-      node.startGroup(
-          groupId,
+      List<Integer> voterIds =
           IntStream.range(groupId, groupId + voterCount)
-              .mapToObj(index -> index % voterCount + 1)
-              .toList(),
-          create);
+              .mapToObj(index -> index % ringSize + 1)
+              .toList();
+      if (node.id > ringSize || voterIds.contains(node.id)) {
+        node.startGroup(groupId, voterIds, create);
+      }
     }
   }
 
@@ -134,7 +143,7 @@ final class TestCluster {
         "preferred leaders",
         () ->
             IntStream.range(0, groupCount)
-                .allMatch(groupId -> isLeading(groupId % voterCount + 1, groupId)));
+                .allMatch(groupId -> isLeading(groupId % ringSize + 1, groupId)));
   }
 
   /** Waits until every running replica has applied entries that were proposed after this call. */

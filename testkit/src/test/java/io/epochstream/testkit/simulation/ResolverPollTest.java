@@ -8,15 +8,14 @@ import io.epochstream.protocol.Query.AwaitResolverRequests;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.CpuTimes;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The leader's hold of a resolver's long poll adds to the delay of a fault at its end. */
 class ResolverPollTest {
@@ -34,17 +33,11 @@ class ResolverPollTest {
     assertPollEnded(runPoll(seed, ResolverPollTest::starveNode));
   }
 
-  /** Of the seeds 1 to 150, this fails with 11, 66, 85, 110 and 112. */
-  @Test
-  void pollEndsWithinTheLimitWithoutSchedulerStatistics() throws Exception {
-    List<Response> responses =
-        runPoll(
-            /* seed= */ 11, (cluster, node) -> node.getProcess().setCpuDelayNanos(CPU_DELAY_NANOS));
-
-    KnownIssues.expectFailure(
-        "A resolver's long poll can wait over 3.5 s on a starved leader",
-        "Expected size: 1 but was: 0",
-        () -> assertPollEnded(responses));
+  @ParameterizedTest
+  @ValueSource(longs = {11, 66, 85, 110, 112})
+  void pollEndsWithinTheLimitWithoutSchedulerStatistics(long seed) {
+    assertPollEnded(
+        runPoll(seed, (cluster, node) -> node.getProcess().setCpuDelayNanos(CPU_DELAY_NANOS)));
   }
 
   private static void assertPollEnded(List<Response> responses) {
