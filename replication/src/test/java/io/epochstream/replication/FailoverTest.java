@@ -307,9 +307,11 @@ class FailoverTest {
     TestLoop watchdogLoop = new TestLoop(cluster.scheduler, leader.id);
     leader.service.startWatchdog(watchdogLoop, leader.createNetwork(watchdogLoop));
     int electionCount = checker.getElectionCount();
+    // Followers with spare CPU would take the group from so slow a leader.
+    runWithBusyFollowers(3000);
     for (int round = 0; round < 70; round++) {
       leader.loop.pause(900 * MILLISECOND);
-      cluster.runMillis(950);
+      runWithBusyFollowers(950);
     }
     assertThat(checker.getElectionCount()).isEqualTo(electionCount);
 
@@ -321,6 +323,27 @@ class FailoverTest {
     leader.loop.pause(2000 * MILLISECOND);
     watchdogLoop.pause(2000 * MILLISECOND);
     assertThat(awaitSuccessor()).isLessThan(250);
+  }
+
+  private void runWithBusyFollowers(int millis) {
+    for (int elapsedMs = 0; elapsedMs < millis; elapsedMs += 50) {
+      cluster.nodes.stream().skip(1).forEach(node -> node.loop.busyNanos += 40 * MILLISECOND);
+      cluster.runMillis(50);
+    }
+  }
+
+  @Test
+  void leaderWhoseStallsTheWatchdogHidesIsSlowAndShedsItsGroup() {
+    TestNode leader = cluster.start().getNode(1);
+    var unused = cluster.startWatchdogs();
+    cluster.runMillis(3000);
+    for (int round = 0; round < 3; round++) {
+      leader.loop.pause(900 * MILLISECOND);
+      cluster.runMillis(950);
+    }
+
+    assertThat(leader.service.isSlow()).isTrue();
+    assertThat(cluster.isLeading(1, 0)).isFalse();
   }
 
   @ParameterizedTest
