@@ -88,6 +88,10 @@ The first version connected to followers by a request's age. It held 18 to 24 co
 **Not solved.** A worker that holds a resolver's lease lists all its shards, and a client above 500 appends/s never relays, so both exceed the limit. Replication does not shrink with the load of a node:
 it cost 0.26 packets per append at 6,000 appends/s per node, and a nearly idle node sends several. Two data packets per append therefore need about that load on each node.
 
+**The surplus stayed.** Surplus connections were closed on the channel's tick, which stops without work, so a client kept 30 for a minute after a burst of refused replays. And a pool
+beyond its limit replaced nothing, and closed only connections unused for 5 s, which may explain the mean of 17 on 64 machines. It now ticks until it is back at the limit, and closes after 500 ms unless it has just
+exhausted its rate of replacements. A burst still exceeds the limit while it lasts: the alternative is a connect for each request.
+
 ## Thresholds in 0.4.0
 
 - A client replaces at most five connections a second. It relays attempts if that rate is exhausted, or all were used in the last 500 ms. Other requests then exceed the limit.

@@ -25,7 +25,10 @@ final class ConnectionPool implements Iterable<NodeConnection> {
   /** Exceeds the usual gap between an attempt's records. */
   private static final long SPARE_AFTER_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Beyond the limit, a connection closes after this long without use. */
+  /**
+   * Beyond the limit, a connection closes after this long without use even if the rate of
+   * replacements is exhausted.
+   */
   private static final long SURPLUS_AFTER_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   // A token bucket. A connect costs a node about as much as relaying ten requests.
@@ -36,6 +39,9 @@ final class ConnectionPool implements Iterable<NodeConnection> {
   // one.
   private static final int MIN_SPARE_TOKENS = 12;
   private static final int MIN_AMPLE_TOKENS = 24;
+
+  /** A second without a connect, from an empty bucket, shows that a surplus is not needed. */
+  private static final int MIN_SURPLUS_TOKENS = 5;
 
   private final EventLoop loop;
   private final int limit;
@@ -85,23 +91,30 @@ final class ConnectionPool implements Iterable<NodeConnection> {
             && findUnusedConnection(SPARE_AFTER_NANOS) != null);
   }
 
-  /** Closes a connection if the pool is at its limit. Must precede a connect. */
+  /** Closes a connection if the pool is at or beyond its limit. Must precede a connect. */
   void evictConnection() {
-    NodeConnection unused =
-        countOpenConnections() == limit && hasTokens(1)
-            ? findUnusedConnection(MIN_UNUSED_NANOS)
-            : null;
-    if (unused != null) {
+    // A connect without a victim takes a token too, so work that needs a surplus keeps it.
+    if (countOpenConnections() >= limit && hasTokens(1)) {
       long nowNanos = loop.nanoTime();
       bucketFullNanos = nowNanos + Math.max(0, bucketFullNanos - nowNanos) + NANOS_PER_REPLACEMENT;
-      unused.closeWithoutBackoff("unused");
+      closeUnusedConnection(MIN_UNUSED_NANOS);
     }
   }
 
   /** Runs on each tick, and returns to the limit once the work that exceeded it has ended. */
-  void closeSurplusConnection() {
-    NodeConnection unused =
-        countOpenConnections() > limit ? findUnusedConnection(SURPLUS_AFTER_NANOS) : null;
+  void closeSurplusConnections() {
+    long minUnusedNanos = hasTokens(MIN_SURPLUS_TOKENS) ? SPARE_AFTER_NANOS : SURPLUS_AFTER_NANOS;
+    for (int count = countOpenConnections(); count > limit; count--) {
+      closeUnusedConnection(minUnusedNanos);
+    }
+  }
+
+  boolean exceedsLimit() {
+    return countOpenConnections() > limit;
+  }
+
+  private void closeUnusedConnection(long minUnusedNanos) {
+    NodeConnection unused = findUnusedConnection(minUnusedNanos);
     if (unused != null) {
       unused.closeWithoutBackoff("unused");
     }

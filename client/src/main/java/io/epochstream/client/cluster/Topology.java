@@ -415,7 +415,7 @@ final class Topology {
     if (hasSubscriptions) {
       subscribedShards.forEach(this::watchReplicas);
     }
-    connections.closeSurplusConnection();
+    connections.closeSurplusConnections();
     for (NodeConnection connection : connections) {
       connection.checkLiveness(
           probesAll || awaitedEndpoints.contains(connection.getEndpoint()),

@@ -11,6 +11,8 @@ import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.OutcomeSource;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -21,9 +23,13 @@ import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Workers with Saltgrove's attempts and lease subscriptions, in a cluster of 48 nodes. */
 class WorkerConnectionsTest {
@@ -31,6 +37,7 @@ class WorkerConnectionsTest {
   private static final int WORKER_COUNT = 6;
   private static final int LEASE_COUNT = 4;
   private static final int ATTEMPTS_PER_WORKER = 8;
+  private static final int BURST_SIZE = 300;
   private static final int RECORD_GAP_MS = 140;
 
   private final Scheduler scheduler = new Scheduler(1);
@@ -168,6 +175,34 @@ class WorkerConnectionsTest {
 
     assertThat(failures).isEmpty();
     assertThat(maxConnectionCount).isLessThanOrEqualTo(16);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clientReturnsToTheLimitSoonAfterABurstOfRefusedCommands(boolean continuesToSend) {
+    SimulatedClient machine = cluster.addClient("replayer");
+    ClusterChannel channel = machine.openChannel(ChannelOptions.DEFAULT);
+    List<Response> responses = new ArrayList<>();
+    IntConsumer sendCommit =
+        index ->
+            machine.loop.execute(
+                () -> {
+                  AttemptId id = new AttemptId("absent-" + index, "p", new Epoch(1, 1, 1), "w");
+                  channel.send(new Command.Commit(id), responses::add);
+                });
+    IntStream.range(0, BURST_SIZE).forEach(sendCommit);
+    cluster.pollCondition("the refusals", () -> responses.size() == BURST_SIZE);
+    assertThat(responses).allMatch(Response.Refused.class::isInstance);
+    assertThat(cluster.network.getTraffic("replayer").connectionCount()).isGreaterThan(16);
+
+    for (int step = 0; step < 8; step++) {
+      if (continuesToSend) {
+        sendCommit.accept(BURST_SIZE + step);
+      }
+      cluster.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(cluster.network.getTraffic("replayer").connectionCount()).isLessThanOrEqualTo(16);
   }
 
   private SimulatedNode findLeader(String stream) {
