@@ -34,7 +34,8 @@ A state can be ahead of its own log, so equal log ends do not prove equal source
 **Files that an earlier release's salvage replaced.** At first they were only a last resort, so a rebuild recovered less than 0.3.0: they filled no gap in a later log, and their
 stores were not continued by one. 0.3.0 had to prove that such an entry was not discarded. A rebuild need not, because [unproven writes get a new incarnation](bugs/rebuild-applies-uncommitted-records.md).
 It must only avoid joining two histories, so `SalvageLogs` omits what a later log contradicts. It also omits a term that 0.2.0 may have reused, unless an equal entry follows.
-That is stricter than 0.3.0 if the replaced log has lost that term's hard state or a segment header, and shares no later entry with a current log.
+That is stricter than 0.3.0 if the replaced log has lost that term's hard state or a segment header, and shares no later entry with a current log. 0.3.0 then continued a current log that was still
+the unchanged output of the earlier salvage, which a rebuild could also detect. That is not built. In every other such case, the same bytes fit a group that reused the term.
 
 **Costs.**
 

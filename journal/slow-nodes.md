@@ -88,6 +88,7 @@ Most of those moves are in the first bursts of each node. `IntermittentSlownessT
 ## Not built
 
 A slow node keeps its replicas. As a follower it delays no commit, and without replicas no peer would measure it, so its return would need a trial with a full copy.
+The path of a [full disk](full-disk.md), which gives up one replica at a time, would fit. But a node on that path also refuses repairs, and a slow replica is better than none, so the planner first needs a last-resort target.
 
 ## Details as of 0.4.0
 
