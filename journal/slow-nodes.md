@@ -85,6 +85,14 @@ Twelve simulated nodes with 24 shards ran six times for 400 s. 80 or 100% of the
 
 Most of those moves are in the first bursts of each node. `IntermittentSlownessTest` shows that they end. A backoff that also started without a shed had 327 elections, but would punish the catch-up of a restarted node. None of this has run on the 64 VMs.
 
+Three two-CPU nodes then ran Saltgrove at scale 0.08 once, beside busy processes. The run is invalid, because they also slowed the generator.
+
+| Busy processes | Result |
+| --- | --- |
+| Two on every CPU, for 20 s | No verdict and no move |
+| Eight on every CPU, for 20 s | Two nodes were slow for under 0.5 s each, and shed six shards to equally starved peers. A starved node now lets offers wait for 2 s, which was only simulated |
+| Eight on each CPU of one node, while the load caught up at twice its rate | It was slow after 1.0 s, and had shed its three groups after 3.1 s. That misses 1 s, and the cause was not traced |
+
 ## Not built
 
 A slow node keeps its replicas. As a follower it delays no commit, and without replicas no peer would measure it, so its return would need a trial with a full copy.

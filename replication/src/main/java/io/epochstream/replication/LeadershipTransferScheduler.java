@@ -41,6 +41,9 @@ final class LeadershipTransferScheduler {
   /** How long a node that leads twice its preferred groups lets an offer wait. */
   private static final long DOUBLE_LOAD_DELAY_NANOS = 5 * LeadershipShedder.OFFER_INTERVAL_NANOS;
 
+  /** How long a starved node lets offers wait. Among starved nodes, each stands out at times. */
+  private static final long STARVED_DELAY_NANOS = SECONDS.toNanos(2);
+
   /** An offer after this long without one starts a new series. */
   private static final long OFFER_GAP_NANOS = SECONDS.toNanos(2);
 
@@ -81,9 +84,7 @@ final class LeadershipTransferScheduler {
   private long remainingRegainNanos;
 
   LeadershipTransferScheduler(
-      NodeContext node,
-      Map<Integer, Replica> replicas,
-      LoopUtilization utilization) {
+      NodeContext node, Map<Integer, Replica> replicas, LoopUtilization utilization) {
     shedder = new LeadershipShedder(node, replicas, this::recordShed);
     this.node = node;
     this.replicas = replicas;
@@ -239,6 +240,10 @@ final class LeadershipTransferScheduler {
     if (!isFollowing(group) || group.leaderId() != peerId || !mayLead()) {
       return;
     }
+    if (node.slowNodes().wasRecentlyStarved()
+        && nowNanos - offeredSinceNanos < STARVED_DELAY_NANOS) {
+      return;
+    }
     if ((urgent && node.slowNodes().isFasterThanStarvedPeer(peerId))
         || (hasHeadroom()
             && nowNanos - lastAcceptanceNanos >= LeadershipShedder.OFFER_INTERVAL_NANOS
@@ -256,7 +261,9 @@ final class LeadershipTransferScheduler {
         replicas.values().stream()
             .filter(replica -> prefersThisNode(replica.getLog().getMembership()))
             .count();
-    return DOUBLE_LOAD_DELAY_NANOS * Math.max(0, ledCount - preferredCount) / Math.max(1, preferredCount)
+    return DOUBLE_LOAD_DELAY_NANOS
+            * Math.max(0, ledCount - preferredCount)
+            / Math.max(1, preferredCount)
         + backoff.getAcceptanceDelayNanos(lastSampleNanos);
   }
 

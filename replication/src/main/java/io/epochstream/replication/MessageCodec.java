@@ -138,7 +138,10 @@ final class MessageCodec {
       writeNumbers(output, PRESSURE_REPORT, PRESSURES.indexOf(report.pressure()));
     } else if (message instanceof PeerMessage.DelayReport report) {
       writeNumbers(output, DELAY_REPORT, report.loopDelayMs());
-      output.writeBoolean(report.isRecipientSlow()).writeBoolean(report.isRecipientLate()).writeBoolean(report.isSenderContended());
+      output
+          .writeBoolean(report.isRecipientSlow())
+          .writeBoolean(report.isRecipientLate())
+          .writeBoolean(report.isSenderContended());
     } else if (message instanceof VoterReport report) {
       writeNumbers(output, VOTER_REPORT);
       Membership.writeNodeIds(output, report.voters().nodeIds());
@@ -268,7 +271,8 @@ final class MessageCodec {
       case CATCH_UP_REPORT -> new PeerMessage.CatchUpReport();
       case PRESSURE_REPORT -> new PressureReport(readPressure(input));
       case DELAY_REPORT ->
-          new PeerMessage.DelayReport(Fields.readVarInt(input), readBoolean(input), readBoolean(input), readBoolean(input));
+          new PeerMessage.DelayReport(
+              Fields.readVarInt(input), readBoolean(input), readBoolean(input), readBoolean(input));
       case VOTER_REPORT ->
           new VoterReport(new CommittedVoters(Membership.readNodeIds(input), readVarLong(input)));
       case GROUP_SEALED -> new PeerMessage.GroupSealed();

@@ -71,7 +71,10 @@ sealed interface PeerMessage {
   record VoteReply(long term, boolean preVote, boolean granted, long leaseNanos)
       implements RaftMessage {}
 
-  /** The leader of {@code term} no longer leads. The node {@code successorId}, if not 0, campaigns at once. */
+  /**
+   * The leader of {@code term} no longer leads. The node {@code successorId}, if not 0, campaigns
+   * at once.
+   */
   record Resignation(long term, int successorId) implements RaftMessage {}
 
   /** The leader has released the entries that the recipient needs. */
@@ -115,7 +118,9 @@ sealed interface PeerMessage {
    * @param isRecipientLate whether the latest interval supports {@code isRecipientSlow}
    * @param isSenderContended see {@link StarvationDetector#isContended}
    */
-  record DelayReport(int loopDelayMs, boolean isRecipientSlow, boolean isRecipientLate, boolean isSenderContended) implements PeerMessage {}
+  record DelayReport(
+      int loopDelayMs, boolean isRecipientSlow, boolean isRecipientLate, boolean isSenderContended)
+      implements PeerMessage {}
 
   /** A message of the {@link LeadershipTransferScheduler}. It is only a hint, so it has no term. */
   sealed interface BalanceMessage extends PeerMessage {}

@@ -81,7 +81,11 @@ final class SlowNodeDetector {
   private int loopDelayMs;
   private boolean slow;
 
-  SlowNodeDetector(EventLoop loop, PeerTransport transport, StarvationDetector starvation, Duration balanceWindow) {
+  SlowNodeDetector(
+      EventLoop loop,
+      PeerTransport transport,
+      StarvationDetector starvation,
+      Duration balanceWindow) {
     intervalNanos =
         Math.max(balanceWindow.toNanos() / INTERVALS_PER_WINDOW, 2 * PeerLink.HEARTBEAT_NANOS);
     this.loop = loop;
@@ -116,6 +120,11 @@ final class SlowNodeDetector {
   /** Returns whether this node is a better leader than the starved {@code peerId}, however busy. */
   boolean isFasterThanStarvedPeer(int peerId) {
     return suspectsPeer(peerId) || !starvation.isContended();
+  }
+
+  /** Returns whether this node's shard loop was starved in the last seconds, slow or not. */
+  boolean wasRecentlyStarved() {
+    return starvation.wasRecentlyStarved();
   }
 
   boolean suspectsPeer(int peerId) {
@@ -164,7 +173,8 @@ final class SlowNodeDetector {
     if (isBusy) {
       // A round trip misses a stall that ends before the peer's next frame is read.
       long stallMs = NANOSECONDS.toMillis(transport.getLocalDelays().getLatestDelayNanos());
-      loopDelayMs = Math.max(loopDelayMs, stallMs < MIN_REPORTED_STALL_MS ? 0 : Ints.saturatedCast(stallMs));
+      loopDelayMs =
+          Math.max(loopDelayMs, stallMs < MIN_REPORTED_STALL_MS ? 0 : Ints.saturatedCast(stallMs));
     }
     suspicionsByPeer.keySet().retainAll(latencies.keySet());
     for (int peerId : latencies.keySet()) {
@@ -196,7 +206,10 @@ final class SlowNodeDetector {
    * this node, so that stalls which all nodes have at different times are not late.
    */
   private boolean isLate(
-      int peerId, Function<PeerLatency, Series> getSeries, ToLongFunction<Series> getReferenceNanos, Map<Integer, PeerLatency> latencies) {
+      int peerId,
+      Function<PeerLatency, Series> getSeries,
+      ToLongFunction<Series> getReferenceNanos,
+      Map<Integer, PeerLatency> latencies) {
     List<Long> otherNanos = new ArrayList<>();
     latencies.forEach(
         (otherId, latency) -> {

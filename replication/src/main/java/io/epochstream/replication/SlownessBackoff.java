@@ -83,7 +83,8 @@ final class SlownessBackoff {
 
   /**
    * Returns for how long another node must have been slow before this one is the better leader.
-   * That is twice its own longest episode, so nothing moves among nodes that are equally unreliable.
+   * That is twice its own longest episode, so nothing moves among nodes that are equally
+   * unreliable.
    */
   long getAcceptanceDelayNanos(long nowNanos) {
     return isAvoidingLoad(nowNanos) && backoffNanos > MIN_BACKOFF_WINDOWS * windowNanos

@@ -173,6 +173,19 @@ class LeadershipBalanceTest {
     assertThat(listStarvationFlags()).containsOnly(false);
   }
 
+  @Test
+  void amongStarvedNodesOnlyALastingSlowdownMovesGroups() {
+    setCpuShares(0.2, 0.2, 0.2);
+    slowdownCause = Cause.SATURATED_LINK;
+    cluster.proposalIntervalNanos = BUSY_PROPOSAL_INTERVAL_NANOS;
+    countElections(1);
+    isSlow = nodeId -> nodeId == 1;
+
+    assertThat(countElections(2)).isZero();
+    assertThat(listSlowFlags()).containsExactly(true, false, false);
+    assertThat(countElections(2)).isEqualTo(2);
+  }
+
   /** Every shard loop mostly waits for a CPU. With a share of 1, its own process has that CPU. */
   private void setCpuShares(double... shares) {
     for (TestNode node : cluster.nodes) {

@@ -174,7 +174,9 @@ public final class RoutingChannel implements ClusterChannel {
     subscriptions.checkProgress(nowNanos);
 
     topology.checkConnections(stalled, !subscriptions.isEmpty());
-    if (!requests.isEmpty() || !subscriptions.isEmpty() || topology.getConnections().exceedsLimit()) {
+    if (!requests.isEmpty()
+        || !subscriptions.isEmpty()
+        || topology.getConnections().exceedsLimit()) {
       scheduleTick();
     } else if (tickTimer == null && topology.getConnections().exceedsIdleLimit()) {
       idleTimer = loop.schedule(IDLE_TIMEOUT_NANOS, topology.getConnections()::shrinkToIdleLimit);
