@@ -15,6 +15,7 @@ Each row is a single run, and each letter is another VM. Figures are the commit 
 | A1 | `1ab18708` | 53 | 126, 258, 62 | 119 | 172 |
 | A2 | The same, with a rolling restart | 95 | | 164 | 432 |
 | B1 | With both rejected designs below | 87 | 218, 236, 306 | 126 | 844 |
+| C1 | The choice below, and the send thread | 23 | 160, 108, 189 | 148 | 94 |
 
 It showed three causes.
 
@@ -45,4 +46,14 @@ Both are in the history, just before "Remove the delayed push and the limits on 
   Using only a leader's view of its followers needs no message, but a follower would then lack the entries if it became leader during the catch-up.
 - A client without unanswered messages first waits 150 ms for the new leader's announcement. Nothing of its own can be in TCP's backoff, so any frame proves the path. Otherwise it pings as before.
 
-The gain of these two changes was not measured.
+## Result
+
+Run C1 had a worst window of 189 ms. It also had the send thread and another VM, so **the latency gain of each change by itself is unknown**. These effects are the changes' own:
+
+| Change | Before | Run C1 |
+| --- | --- | --- |
+| The end of the log's growth | 44 GB of data after 185 s. Slow periods of the disk lasted up to 25 s | 26 GB, and about 2 s |
+| The wait for the announcement | 746, 910 and 308 reconnects at the first handovers of B1 | None in six handovers |
+
+The first handover after the restart still had a second with 241 ms, with a cold shard loop. The disk still slows while a voter is down or catches up.
+The rolling restart was not measured again. All runs touched 64 GiB of the VM's memory beforehand, and none had the retry storm.
