@@ -39,3 +39,14 @@ Rows hold no records. `records=true` reads the streams, so a delete takes effect
 - **Rows that follow the write batches.** Replicas then had the same entries in different rows, and 16 tests that compare replicas byte for byte failed. A row now has the entries of one second, and a batch
   extends the last row. That costs one read for each batch. Rows of a fixed 128 entries would have kept a slow shard's entries for up to 128 retentions.
 - **The lower half returned the upper half's entries** to a cursor from before the split, and the upper half's query then returned them again. 15 of the first 60 simulation runs reported it.
+- **A page that ends 250 ms after its start.** On a cluster slower than that, only the fastest shard would have advanced. The time now runs from the page's first entries.
+
+## Measurements
+
+| What | Conditions | Result |
+| --- | --- | --- |
+| The feed's share of the nodes' Java CPU samples | Saltgrove at scale 0.03 without a consumer, three nodes, 45 s of Flight Recorder, one run on an overloaded shared machine that missed its latency limits | 11 of 1,978, or 0.6%. The samples omit the kernel and RocksDB |
+| A consumer through a SIGKILL and a restart | Three local nodes, 48 shards, 23,490 commits in 83 s | Each commit once and in order |
+| Reading those commits again | The same cluster, idle | 24 pages in 0.5 s. An empty page takes 3 to 5 ms, and the cursor has 320 characters |
+
+No alternating comparison of Saltgrove with and without the feed was completed, and no real cluster had more than 48 shards. `FeedReaderTest` reads 4,096 scripted ones.
