@@ -46,7 +46,8 @@ Rows hold no records. `records=true` reads the streams, so a delete takes effect
 | What | Conditions | Result |
 | --- | --- | --- |
 | The feed's share of the nodes' Java CPU samples | Saltgrove at scale 0.03 without a consumer, three nodes, 45 s of Flight Recorder, one run on an overloaded shared machine that missed its latency limits | 11 of 1,978, or 0.6%. The samples omit the kernel and RocksDB |
+| Server CPU for each append, without and with the feed | Saltgrove at scale 0.08 without a consumer, three nodes, 45 s, one pair on nine shared CPUs. Both runs missed latency limits, and the second was invalid | 84.2 and 81.5 µs, so the noise exceeds the cost |
 | A consumer through a SIGKILL and a restart | Three local nodes, 48 shards, 23,490 commits in 83 s | Each commit once and in order |
 | Reading those commits again | The same cluster, idle | 24 pages in 0.5 s. An empty page takes 3 to 5 ms, and the cursor has 320 characters |
 
-No alternating comparison of Saltgrove with and without the feed was completed, and no real cluster had more than 48 shards. `FeedReaderTest` reads 4,096 scripted ones.
+The comparison was not repeated, and no real cluster had more than 48 shards. `FeedReaderTest` reads 4,096 scripted ones.

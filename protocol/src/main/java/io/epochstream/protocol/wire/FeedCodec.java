@@ -11,7 +11,6 @@ import static io.epochstream.protocol.wire.ValueCodec.readList;
 import static io.epochstream.protocol.wire.ValueCodec.readOptional;
 import static io.epochstream.protocol.wire.ValueCodec.writeList;
 import static io.epochstream.protocol.wire.ValueCodec.writeOptional;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
 import io.epochstream.protocol.FeedEntry;
@@ -53,49 +52,36 @@ public final class FeedCodec {
         });
     writeString(output, entry.stream());
     writeVarLong(output, entry.incarnation());
+    writeVarLong(output, entry.offset());
+    writeVarLong(output, entry.recordCount());
+    writeString(output, entry.producer());
+    writeEpoch(output, entry.epoch());
     writeVarLong(output, entry.committedAtMs());
-    switch (entry.type()) {
-      case COMMIT -> {
-        writeVarLong(output, entry.offset());
-        writeVarLong(output, entry.recordCount());
-        writeString(output, entry.producer());
-        writeEpoch(output, entry.epoch());
-      }
-      case END -> {
-        writeVarLong(output, entry.offset());
-        writeString(output, entry.reason());
-        writeOptional(output, entry.next(), Fields::writeString);
-      }
-      case SUPERSEDED -> writeString(output, requireNonNull(entry.next()));
-      case DELETE -> {}
-    }
+    writeString(output, entry.reason());
+    writeOptional(output, entry.next(), Fields::writeString);
   }
 
   public static FeedEntry readEntry(ByteBuf input) {
-    int type = input.readUnsignedByte();
-    String stream = readString(input);
-    long incarnation = readVarLong(input);
-    long timeMs = readVarLong(input);
+    return new FeedEntry(
+        readType(input),
+        readString(input),
+        readVarLong(input),
+        readVarLong(input),
+        readVarLong(input),
+        readString(input),
+        readEpoch(input),
+        readVarLong(input),
+        readString(input),
+        readOptional(input, Fields::readString));
+  }
+
+  private static FeedEntry.Type readType(ByteBuf input) {
+    int type = readVarInt(input);
     return switch (type) {
-      case COMMIT ->
-          FeedEntry.createCommit(
-              stream,
-              incarnation,
-              readVarLong(input),
-              readVarLong(input),
-              readString(input),
-              readEpoch(input),
-              timeMs);
-      case END ->
-          FeedEntry.createEnd(
-              stream,
-              incarnation,
-              readVarLong(input),
-              readString(input),
-              readOptional(input, Fields::readString),
-              timeMs);
-      case DELETE -> FeedEntry.createDelete(stream, incarnation, timeMs);
-      case SUPERSEDED -> FeedEntry.createSuperseded(stream, incarnation, readString(input), timeMs);
+      case COMMIT -> FeedEntry.Type.COMMIT;
+      case END -> FeedEntry.Type.END;
+      case DELETE -> FeedEntry.Type.DELETE;
+      case SUPERSEDED -> FeedEntry.Type.SUPERSEDED;
       default -> throw new MalformedDataException("unknown feed entry type " + type);
     };
   }
@@ -114,7 +100,7 @@ public final class FeedCodec {
     writeString(output, query.prefix());
     writeVarLong(output, query.position().startHash());
     writeVarLong(output, query.position().endHash());
-    output.writeInt(query.position().historyId());
+    writeVarLong(output, Integer.toUnsignedLong(query.position().historyId()));
     writeVarLong(output, query.position().sequence());
     writeVarLong(output, query.endSequence());
     writeVarLong(output, query.limit());
@@ -125,7 +111,7 @@ public final class FeedCodec {
         readVarLong(input),
         readString(input),
         new FeedPosition(
-            readVarLong(input), readVarLong(input), input.readInt(), readVarLong(input)),
+            readVarLong(input), readVarLong(input), (int) readVarLong(input), readVarLong(input)),
         readVarLong(input),
         readVarInt(input));
   }
@@ -169,13 +155,13 @@ public final class FeedCodec {
 
   private static void writeSegment(ByteBuf output, FeedSegment segment) {
     writeVarLong(output, segment.hash());
-    output.writeInt(segment.historyId());
+    writeVarLong(output, Integer.toUnsignedLong(segment.historyId()));
     writeVarLong(output, segment.firstSequence());
     writeVarLong(output, segment.endSequence());
   }
 
   private static FeedSegment readSegment(ByteBuf input) {
     return new FeedSegment(
-        readVarLong(input), input.readInt(), readVarLong(input), readVarLong(input));
+        readVarLong(input), (int) readVarLong(input), readVarLong(input), readVarLong(input));
   }
 }
