@@ -9,6 +9,8 @@ pauses and announce many attempts that their workers then decide. The generator 
 
 **Fix.** A leader repeats a request only while a writer waits, so `RequestLane` gives the most recently repeated one every other turn.
 
-**Not confirmed.** Two runs at scale 0.02, with six times that rate, did not show the symptom. The seed has not run at half load since the fix.
+**Not confirmed.** Two runs at scale 0.02, with six times that rate, did not show the symptom. The one run at half load since the fix, at `c1862431`, shows nothing about it, because it collapsed earlier:
+the retry storm had 3.1 s, a majority was lacking for 35 s instead of 10, and the commit p99 reached 36.7 s, or 12.5 s in a window with a majority. The generator lagged by 7 s, and no promise was violated.
+That VM waited 88 s for its host, against 1 s in the first run. A regression among the other changes between the runs is not excluded.
 
 **Test.** `ResolverWakeUpTest.successorPrecedesABacklogOfRequestsForDecidedAttempts`.
