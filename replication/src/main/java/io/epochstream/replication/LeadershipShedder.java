@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -99,7 +100,7 @@ final class LeadershipShedder {
     requestsByGroup.values().removeIf(request -> nowNanos - request.nanos > REQUEST_LIFETIME_NANOS);
     while (!requestsByGroup.isEmpty() && mayShed(nowNanos)) {
       int groupId = requestsByGroup.keySet().iterator().next();
-      int peerId = requestsByGroup.remove(groupId).peerId;
+      int peerId = requireNonNull(requestsByGroup.remove(groupId)).peerId;
       Replica replica = replicas.get(groupId);
       if (replica != null) {
         shedGroup(replica, peerId);
