@@ -18,7 +18,7 @@ These were compared by reasoning. Only the last was built.
 | **A log at the shard's start hash, which stays with the lower half** | Chosen |
 
 Both halves of a split continue the parent's numbering, so one sequence is a valid position in both. The upper half stores which logs have its earlier sequences (`FeedHistory`), and a reader asks those
-shards for them. Snapshots, moves, backups and rebuilds needed no change, because the rows are an ordinary kind. The price: a consumer that is behind a split scans the old log once for each
+shards for them. Snapshots, moves and backups needed no change, because the rows are an ordinary kind. The price: a consumer that is behind a split scans the old log once for each
 descendant, and a lossy rebuild of the lower half also refuses such a consumer of the upper half.
 
 | Cursor | Verdict |
@@ -36,9 +36,11 @@ Rows hold no records. `records=true` reads the streams, so a delete takes effect
 
 ## Wrong guesses
 
-- **Rows that follow the write batches.** Replicas then had the same entries in different rows, and 16 tests that compare replicas byte for byte failed. A row now has the entries of one second, and a batch
+- **Rows that follow the write batches.** Replicas then had the same entries in different rows, and the tests that compare replicas byte for byte failed. A row now has the entries of one second, and a batch
   extends the last row. That costs one read for each batch. Rows of a fixed 128 entries would have kept a slow shard's entries for up to 128 retentions.
 - **The lower half returned the upper half's entries** to a cursor from before the split, and the upper half's query then returned them again. 15 of the first 60 simulation runs reported it.
+- **A salvage without a store replays a founding shard as if it had all hashes,** so its entries went to the log at hash 0. After a lossless rebuild, a lagging cursor read another shard's log, and silently missed them.
+  A simulation seed found it after the first 100 runs had passed. The replay now starts at the shard's own hash (`FeedRebuildTest`).
 - **A page that ends 250 ms after its start.** On a cluster slower than that, only the fastest shard would have advanced. The time now runs from the page's first entries.
 
 ## Measurements

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.controller.network.NodeSurvey.Origin;
 import io.epochstream.controller.network.NodeSurvey.SalvageState;
@@ -371,11 +372,30 @@ public final class Salvage {
   }
 
   /**
-   * No log has a founding shard's range, so the replay uses all hashes and the map narrows the
+   * Returns the start hash of a founding shard, which no split changes. Its feed rows are keyed by
+   * that hash. If a rebuild has replaced the shard, the first of the replacements starts there.
+   */
+  private long findRootStartHash(int groupId) {
+    ClusterMap map = environment.context().map();
+    ShardDescriptor shard = map.findShard(groupId);
+    return shard != null
+        ? shard.startHash()
+        : map.getRebuilds().stream()
+            .flatMap(rebuild -> rebuild.groups().stream())
+            .filter(group -> group.source().groupId() == groupId)
+            .mapToLong(Rebuild.Group::startHash)
+            .min()
+            .orElse(0);
+  }
+
+  /**
+   * No log has a founding shard's range, so the replay has no end hash and the map narrows the
    * result.
    */
   private void replayRoot(int groupId, Runnable callback) {
-    ShardRow row = ShardRow.createInitial(new ShardRoute(groupId, 0, StreamHash.END, List.of()), 0);
+    ShardRow row =
+        ShardRow.createInitial(
+            new ShardRoute(groupId, findRootStartHash(groupId), StreamHash.END, List.of()), 0);
     SalvagedLog.Start start =
         requireNonNullElse(
             SalvagedLog.findFirstStart(groupId, 0, logs.listAll()), SalvagedLog.Start.ORIGIN);
