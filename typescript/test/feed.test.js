@@ -89,6 +89,21 @@ test("partitions divide one cursor without a gap or an overlap", async () => {
   ).rejects.toMatchObject({ code: "INVALID_REQUEST" });
 });
 
+test("partition 0/1 refuses the cursor of a smaller partition", async () => {
+  const prefix = createPrefix();
+  const partition = { index: 0, count: 1 };
+  const whole = await client.readFeed({ prefix, cursor: "now" });
+  const half = await client.readFeed({ prefix, cursor: "now", partition: { index: 0, count: 2 } });
+
+  await expect(client.readFeed({ prefix, cursor: half.nextCursor, partition })).rejects.toMatchObject({
+    code: "INVALID_REQUEST",
+  });
+  await expect(client.readFeed({ prefix, cursor: half.nextCursor })).resolves.toMatchObject({ commits: [] });
+  await expect(client.readFeed({ prefix, cursor: whole.nextCursor, partition })).resolves.toMatchObject({
+    commits: [],
+  });
+});
+
 test("large commits end a page early, and one above the limit comes without records", async () => {
   const prefix = createPrefix();
   const { nextCursor: cursor } = await client.readFeed({ prefix, cursor: "now" });

@@ -66,7 +66,7 @@ final class FeedCursor {
 
   /** Returns the part of this cursor for the partition of {@code request}. */
   FeedCursor selectPartition(FeedRequest request) {
-    if (request.partitionCount() == 1) {
+    if (request.partitionCount() == FeedRequest.UNPARTITIONED) {
       return this;
     }
     checkArgument(

@@ -6,7 +6,6 @@ import io.epochstream.client.feed.FeedReader;
 import io.epochstream.client.feed.FeedRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Serves {@code /v1/commits}. A {@code POST} has its cursor in the body, which has room for any.
@@ -37,7 +36,20 @@ final class FeedEndpoint {
   }
 
   private static FeedRequest parseRequest(IncomingRequest request, String prefix, boolean isLive) {
-    String partition = Objects.requireNonNullElse(request.getParameter("partition"), "0/1");
+    FeedRequest unpartitioned =
+        new FeedRequest(
+            prefix,
+            parseCursor(request, isLive),
+            (int)
+                request.getIntegerParameter(
+                    "limit", FeedRequest.MAX_LIMIT, 1, FeedRequest.MAX_LIMIT),
+            request.getChoiceParameter("records", "true", "false").equals("true"),
+            /* partitionIndex= */ 0,
+            FeedRequest.UNPARTITIONED);
+    String partition = request.getParameter("partition");
+    if (partition == null) {
+      return unpartitioned;
+    }
     List<String> parts = Splitter.on('/').splitToList(partition);
     if (parts.size() != 2) {
       throw RefusalException.invalidRequest(
@@ -47,11 +59,7 @@ final class FeedEndpoint {
         (int)
             TextValues.parseInteger(
                 "the partition count", parts.get(1), 1, FeedRequest.MAX_PARTITION_COUNT);
-    return new FeedRequest(
-        prefix,
-        parseCursor(request, isLive),
-        (int) request.getIntegerParameter("limit", FeedRequest.MAX_LIMIT, 1, FeedRequest.MAX_LIMIT),
-        request.getChoiceParameter("records", "true", "false").equals("true"),
+    return unpartitioned.withPartition(
         (int) TextValues.parseInteger("the partition index", parts.get(0), 0, partitionCount - 1),
         partitionCount);
   }
