@@ -68,7 +68,7 @@ that a later one has replaced in whole or in part.
 | [block-copies](block-copies.md) | On a slow disk, sync a copy of each log block beside it, instead of `wal.end` after it |
 | [group-commit-pacing](group-commit-pacing.md) | Seal, send and sync all shards in rounds whose interval follows the load, and whose phase the nodes share |
 | [write-behind-batches](write-behind-batches.md) | Write all of a shard's applied changes as one batch |
-| [chunk-storage](chunk-storage.md) | Store records in flat segment files, with RocksDB as their index |
+| [chunk-storage](chunk-storage.md) | Store records in flat segment files, with RocksDB as their index. The `StoreBenchmark` that compared the layouts is deleted |
 | [compression](compression.md) | Compress blocks with Zstandard at level -3 when they are written, unless they shrink by less than a third |
 | [prefix-packing](prefix-packing.md) | Omit the prefix that a record shares with the previous one |
 | [restart-and-rebuild](restart-and-rebuild.md) | Resume a snapshot after a lost connection, and give bulk reads half of the read threads. **Partly replaced** by [reconnect-storm](reconnect-storm.md), which gives bulk reads their own threads |
@@ -109,7 +109,7 @@ that a later one has replaced in whole or in part.
 | [client-batching](client-batching.md) | Let each node advise the clients' linger from its load. **Partly replaced** by [event-loops](event-loops.md), which changes how the linger is computed |
 | [merge-window](merge-window.md) | Merge an attempt's appends for up to 200 ms at high rates |
 | [worker-connections](worker-connections.md) | Connect to leaders directly, replace the least recently used of 16 connections, and relay only as a fallback |
-| [writer-socket](writer-socket.md) | Carry the JSON operations of TypeScript and Python writers over one WebSocket, into a binary session |
+| [writer-socket](writer-socket.md) | Carry the JSON operations of TypeScript and Python writers over one WebSocket, into a binary session. Without WebSockets, TypeScript appends share requests |
 | [typescript-client-timeouts](typescript-client-timeouts.md) | Leave a silent node after 1.5 s for a write and 2.1 s for a read. **Partly replaced** by [reader-failover](reader-failover.md), which has the reader's timeouts |
 | [ai-sdk-withdrawals](ai-sdk-withdrawals.md) | Show uncommitted output in one step, which `reset-step` removes |
 | [chat-decisions](chat-decisions.md) | Let the answer's workflow decide every Stop, approval and page tool, and let pages only render its stream |
@@ -122,7 +122,7 @@ that a later one has replaced in whole or in part.
 | [temporal-task-binding](temporal-task-binding.md) | Select a workflow task's records by event id, and let later attempts prove a failure. **Partly replaced** by [activity-resets](activity-resets.md), in which no retry proves an activity's failure |
 | [activity-resets](activity-resets.md) | Keep an activity's prepared attempts until it closes, unless their own worker withdraws them |
 | [temporal-stream-names](temporal-stream-names.md) | Give the first execution the workflow id as its stream name, and add a run id for later ones. **Partly replaced** by [stream-name-claims](stream-name-claims.md), which claims in two steps |
-| [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search. **Partly replaced** by [stream-ownership](bugs/stream-ownership.md), which caches no name |
+| [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search. **Partly replaced** by [stream-ownership](bugs/stream-ownership.md), which caches no name, and by [thin-java-plugin](thin-java-plugin.md), which deletes the claims |
 | [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it. **Replaced** by [typescript-thin-adapter](typescript-thin-adapter.md) |
 | [typescript-thin-adapter](typescript-thin-adapter.md) | Send each completion from the TypeScript plugin, commit on its reply, and read no history |
 | [langgraph](langgraph.md) | Give each try of a node a savepoint, and keep its records in the graph's checkpointer |
@@ -141,13 +141,13 @@ that a later one has replaced in whole or in part.
 
 | Entry | Decision |
 | --- | --- |
-| [overload-control](overload-control.md) | Limit the rate of new attempts when loops run late. **Partly replaced** by [full-disk](full-disk.md), which keeps writing beside one full disk |
+| [overload-control](overload-control.md) | Limit the rate of new attempts when loops run late. **Partly replaced** by [full-disk](full-disk.md), which keeps writing beside one full disk, and by [admission-queue](admission-queue.md), which deletes the rate limiter |
 | [full-disk](full-disk.md) | Let a full follower skip appends, and move its replicas away one at a time. After a failed write, release a reserve and recover in the same process |
 | [replica-copy](replica-copy.md) | Copy records in file order, and resume from a position in the source's segments |
 | [scrubbing](scrubbing.md) | Rebuild a damaged row from a peer's records, and discard nothing |
 | [connection-bursts](connection-bursts.md) | Most slow commits of a burst waited in the generator's sockets; start resolvers after a random delay |
 | [admission-queue](admission-queue.md) | A leader holds writes by age, has a reserve of memory, and starts attempts as others finish |
-| [order-of-priority](order-of-priority.md) | Defer work by one pressure level, and refuse opens only after all other work has yielded |
+| [order-of-priority](order-of-priority.md) | Defer work by one pressure level, and refuse opens only after all other work has yielded. **Partly replaced** by [admission-queue](admission-queue.md), which deletes `AttemptRateLimiter` |
 | [saturation](saturation.md) | Delay acknowledgements and provisional records on a saturated node, to keep commits fast |
 | [receive-budget](receive-budget.md) | Reserve memory for a whole request before reading it |
 | [response-memory](response-memory.md) | Bound unsent responses per loop, and close a stalled connection only while other reads wait |
@@ -178,7 +178,7 @@ that a later one has replaced in whole or in part.
 | [io-loop-cost](io-loop-cost.md) | Decode after all receives, prefetch from flat lists, and shorten the linger and the event hold. The number of sends is near its lower bound |
 | [send-thread](send-thread.md) | Under CPU pressure, send readers' deferrable output from a second thread, and start resumes faster |
 | [object-reuse](object-reuse.md) | Pool operations and event buffers, but nothing that crosses threads |
-| [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah. |
+| [event-loops](event-loops.md) | Keep the I/O loop and its CPU affinity, derive the delays from one load meter, and use Shenandoah |
 
 ## Testing
 
