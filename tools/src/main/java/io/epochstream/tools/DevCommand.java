@@ -136,7 +136,7 @@ final class DevCommand implements Callable<Integer> {
   }
 
   /** Supplies a directory as the object store, unless {@code options} may name another one. */
-  private List<String> addEmbeddedStore(List<String> options) {
+  private List<String> addEmbeddedStore(List<String> options) throws IOException {
     if (omitsObjectStore
         || options.stream().anyMatch(option -> option.matches("--(object-store|config)(=.*)?"))
         || Stream.of("EPOCHSTREAM_OBJECT_STORE", "EPOCHSTREAM_CONFIG")

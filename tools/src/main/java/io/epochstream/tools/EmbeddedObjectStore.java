@@ -7,10 +7,13 @@ import io.epochstream.server.node.RestoreRequest;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,13 +24,17 @@ import java.util.stream.Stream;
  * @param previousUrls the earlier stores, which may have offloaded records
  */
 record EmbeddedObjectStore(String url, List<String> previousUrls) {
-  static EmbeddedObjectStore selectIn(Path dataDirectory, int nodeCount) {
+  private static final Pattern DIRECTORY_NAME = Pattern.compile("objects(?:-([2-9]|[1-9]\\d{1,8}))?");
+
+  static EmbeddedObjectStore selectIn(Path dataDirectory, int nodeCount) throws IOException {
     List<String> urls = new ArrayList<>();
-    while (Files.exists(getPath(dataDirectory, urls.size() + 1))) {
-      urls.add(formatUrl(getPath(dataDirectory, urls.size() + 1)));
+    int lastNumber = 0;
+    for (int number : listStoreNumbers(dataDirectory)) {
+      urls.add(formatUrl(getPath(dataDirectory, number)));
+      lastNumber = number;
     }
     if (urls.isEmpty() || !isUsable(urls.get(urls.size() - 1), dataDirectory, nodeCount)) {
-      urls.add(formatUrl(getPath(dataDirectory, urls.size() + 1)));
+      urls.add(formatUrl(getPath(dataDirectory, lastNumber + 1)));
     }
     return new EmbeddedObjectStore(
         urls.get(urls.size() - 1), List.copyOf(urls.subList(0, urls.size() - 1)));
@@ -38,6 +45,22 @@ record EmbeddedObjectStore(String url, List<String> previousUrls) {
             Stream.of("--object-store=" + url),
             previousUrls.stream().map(previousUrl -> "--previous-object-store=" + previousUrl))
         .toList();
+  }
+
+  /** Returns the numbers in ascending order. Deleted stores leave gaps. */
+  private static List<Integer> listStoreNumbers(Path dataDirectory) throws IOException {
+    if (!Files.isDirectory(dataDirectory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(dataDirectory)) {
+      return paths
+          .filter(Files::isDirectory)
+          .map(path -> DIRECTORY_NAME.matcher(path.getFileName().toString()))
+          .filter(Matcher::matches)
+          .map(matcher -> matcher.group(1) == null ? 1 : Integer.parseInt(matcher.group(1)))
+          .sorted()
+          .toList();
+    }
   }
 
   private static Path getPath(Path dataDirectory, int number) {

@@ -6,6 +6,7 @@ import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.server.node.RestoreRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,5 +34,21 @@ class EmbeddedObjectStoreTest {
         .containsExactly(
             "--object-store=" + directory.resolve("objects-2").toUri(),
             "--previous-object-store=" + directory.resolve("objects").toUri());
+  }
+
+  @Test
+  void keepsItsStoreAfterAnEarlierOneIsDeleted() throws IOException {
+    Path previous = Files.createDirectory(directory.resolve("objects-2"));
+    Path current = Files.createDirectory(directory.resolve("objects-10"));
+    EmbeddedCluster.start(directory, 1, "--object-store=" + current.toUri()).close();
+    assertThat(current.resolve("cluster.json")).exists();
+
+    assertThat(EmbeddedObjectStore.selectIn(directory, 1).listServerOptions())
+        .containsExactly(
+            "--object-store=" + current.toUri(), "--previous-object-store=" + previous.toUri());
+
+    RestoreRequest.markDirectory(
+        directory.resolve("node-1"), RestorePlan.Kind.BACKUP, List.of(), List.of());
+    assertThat(EmbeddedObjectStore.selectIn(directory, 1).url()).endsWith("/objects-11");
   }
 }
