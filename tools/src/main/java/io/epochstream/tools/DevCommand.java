@@ -9,7 +9,10 @@ import com.google.common.collect.ImmutableList;
 import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.controller.rebuild.BackupSource;
+import io.epochstream.server.node.CopyDetector;
 import io.epochstream.server.node.RestoreOptions;
+import io.epochstream.server.node.RestoreRequest;
+import io.epochstream.storage.FileDisk;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
@@ -114,6 +117,7 @@ final class DevCommand implements Callable<Integer> {
     restore.checkValues("--restore-from", backupUrl);
     checkWritableDirectory("--data-dir", dataDirectory);
     List<BackupSource> sources = backupUrl == null ? List.of() : restore.planRestore(backupUrl);
+    checkNotUnmarkedCopy();
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)
@@ -133,6 +137,19 @@ final class DevCommand implements Callable<Integer> {
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Nodes that all run on copies would wait for {@code cluster restore} until the timeout. */
+  private void checkNotUnmarkedCopy() throws IOException {
+    for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
+      Path directory = dataDirectory.resolve("node-" + nodeId);
+      if (!CopyDetector.isCopy(directory) || RestoreRequest.existsOn(new FileDisk(directory))) {
+        return;
+      }
+    }
+    throw new IllegalArgumentException(
+        "--data-dir %s is a copy, which may lack later writes. Run 'epochstream cluster restore --data-dir %s' for each node N, with --move if the copy is current"
+            .formatted(dataDirectory, dataDirectory.resolve("node-N")));
   }
 
   /** Supplies a directory as the object store, unless {@code options} may name another one. */

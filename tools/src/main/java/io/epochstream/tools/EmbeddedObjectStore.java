@@ -24,7 +24,8 @@ import java.util.stream.Stream;
  * @param previousUrls the earlier stores, which may have offloaded records
  */
 record EmbeddedObjectStore(String url, List<String> previousUrls) {
-  private static final Pattern DIRECTORY_NAME = Pattern.compile("objects(?:-([2-9]|[1-9]\\d{1,8}))?");
+  private static final Pattern DIRECTORY_NAME =
+      Pattern.compile("objects(?:-([2-9]|[1-9]\\d{1,8}))?");
 
   static EmbeddedObjectStore selectIn(Path dataDirectory, int nodeCount) throws IOException {
     List<String> urls = new ArrayList<>();

@@ -6,7 +6,10 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import io.epochstream.bench.measure.Json;
+import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.server.node.CommandLines;
+import io.epochstream.server.node.EmbeddedCluster;
+import io.epochstream.server.node.RestoreRequest;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,6 +18,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,6 +89,31 @@ class DevCommandTest {
 
     assertThat(exitCode).isEqualTo(1);
     assertThat(output.toString()).contains(expectedMessage);
+  }
+
+  @Test
+  void refusesACopiedDirectoryUntilItIsMarked(@TempDir Path directory) throws IOException {
+    EmbeddedCluster.start(directory, 1).close();
+    assertThat(runWithOtherPort(directory)).contains("holds a cluster with --nodes 1");
+
+    Path node = directory.resolve("node-1");
+    Files.setLastModifiedTime(node.resolve("inode"), FileTime.fromMillis(0));
+    assertThat(runWithOtherPort(directory))
+        .contains("is a copy", "epochstream cluster restore --data-dir");
+
+    RestoreRequest.markDirectory(node, RestorePlan.Kind.BACKUP, List.of(), List.of());
+    assertThat(runWithOtherPort(directory)).contains("holds a cluster with --nodes 1");
+  }
+
+  /** Returns the error. The port differs from the stored one, so that no node starts. */
+  private static String runWithOtherPort(Path directory) {
+    StringWriter output = new StringWriter();
+    int exitCode =
+        CommandLines.createCommandLine(new DevCommand())
+            .setErr(new PrintWriter(output, true))
+            .execute("--nodes=1", "--port=1", "--data-dir=" + directory);
+    assertThat(exitCode).isEqualTo(1);
+    return output.toString();
   }
 
   private static URLClassLoader createNodeClassLoader(Path clusterFile) throws IOException {

@@ -20,10 +20,16 @@ import java.time.Instant;
  * new file changes at least one. A change of owner, a rename and a snapshot of the volume change
  * none.
  */
-final class CopyDetector {
+public final class CopyDetector {
   static final String FILE_NAME = "inode";
 
   private CopyDetector() {}
+
+  /** Returns whether {@code directory} is a copy on which no node has started. Changes no file. */
+  public static boolean isCopy(Path directory) throws IOException {
+    return Files.isDirectory(directory)
+        && detectCopy(directory, new FileDisk(directory)) == LogLoss.Cause.COPIED;
+  }
 
   /** Returns why the log in {@code directory}, which {@code disk} reads, may be an old copy. */
   static LogLoss.Cause detectCopy(Path directory, Disk disk) throws IOException {
