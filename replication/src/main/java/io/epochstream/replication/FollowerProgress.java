@@ -15,7 +15,6 @@ import java.util.function.LongSupplier;
  * retransmitted unless the follower rejects an append or the session changes.
  */
 final class FollowerProgress {
-  static final long KEEPALIVE_NANOS = 1_000_000_000L;
   private static final long PROBE_INTERVAL_NANOS = 200_000_000;
   private static final long MAX_IN_FLIGHT_BYTES = 4L << 20;
 
@@ -78,7 +77,7 @@ final class FollowerProgress {
 
   /** Returns whether the node is alive and its replica takes part in Raft. */
   boolean isResponsive() {
-    return sinceReplyNanos < 3 * KEEPALIVE_NANOS && node.transport().isAlive(peerId);
+    return sinceReplyNanos < 3 * PeerLink.KEEPALIVE_NANOS && node.transport().isAlive(peerId);
   }
 
   /** Returns whether the follower could lead, or count in quorums, without a noticeable delay. */
@@ -137,7 +136,7 @@ final class FollowerProgress {
     caughtUpNanos = isCaughtUp() ? caughtUpNanos + FailureDetector.TICK_NANOS : 0;
 
     // Keepalives are aligned to the clock, so that those of all groups share a frame.
-    long intervalNanos = probing || !eligible ? PROBE_INTERVAL_NANOS : KEEPALIVE_NANOS;
+    long intervalNanos = probing || !eligible ? PROBE_INTERVAL_NANOS : PeerLink.KEEPALIVE_NANOS;
     if (node.loop().nanoTime() / intervalNanos != lastSendNanos / intervalNanos) {
       sendKeepalive();
     }

@@ -28,10 +28,13 @@ final class PeerLink {
   static final long HEARTBEAT_NANOS = 2 * FailureDetector.TICK_NANOS;
   private static final long SLOW_HEARTBEAT_NANOS = 1_000_000_000;
 
+  /** The interval of a leader's empty appends to an idle follower. */
+  static final long KEEPALIVE_NANOS = 1_000_000_000L;
+
   /**
    * A node counts as a leader for this long after an append, which covers the keepalive interval.
    */
-  private static final long LEADING_NANOS = 2 * FollowerProgress.KEEPALIVE_NANOS;
+  private static final long LEADING_NANOS = 2 * KEEPALIVE_NANOS;
 
   /**
    * Covers the heartbeat with which a paused node answers a timeout report, and the peer's reply.

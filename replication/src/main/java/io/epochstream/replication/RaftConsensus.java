@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RaftConsensus implements Leadership.Listener {
   /** Covers a node that is alive but whose replica sends nothing. */
-  private static final long LEADER_TIMEOUT_NANOS = 5 * FollowerProgress.KEEPALIVE_NANOS;
+  private static final long LEADER_TIMEOUT_NANOS = 5 * PeerLink.KEEPALIVE_NANOS;
 
   /** A report is repeated, because a new leader or session starts without one. */
   private static final long REPORT_INTERVAL_NANOS = 250_000_000;

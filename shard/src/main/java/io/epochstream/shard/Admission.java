@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * refused first, then records. Requests that finish work, and so free resources, are refused last.
  */
 public final class Admission {
-  /** The heap that a request in progress takes besides its records. */
-  private static final int REQUEST_OVERHEAD_BYTES = 384;
-
   /**
    * The budget for one leader's requests in progress. It keeps one stalled shard from taking the
    * node's whole budget.
@@ -78,19 +75,6 @@ public final class Admission {
         : Pressure.NONE;
   }
 
-  static long estimateBytes(@Nullable Request request) {
-    if (request == null) {
-      return REQUEST_OVERHEAD_BYTES;
-    }
-    // The records exist in the command and in its log entry.
-    return REQUEST_OVERHEAD_BYTES
-        + 2L
-            * (request instanceof StreamUpdate.CopyCommit copy
-                ? copy.records().getSizeBytes()
-                : WireProtocol.getPayloadBytes(request))
-        + RequestSize.estimateFieldBytes(request);
-  }
-
   /**
    * Returns null if {@code request} may proceed.
    *
@@ -142,7 +126,7 @@ public final class Admission {
     if (!startsWork && (records == null || records.getRecordCount() == 0)) {
       // Only the count applies, so that no amount of payload can lock out an outcome.
       return checkLimit(
-          (long) requestCount * REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
+          (long) requestCount * PendingRequests.REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
     }
     if (context.isDiskExhausted() || group.getFollowerPressure() == Pressure.DISK_FULL) {
       return new Response.Refused(
@@ -163,7 +147,7 @@ public final class Admission {
    * the leaders on other nodes stay busy.
    */
   private boolean fitsReserve(Request request, long leaderBytes) {
-    return leaderBytes + state.writer.getUnwrittenBytes() + estimateBytes(request)
+    return leaderBytes + state.writer.getUnwrittenBytes() + PendingRequests.estimateBytes(request)
         <= Math.max(MIN_WINDOW_BYTES, context.getLeaderReserveBytes());
   }
 

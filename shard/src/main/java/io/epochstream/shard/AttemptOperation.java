@@ -110,7 +110,7 @@ final class AttemptOperation extends Operation {
   @Override
   void writeTo(ByteBuf output, boolean packsRecords) {
     int sizeBytes = records.getUnpackedBytes();
-    boolean isLarge = sizeBytes > Proposer.MAX_BUFFER_BYTES;
+    boolean isLarge = sizeBytes > ShardEntry.MAX_BUFFER_BYTES;
     output.ensureWritable(MAX_HEADER_BYTES + (isLarge ? 0 : sizeBytes));
     ArrayCursor cursor = new ArrayCursor(output.array(), output.writerIndex());
     cursor.writeByte(tag);

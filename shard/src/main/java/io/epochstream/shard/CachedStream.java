@@ -51,7 +51,7 @@ final class CachedStream extends ChainedTable.Entry<CachedStream> {
   int leaderPinCount;
 
   /** The leader's requests that wait for a row, or behind one that does; otherwise null. */
-  @Nullable ArrayDeque<Leader.BlockedRequest> blockedRequests;
+  @Nullable ArrayDeque<BlockedRequest> blockedRequests;
 
   /** The cached result of {@link Subscriptions#findFirst}, if {@link #firstSubscriptionKnown}. */
   Subscriptions.@Nullable Subscription firstSubscription;

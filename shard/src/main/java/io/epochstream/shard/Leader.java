@@ -85,12 +85,6 @@ final class Leader {
   private @Nullable Offloader offloader;
   private boolean closed;
 
-  /**
-   * A request that waits for the rows of {@code command}, or only for the stream if that is null.
-   */
-  record BlockedRequest(
-      @Nullable Command command, RequestContext context, Reply reply, Runnable action) {}
-
   Leader(AppliedState state, ReplicaGroup group) {
     this.state = state;
     this.group = group;
@@ -225,7 +219,7 @@ final class Leader {
     } else if (refusal.code() != ErrorCode.OVERLOADED
         || !admissionQueue.tryHoldRequest(
             request,
-            Admission.estimateBytes(request),
+            PendingRequests.estimateBytes(request),
             requestContext,
             () -> startRequest(request, handle, isValidatedJson, requestContext, callback),
             callback)) {

@@ -114,7 +114,7 @@ final class NameRecaller {
       return;
     }
     List<Runnable> replies = new ArrayList<>();
-    for (Iterator<Leader.BlockedRequest> requests = stream.blockedRequests.iterator();
+    for (Iterator<BlockedRequest> requests = stream.blockedRequests.iterator();
         requests.hasNext(); ) {
       PendingRequests.Reply reply = requests.next().reply();
       Response refusal = reserveWaitingRead(stream, reply.getRequest());

@@ -6,6 +6,9 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.core.StreamUpdate;
+import io.epochstream.protocol.wire.RequestSize;
+import io.epochstream.protocol.wire.WireProtocol;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * that each gets exactly one response even if leadership is lost.
  */
 final class PendingRequests {
+  /** The heap that a request in progress takes besides its records. */
+  static final int REQUEST_OVERHEAD_BYTES = 384;
+
   private final MemoryAccount memory;
   private final Set<Reply> replies = new LinkedHashSet<>();
   private int requestCount;
@@ -56,13 +62,26 @@ final class PendingRequests {
     /** Makes the caller responsible for the response. */
     Consumer<Response> untrack() {
       checkState(replies.remove(this), "request %s was answered already", request);
-      finishRequest(Admission.estimateBytes(request), stream);
+      finishRequest(estimateBytes(request), stream);
       return callback;
     }
   }
 
   PendingRequests(ShardContext context) {
     memory = new MemoryAccount(context.pendingMemory);
+  }
+
+  static long estimateBytes(@Nullable Request request) {
+    if (request == null) {
+      return REQUEST_OVERHEAD_BYTES;
+    }
+    // The records exist in the command and in its log entry.
+    return REQUEST_OVERHEAD_BYTES
+        + 2L
+            * (request instanceof StreamUpdate.CopyCommit copy
+                ? copy.records().getSizeBytes()
+                : WireProtocol.getPayloadBytes(request))
+        + RequestSize.estimateFieldBytes(request);
   }
 
   long getBytes() {
@@ -80,14 +99,14 @@ final class PendingRequests {
   Reply trackRequest(Request request, @Nullable CachedStream stream, Consumer<Response> callback) {
     Reply reply = new Reply(request, stream, callback);
     replies.add(reply);
-    startRequest(Admission.estimateBytes(request), stream);
+    startRequest(estimateBytes(request), stream);
     return reply;
   }
 
   /** Accounts for the operation of {@code command}, which is null for maintenance. */
   void startOperation(Operation operation, @Nullable Command command, CachedStream stream) {
     operation.pinnedStream = stream;
-    operation.accountedBytes = Admission.estimateBytes(command);
+    operation.accountedBytes = estimateBytes(command);
     startRequest(operation.accountedBytes, stream);
   }
 

@@ -24,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Proposer {
   private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 8;
-  private static final int FULL_ENTRY_BYTES = 128 << 10;
-
-  /** The encoding buffer drops a larger array after each entry. */
-  static final int MAX_BUFFER_BYTES = 2 * FULL_ENTRY_BYTES;
 
   private final AppliedState state;
   private final ReplicaGroup group;
@@ -129,7 +125,7 @@ final class Proposer {
     operation.newTimeMs = timeMs == encodedTimeMs ? Operation.UNCHANGED_TIME : timeMs;
     encodedTimeMs = timeMs;
     ShardEntry.writeOperation(openBuffer, operation, state.context.settings.packsRecords());
-    if (missingGroupCount == 0 && openBuffer.readableBytes() >= FULL_ENTRY_BYTES) {
+    if (missingGroupCount == 0 && openBuffer.readableBytes() >= ShardEntry.FULL_ENTRY_BYTES) {
       sealOpenEntry();
     }
   }
@@ -181,13 +177,13 @@ final class Proposer {
   /** Ends the open entry, so that the next operation starts a new one. */
   void sealOpenEntry() {
     if (openEntry != null) {
-      boolean takesArray = openBuffer.capacity() > MAX_BUFFER_BYTES && !openBuffer.isWritable();
+      boolean takesArray = openBuffer.capacity() > ShardEntry.MAX_BUFFER_BYTES && !openBuffer.isWritable();
       byte[] encoded = takesArray ? openBuffer.array() : ByteBufUtil.getBytes(openBuffer);
       openEntry.moveRecordsTo(encoded);
       sealedProposals.add(new Proposal(openEntry, encoded, openEntryStartNanos));
       openEntry = null;
       openBuffer =
-          openBuffer.capacity() > MAX_BUFFER_BYTES ? Unpooled.buffer() : openBuffer.clear();
+          openBuffer.capacity() > ShardEntry.MAX_BUFFER_BYTES ? Unpooled.buffer() : openBuffer.clear();
       queueFlush();
     }
   }

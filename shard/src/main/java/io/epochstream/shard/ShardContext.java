@@ -91,7 +91,7 @@ public final class ShardContext {
 
   private final LongSupplier freeDiskBytes;
   private final SpaceReclaimer spaceReclaimer;
-  private final List<ShardReplica> replicas = new ArrayList<>();
+  private final List<AttachedReplica> replicas = new ArrayList<>();
   private @Nullable Cancellable timer;
   private Runnable tickListener = () -> {};
   private int tickCount;
@@ -239,12 +239,12 @@ public final class ShardContext {
 
   /** Starts to rewrite the rows that have both trimmed and live records. */
   public void eraseTrimmedRecords() {
-    List.copyOf(replicas).forEach(ShardReplica::eraseTrimmedRecords);
+    List.copyOf(replicas).forEach(AttachedReplica::eraseTrimmedRecords);
   }
 
   /** Lets the backup of each shard that this node leads follow {@link #eraseTrimmedRecords}. */
   public void logErasure() {
-    List.copyOf(replicas).forEach(ShardReplica::logErasure);
+    List.copyOf(replicas).forEach(AttachedReplica::logErasure);
   }
 
   public ShardCounters getCounters() {
@@ -263,7 +263,7 @@ public final class ShardContext {
 
   /** Closes all attached replicas, and stops the timer. */
   public void close() {
-    List.copyOf(replicas).forEach(ShardReplica::close);
+    List.copyOf(replicas).forEach(AttachedReplica::close);
     if (timer != null) {
       timer.cancel();
       timer = null;
@@ -275,7 +275,7 @@ public final class ShardContext {
     tickListener = listener;
   }
 
-  void addReplica(ShardReplica replica) {
+  void addReplica(AttachedReplica replica) {
     replicas.add(replica);
     startTimer();
   }
@@ -287,7 +287,7 @@ public final class ShardContext {
     }
   }
 
-  void removeReplica(ShardReplica replica) {
+  void removeReplica(AttachedReplica replica) {
     replicas.remove(replica);
   }
 
@@ -409,6 +409,6 @@ public final class ShardContext {
     }
     slabPool.runTick();
     tickListener.run();
-    List.copyOf(replicas).forEach(ShardReplica::runTick);
+    List.copyOf(replicas).forEach(AttachedReplica::runTick);
   }
 }

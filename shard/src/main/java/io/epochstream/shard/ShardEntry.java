@@ -35,6 +35,12 @@ record ShardEntry(
   static final long NO_WALL_CLOCK = 0;
   static final int UNCHANGED_LEVEL = 0;
 
+  /** The size at which a leader ends an entry. */
+  static final int FULL_ENTRY_BYTES = 128 << 10;
+
+  /** The encoding buffer drops a larger array after each entry. */
+  static final int MAX_BUFFER_BYTES = 2 * FULL_ENTRY_BYTES;
+
   /** Version 5 differs from 6 only in that it never has a wall clock. */
   private static final int OLDEST_VERSION = 5;
 

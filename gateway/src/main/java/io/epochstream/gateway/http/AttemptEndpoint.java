@@ -69,7 +69,7 @@ final class AttemptEndpoint {
 
   /** The waits for the pacer, the descriptions and the commands share one request timeout. */
   private static long computeDeadlineNanos(HttpExchange exchange) {
-    return exchange.getLoop().nanoTime() + HttpGateway.CHANNEL_OPTIONS.requestTimeout().toNanos();
+    return exchange.getLoop().nanoTime() + HttpSettings.CHANNEL_OPTIONS.requestTimeout().toNanos();
   }
 
   private void startBatch(HttpExchange exchange, long deadlineNanos) {

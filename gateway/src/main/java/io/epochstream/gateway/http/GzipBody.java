@@ -17,8 +17,8 @@ final class GzipBody {
   /** A smaller part gains too little from compression. */
   static final int MIN_COMPRESSED_BYTES = 1024;
 
-  /** With the framing, the encoding of such a part fits {@link SseContext#MAX_WRITE_BYTES}. */
-  static final int MAX_PART_BYTES = SseContext.MAX_WRITE_BYTES - 256;
+  /** With the framing, the encoding of such a part fits {@link OutputBudget#MAX_WRITE_BYTES}. */
+  static final int MAX_PART_BYTES = OutputBudget.MAX_WRITE_BYTES - 256;
 
   private static final byte[] HEADER = {0x1F, (byte) 0x8B, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, -1};
   private static final Pattern ACCEPTED_CODING =

@@ -58,7 +58,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter {
   /** The charge for a stream to a socket without a token, which a full pool then closes first. */
   private static final int UNAUTHENTICATED_STREAM_BYTES = 4 << 10;
 
-  private final HttpGateway gateway;
+  private final GatewayContext gateway;
   private final Predicate<Channel> streamAdmission;
   private final Http2FrameCodec codec;
   private final int maxHeadBytes;
@@ -74,7 +74,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter {
   private long chargedBytes;
   private boolean flushScheduled;
 
-  Http2Session(HttpGateway gateway, Predicate<Channel> streamAdmission) {
+  Http2Session(GatewayContext gateway, Predicate<Channel> streamAdmission) {
     this.gateway = gateway;
     this.streamAdmission = streamAdmission;
     HttpSettings settings = gateway.getSettings();
@@ -132,7 +132,7 @@ final class Http2Session extends ChannelInboundHandlerAdapter {
       gateway.getRefusalCounts().recordRefusal(ErrorCode.UNAVAILABLE);
       stream
           .pipeline()
-          .addLast(new Http2UnavailableResponder(HttpGateway.CONNECTION_LIMIT_DETAIL, null));
+          .addLast(new Http2UnavailableResponder(HttpSettings.CONNECTION_LIMIT_DETAIL, null));
     }
     if (gateway.isDraining() && !codec.connection().goAwaySent()) {
       getSocket().writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR));

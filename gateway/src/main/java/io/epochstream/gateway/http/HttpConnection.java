@@ -42,7 +42,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** An estimate for a response's status line, buffer objects, queue entries and promise. */
   private static final int PENDING_WRITE_OVERHEAD_BYTES = 512;
 
-  private final HttpGateway gateway;
+  private final GatewayContext gateway;
   private final RequestInput input;
   private final RequestAssembler assembler;
 
@@ -68,7 +68,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether a {@link LingeringClose} discards the input, so that reads must stay enabled. */
   private boolean lingering;
 
-  HttpConnection(HttpGateway gateway, Function<HttpConnection, RequestInput> inputFactory) {
+  HttpConnection(GatewayContext gateway, Function<HttpConnection, RequestInput> inputFactory) {
     this.gateway = gateway;
     assembler = new RequestAssembler(gateway, this::enqueueRequest);
     input = inputFactory.apply(this);

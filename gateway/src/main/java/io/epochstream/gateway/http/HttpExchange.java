@@ -69,7 +69,7 @@ public final class HttpExchange {
       AsciiString.cached("cross-origin-resource-policy");
   private static final AsciiString SAME_ORIGIN = AsciiString.cached("same-origin");
 
-  private final HttpGateway gateway;
+  private final GatewayContext gateway;
   private final HttpConnection connection;
   private final IncomingRequest request;
   private Caller caller;
@@ -86,7 +86,7 @@ public final class HttpExchange {
   private long stateBytes;
   private @Nullable Cancellable abandonedCharge;
 
-  HttpExchange(HttpGateway gateway, HttpConnection connection, IncomingRequest request) {
+  HttpExchange(GatewayContext gateway, HttpConnection connection, IncomingRequest request) {
     this.gateway = gateway;
     this.connection = connection;
     this.request = request;

@@ -34,41 +34,10 @@ import java.util.function.Predicate;
  * loop.
  */
 public final class HttpGateway {
-  public static final String CONNECTION_LIMIT_DETAIL = "the node has reached --max-connections";
-
-  /** Also lets the request of a connection that was just accepted arrive. */
-  private static final long REQUEST_POLL_NANOS = 20_000_000;
-
-  /**
-   * An HTTP caller does its own batching and backoff, and a reader whose node cannot reach the
-   * leader must move soon.
-   */
-  public static final ChannelOptions CHANNEL_OPTIONS =
-      ChannelOptions.DEFAULT
-          .withLinger(Duration.ZERO)
-          // A gateway is already its clients' relay.
-          .withSoftConnectionLimit(Integer.MAX_VALUE)
-          .withRequestTimeout(Duration.ofSeconds(5))
-          .withOverloadTimeout(Duration.ofMillis(200))
-          .withSubscriptionTimeout(Duration.ofSeconds(2));
-
-  private final EventLoop loop;
-  private final ClusterChannel channel;
-  private final HttpSettings settings;
-  private final IsolationGuard isolationGuard;
-  private final OutputBudget outputBudget;
+  private final GatewayContext context;
   private final SseContext sseContext;
-  private final AbandonedRequests abandonedRequests;
-  private final AbandonedRequests abandonedReads;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
-  private final Set<HttpConnection> connections = new LinkedHashSet<>();
-  private final Set<Http2Session> sessions = new LinkedHashSet<>();
   private final ReplicaRedirector redirector = new ReplicaRedirector();
-  private Access.Policy accessPolicy = (exchange, access) -> null;
-  private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
-  private LongPredicate pauseCheck = receivedNanos -> false;
-  private RefusalCounts refusalCounts = new RefusalCounts();
-  private boolean closed;
 
   public HttpGateway(
       EventLoop loop,
@@ -77,13 +46,8 @@ public final class HttpGateway {
       ClusterChannel channel,
       ClusterChannel tailChannel,
       HttpSettings settings) {
-    this.loop = loop;
-    this.channel = channel;
-    this.settings = settings;
-    this.isolationGuard = new IsolationGuard(loop);
-    this.outputBudget = new OutputBudget(loop, settings.maxOutputBytes());
-    this.abandonedRequests = new AbandonedRequests(settings.maxOutputBytes() / 8);
-    this.abandonedReads = new AbandonedRequests(settings.maxOutputBytes() / 8);
+    context = new GatewayContext(loop, channel, settings, this::routeRequest);
+    OutputBudget outputBudget = context.getOutputBudget();
     TailRegistry tails =
         new TailRegistry(
             loop, tailChannel, outputBudget.getPageScheduler(), settings.maxOutputBytes() / 4);
@@ -145,7 +109,7 @@ public final class HttpGateway {
     putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
     putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);
     putRoute(HttpMethod.DELETE, streamPath, StreamWriteEndpoint::deleteStream);
-    PageEndpoint.addRoutes(this);
+    PageEndpoint.forEachFile((path, handler) -> addRoute(HttpMethod.GET, path, Access.Action.NONE, handler));
   }
 
   /** Serves {@code path} with {@code handler}, which must respond on the loop, at once or later. */
@@ -162,27 +126,27 @@ public final class HttpGateway {
 
   /** Replaces the default policy, which allows everything. */
   public void setAccessPolicy(Access.Policy accessPolicy) {
-    this.accessPolicy = accessPolicy;
+    context.setAccessPolicy(accessPolicy);
   }
 
   /** Bounds the memory of requests by {@code budget}, which several gateways may share. */
   public void setReceiveBudget(ReceiveBudget budget) {
-    receiveBudget = budget;
+    context.setReceiveBudget(budget);
   }
 
   /** Refuses and ends tails while {@code check}, which is polled on the loop, returns true. */
   public void setIsolationCheck(BooleanSupplier check) {
-    isolationGuard.setIsolationCheck(check);
+    context.getIsolationGuard().setIsolationCheck(check);
   }
 
   /** Like {@link #setIsolationCheck}, but the tails end as soon as this loop is late. */
   public void setStarvationCheck(BooleanSupplier check) {
-    isolationGuard.setStarvationCheck(check);
+    context.getIsolationGuard().setStarvationCheck(check);
   }
 
   /** Sets the {@link PauseDetector#mayPredatePause check} for requests of unknown age. */
   public void setPauseCheck(LongPredicate check) {
-    pauseCheck = check;
+    context.setPauseCheck(check);
   }
 
   /** Enables {@code redirect=replica}. Without a locator, this gateway serves every reader. */
@@ -192,13 +156,13 @@ public final class HttpGateway {
 
   /** Counts refusals in {@code counts}, which several gateways may share. */
   public void setRefusalCounts(RefusalCounts counts) {
-    refusalCounts = counts;
+    context.setRefusalCounts(counts);
   }
 
   /** Appends the HTTP handlers to the pipeline of a channel that is registered on the loop. */
   public void installHandlers(ChannelPipeline pipeline) {
     HttpConnection connection =
-        new HttpConnection(this, owner -> new RequestDecoder(settings, owner));
+        new HttpConnection(context, owner -> new RequestDecoder(context.getSettings(), owner));
     pipeline.addLast(connection.getInput(), new HttpResponseEncoder(), connection);
   }
 
@@ -208,12 +172,12 @@ public final class HttpGateway {
    * @param streamAdmission counts a stream as a connection, or returns false at the limit
    */
   public void installHttp2Handlers(ChannelPipeline pipeline, Predicate<Channel> streamAdmission) {
-    new Http2Session(this, streamAdmission).installHandlers(pipeline);
+    new Http2Session(context, streamAdmission).installHandlers(pipeline);
   }
 
   /** Refuses new tails and gradually ends the others, then runs {@code callback}. */
   public void drainTails(Runnable callback) {
-    isolationGuard.drainTails(callback);
+    context.getIsolationGuard().drainTails(callback);
   }
 
   /** Sends readers that have {@code movable=true} to the nodes of {@code plan}. */
@@ -223,11 +187,11 @@ public final class HttpGateway {
 
   /** May be called on any thread. */
   public int getTailCount() {
-    return isolationGuard.getTailCount();
+    return context.getIsolationGuard().getTailCount();
   }
 
   public boolean isDraining() {
-    return isolationGuard.isDraining();
+    return context.getIsolationGuard().isDraining();
   }
 
   /**
@@ -235,94 +199,23 @@ public final class HttpGateway {
    * connections, and {@link #drainTails} makes each response the last of its connection.
    */
   public void awaitRequests(Runnable callback) {
-    loop.schedule(
-        REQUEST_POLL_NANOS,
-        () -> {
-          if (connections.stream().anyMatch(HttpConnection::isBusy)) {
-            awaitRequests(callback);
-          } else {
-            callback.run();
-          }
-        });
+    context.awaitRequests(callback);
   }
 
   /** Ends all tails and closes all connections, so that readers move to another node. */
   public void close() {
-    closed = true;
-    List.copyOf(connections).forEach(HttpConnection::shutDown);
-    List.copyOf(sessions).forEach(Http2Session::close);
+    context.close();
   }
 
   public int getConnectionCount() {
-    return connections.size();
-  }
-
-  EventLoop getLoop() {
-    return loop;
-  }
-
-  ClusterChannel getChannel() {
-    return channel;
-  }
-
-  HttpSettings getSettings() {
-    return settings;
-  }
-
-  Access.Policy getAccessPolicy() {
-    return accessPolicy;
-  }
-
-  void addConnection(HttpConnection connection) {
-    connections.add(connection);
-    if (closed) {
-      connection.shutDown();
-    }
-  }
-
-  void removeConnection(HttpConnection connection) {
-    connections.remove(connection);
-  }
-
-  void addSession(Http2Session session) {
-    sessions.add(session);
-    if (closed) {
-      session.close();
-    }
-  }
-
-  void removeSession(Http2Session session) {
-    sessions.remove(session);
+    return context.getConnectionCount();
   }
 
   OutputBudget getOutputBudget() {
-    return outputBudget;
+    return context.getOutputBudget();
   }
 
-  /** Reads are counted apart, so that abandoned ones get no commit refused. */
-  AbandonedRequests getAbandonedRequests(HttpMethod method) {
-    return method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD)
-        ? abandonedReads
-        : abandonedRequests;
-  }
-
-  IsolationGuard getIsolationGuard() {
-    return isolationGuard;
-  }
-
-  boolean mayPredatePause(IncomingRequest request) {
-    return pauseCheck.test(request.getReceivedNanos());
-  }
-
-  RefusalCounts getRefusalCounts() {
-    return refusalCounts;
-  }
-
-  ReceiveBudget getReceiveBudget() {
-    return receiveBudget;
-  }
-
-  void routeRequest(HttpExchange exchange) {
+  private void routeRequest(HttpExchange exchange) {
     String path = exchange.getRequest().getPath();
     HttpMethod method = exchange.getRequest().getMethod();
     var handlers =

@@ -1,11 +1,12 @@
 package io.epochstream.gateway.http;
 
 import com.google.common.primitives.Ints;
+import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.protocol.Limits;
 import java.time.Duration;
 
 /**
- * The settings of an {@link HttpGateway}.
+ * The settings of an HTTP gateway.
  *
  * @param requestTimeout how long a connection may take to read a response and send its next request
  * @param longPollTimeout how long {@code live=long-poll} waits for a record
@@ -18,6 +19,21 @@ public record HttpSettings(
     Duration longPollTimeout,
     Duration keepAliveInterval,
     long maxOutputBytes) {
+  public static final String CONNECTION_LIMIT_DETAIL = "the node has reached --max-connections";
+
+  /**
+   * An HTTP caller does its own batching and backoff, and a reader whose node cannot reach the
+   * leader must move soon.
+   */
+  public static final ChannelOptions CHANNEL_OPTIONS =
+      ChannelOptions.DEFAULT
+          .withLinger(Duration.ZERO)
+          // A gateway is already its clients' relay.
+          .withSoftConnectionLimit(Integer.MAX_VALUE)
+          .withRequestTimeout(Duration.ofSeconds(5))
+          .withOverloadTimeout(Duration.ofMillis(200))
+          .withSubscriptionTimeout(Duration.ofSeconds(2));
+
   public static HttpSettings withLimits(Limits limits) {
     return new HttpSettings(
         limits,

@@ -27,7 +27,7 @@ final class LargeBodyWriter implements OutputBudget.Holder {
     budget.addHolder(this);
     budget.addUsedBytes(unsentBytes);
     while (body.isReadable()) {
-      int partBytes = Math.min(body.readableBytes(), SseContext.MAX_WRITE_BYTES);
+      int partBytes = Math.min(body.readableBytes(), OutputBudget.MAX_WRITE_BYTES);
       // A slice would keep the whole body in memory until the last part is sent.
       ByteBuf part = context.alloc().ioBuffer(partBytes).writeBytes(body, partBytes);
       context.write(new DefaultHttpContent(part)).addListener(result -> releasePart(partBytes));

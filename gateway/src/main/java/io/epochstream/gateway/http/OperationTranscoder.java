@@ -44,7 +44,7 @@ final class OperationTranscoder implements Connection {
   private static final int MIN_INTERVAL_MS = 15;
 
   private static final List<String> GREETING_FIELD_NAMES = List.of("token");
-  private static final long TIMEOUT_MS = HttpGateway.CHANNEL_OPTIONS.requestTimeout().toMillis();
+  private static final long TIMEOUT_MS = HttpSettings.CHANNEL_OPTIONS.requestTimeout().toMillis();
   private static final RequestOptions DIRECT =
       RequestOptions.of(/* relayed= */ false, RequestOptions.NO_TIME, RequestOptions.NO_TIME, null);
   private static final Response LEADER_CHANGED =

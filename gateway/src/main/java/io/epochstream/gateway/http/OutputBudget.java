@@ -24,6 +24,9 @@ final class OutputBudget implements OutputMemory {
   /** A response may hold this much without being accounted for. */
   static final int EXEMPT_BYTES = ResponseSize.MAX_SMALL_BYTES;
 
+  /** The most content bytes of one socket write. */
+  static final int MAX_WRITE_BYTES = 64 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(OutputBudget.class);
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long OVERRUN_EVICTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

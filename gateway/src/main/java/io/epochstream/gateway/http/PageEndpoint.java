@@ -5,6 +5,8 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Serves the status page's static files. They hold no data: the page calls the API for that. */
 final class PageEndpoint {
@@ -24,9 +26,10 @@ final class PageEndpoint {
 
   private PageEndpoint() {}
 
-  static void addRoutes(HttpGateway gateway) {
+  /** Passes the path and the handler of each file to {@code action}. */
+  static void forEachFile(BiConsumer<String, Consumer<HttpExchange>> action) {
     for (StaticFile file : FILES) {
-      gateway.addRoute(HttpMethod.GET, file.path, Access.Action.NONE, file::sendContent);
+      action.accept(file.path, file::sendContent);
     }
   }
 

@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  * has no bound across connections.
  */
 final class RequestAssembler {
-  private final HttpGateway gateway;
+  private final GatewayContext gateway;
   private final Consumer<IncomingRequest> listener;
   private MemoryAccount account = MemoryAccount.UNLIMITED;
   private @Nullable IncomingRequest partialRequest;
   private boolean continueExpected;
 
-  RequestAssembler(HttpGateway gateway, Consumer<IncomingRequest> listener) {
+  RequestAssembler(GatewayContext gateway, Consumer<IncomingRequest> listener) {
     this.gateway = gateway;
     this.listener = listener;
   }

@@ -13,9 +13,6 @@ import java.util.zip.Deflater;
 
 /** What the event streams of one loop share. */
 final class SseContext {
-  /** The most content bytes of one socket write. */
-  static final int MAX_WRITE_BYTES = 64 << 10;
-
   private static final long TIMER_SLOT_NANOS = TimeUnit.MILLISECONDS.toNanos(32);
 
   private static final int CHUNK_FRAMING_BYTES = 16;
@@ -32,9 +29,9 @@ final class SseContext {
   final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
   final Deflater deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true);
   private final CpuPressure pressure;
-  private final ByteBuffer gzipBuffer = ByteBuffer.allocateDirect(MAX_WRITE_BYTES);
+  private final ByteBuffer gzipBuffer = ByteBuffer.allocateDirect(OutputBudget.MAX_WRITE_BYTES);
   private final ByteBuffer writeBuffer =
-      ByteBuffer.allocateDirect(MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
+      ByteBuffer.allocateDirect(OutputBudget.MAX_WRITE_BYTES + CHUNK_FRAMING_BYTES);
 
   SseContext(
       EventLoop loop,

@@ -186,7 +186,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
     // A held event has used most of its latency limit, so it must not also wait behind a backlog.
     FlushPriority heldPriority =
         priority == FlushPriority.PROVISIONAL ? FlushPriority.ACKNOWLEDGEMENT : priority;
-    if (delayNanos == 0 || output.getSizeBytes() >= SseContext.MAX_WRITE_BYTES) {
+    if (delayNanos == 0 || output.getSizeBytes() >= OutputBudget.MAX_WRITE_BYTES) {
       requestFlush(held ? heldPriority : priority);
     } else {
       shared.flushScheduler.scheduleFlushAt(this, heldPriority, nowNanos + delayNanos);
@@ -270,7 +270,7 @@ final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAl
   }
 
   private ByteBuffer removeChunk() {
-    int size = (int) Math.min(output.getSizeBytes(), SseContext.MAX_WRITE_BYTES);
+    int size = (int) Math.min(output.getSizeBytes(), OutputBudget.MAX_WRITE_BYTES);
     if (size > OutputBudget.EXEMPT_BYTES && shared.outputBudget.isHalfUsed()) {
       // The channel copies what the socket does not accept.
       size = OutputBudget.EXEMPT_BYTES;

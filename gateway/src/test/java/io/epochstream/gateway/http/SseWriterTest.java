@@ -194,7 +194,7 @@ class SseWriterTest extends HttpConnectionFixture {
         new StreamChange.Committed("workflow", EPOCH, 0, 1, RecordBatch.ofStrings(record)));
     subscriber.onFailure(NO_LEADER);
     assertThat(readText()).isEmpty();
-    assertThat(socket.bytesBeforeWritable()).isLessThan(SseContext.MAX_WRITE_BYTES);
+    assertThat(socket.bytesBeforeWritable()).isLessThan(OutputBudget.MAX_WRITE_BYTES);
 
     socket.pipeline().removeFirst();
     socket.flush();

@@ -72,7 +72,7 @@ final class IoWorker implements AutoCloseable {
     HostAndPort ownAddress = options.getAdvertisedAddress();
     Network network = decorator.decorateGatewayNetwork(loop, createNetwork(ownAddress));
     sessions.enableRelay(network, ownAddress);
-    channel = sessions.createGatewayChannel(network, ownAddress, HttpGateway.CHANNEL_OPTIONS);
+    channel = sessions.createGatewayChannel(network, ownAddress, HttpSettings.CHANNEL_OPTIONS);
     gateway =
         new HttpGateway(
             loop,
@@ -154,9 +154,9 @@ final class IoWorker implements AutoCloseable {
     refusalCounts.recordRefusal(ErrorCode.UNAVAILABLE);
     if (PortListener.isHttp2(socket)) {
       Http2UnavailableResponder.installHandlers(
-          socket.pipeline(), HttpGateway.CONNECTION_LIMIT_DETAIL, /* healthBody= */ null);
+          socket.pipeline(), HttpSettings.CONNECTION_LIMIT_DETAIL, /* healthBody= */ null);
     } else {
-      socket.pipeline().addLast(new UnavailableResponder(HttpGateway.CONNECTION_LIMIT_DETAIL));
+      socket.pipeline().addLast(new UnavailableResponder(HttpSettings.CONNECTION_LIMIT_DETAIL));
     }
   }
 

@@ -8,6 +8,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.gateway.http.HttpGateway;
+import io.epochstream.gateway.http.HttpSettings;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
@@ -314,7 +315,7 @@ final class SimulatedNode {
           Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
           sessions.enableRelay(ioNetwork, info.address());
           var leaderChannel =
-              sessions.createGatewayChannel(ioNetwork, info.address(), HttpGateway.CHANNEL_OPTIONS);
+              sessions.createGatewayChannel(ioNetwork, info.address(), HttpSettings.CHANNEL_OPTIONS);
           gateway =
               new GatewayChannel.Gateway(
                   process, ioLoop, sessions.createTailChannel(leaderChannel));
