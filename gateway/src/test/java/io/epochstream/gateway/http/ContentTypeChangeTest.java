@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;

@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.client.token.Grant;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;

@@ -2,6 +2,8 @@ package io.epochstream.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.gateway.http.sse.MovePlan;
+import io.epochstream.gateway.http.sse.ReaderMover;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;

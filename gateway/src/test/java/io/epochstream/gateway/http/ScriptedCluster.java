@@ -12,7 +12,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** A cluster channel that a test answers, and a loop whose tasks and clock that test advances. */
-final class ScriptedCluster extends ManualLoop implements ClusterChannel {
+public final class ScriptedCluster extends ManualLoop implements ClusterChannel {
   final ArrayDeque<Consumer<Response>> callbacks = new ArrayDeque<>();
   final List<Request> requests = new ArrayList<>();
   final List<Subscriber> subscribers = new ArrayList<>();

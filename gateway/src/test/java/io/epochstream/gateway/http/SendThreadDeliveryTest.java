@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.epochstream.gateway.http.connection.IsolationGuard;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.epochstream.client.cluster.ClusterChannel;

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.gateway.http.connection.HttpSettings;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushScheduler;

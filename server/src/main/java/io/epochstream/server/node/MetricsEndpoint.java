@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.epochstream.controller.placement.DiskState;
-import io.epochstream.gateway.http.HttpExchange;
+import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;

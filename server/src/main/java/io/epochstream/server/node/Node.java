@@ -5,7 +5,7 @@ import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
-import io.epochstream.gateway.http.RefusalCounts;
+import io.epochstream.gateway.http.connection.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.BlockingExecutor;

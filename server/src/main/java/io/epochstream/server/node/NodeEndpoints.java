@@ -1,7 +1,7 @@
 package io.epochstream.server.node;
 
-import io.epochstream.gateway.http.Access;
-import io.epochstream.gateway.http.HttpExchange;
+import io.epochstream.gateway.http.connection.Access;
+import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;

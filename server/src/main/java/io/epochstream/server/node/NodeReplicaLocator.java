@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.gateway.http.ReplicaLocator;
+import io.epochstream.gateway.http.endpoint.ReplicaLocator;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.EventLoop;
 import java.util.Comparator;

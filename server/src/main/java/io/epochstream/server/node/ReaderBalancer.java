@@ -7,7 +7,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.network.ControlMessage.ReaderLoad;
-import io.epochstream.gateway.http.MovePlan;
+import io.epochstream.gateway.http.sse.MovePlan;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.Cancellable;

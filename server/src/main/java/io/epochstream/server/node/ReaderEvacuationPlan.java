@@ -1,6 +1,6 @@
 package io.epochstream.server.node;
 
-import io.epochstream.gateway.http.MovePlan;
+import io.epochstream.gateway.http.sse.MovePlan;
 import io.epochstream.server.node.ReaderMovePlan.Target;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

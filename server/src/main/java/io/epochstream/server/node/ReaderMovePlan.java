@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.RangeSet;
 import com.google.common.primitives.Ints;
 import io.epochstream.controller.network.ControlMessage.ReaderLoad;
-import io.epochstream.gateway.http.MovePlan;
+import io.epochstream.gateway.http.sse.MovePlan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

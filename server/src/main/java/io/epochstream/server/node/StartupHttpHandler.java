@@ -2,7 +2,7 @@ package io.epochstream.server.node;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.epochstream.gateway.http.Http2UnavailableResponder;
+import io.epochstream.gateway.http.connection.Http2UnavailableResponder;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.UnavailableResponder;
 import io.netty.buffer.ByteBuf;

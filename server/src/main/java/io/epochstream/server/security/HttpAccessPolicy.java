@@ -3,9 +3,9 @@ package io.epochstream.server.security;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
-import io.epochstream.gateway.http.Access;
-import io.epochstream.gateway.http.HttpExchange;
-import io.epochstream.gateway.http.IncomingRequest;
+import io.epochstream.gateway.http.connection.Access;
+import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;

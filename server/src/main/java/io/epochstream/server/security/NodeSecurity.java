@@ -8,7 +8,7 @@ import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
-import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.TransportSecurity;

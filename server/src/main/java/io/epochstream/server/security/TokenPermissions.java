@@ -1,7 +1,7 @@
 package io.epochstream.server.security;
 
 import io.epochstream.client.token.Grant;
-import io.epochstream.gateway.http.Access;
+import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;

@@ -8,7 +8,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
 import io.epochstream.gateway.http.HttpGateway;
-import io.epochstream.gateway.http.HttpSettings;
+import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.NodeInfo;
