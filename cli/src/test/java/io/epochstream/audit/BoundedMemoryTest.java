@@ -11,7 +11,7 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.math.Quantiles;
 import io.epochstream.server.usage.ProcessUsage;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testkit.cluster.NodeProcess;
 import io.epochstream.testkit.fault.FaultInjector.Fault;
 import java.io.BufferedReader;

@@ -2,6 +2,14 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.shard.query.QueryHandler;
+import io.epochstream.shard.schedule.ScopedExecutor;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.CachedStream;
+import io.epochstream.shard.state.ShardContext;
+import io.epochstream.shard.state.ShardService;
+import io.epochstream.shard.state.Subscriptions;
+import io.epochstream.shard.state.TailReports;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.epochstream.core.StreamState;

@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.shard.schedule.TaskGate;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;

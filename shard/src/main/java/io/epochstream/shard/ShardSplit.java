@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.ShardRow;
 import java.util.concurrent.Executors;
 

@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
 import io.epochstream.shard.store.ShardRow;

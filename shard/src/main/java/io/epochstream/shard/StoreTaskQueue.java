@@ -1,5 +1,6 @@
 package io.epochstream.shard;
 
+import io.epochstream.shard.schedule.TaskGate;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.ShardDeletion;
 import java.util.concurrent.Callable;

@@ -3,6 +3,9 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.AttemptHandle;
+import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.collect.Iterables;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;

@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.core.RequestValidator;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;

@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;

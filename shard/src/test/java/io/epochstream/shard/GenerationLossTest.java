@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;

@@ -4,6 +4,7 @@ import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;

@@ -2,6 +2,8 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.leader.HeldPrepares;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;

@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.primitives.Bytes;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;

@@ -2,6 +2,10 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.AttemptOperation;
+import io.epochstream.shard.state.Operation;
+import io.epochstream.shard.state.ShardEntry;
+import io.epochstream.shard.state.StreamOperation;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;

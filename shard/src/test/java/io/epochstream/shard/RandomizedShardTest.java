@@ -2,6 +2,12 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.leader.ExpiryScheduler;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.AttemptHandle;
+import io.epochstream.shard.state.CachePrefetcher;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.StreamState;

@@ -2,6 +2,8 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ShardService;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;

@@ -2,6 +2,9 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.AttemptHandle;
+import io.epochstream.shard.state.CachePrefetcher;
 import com.google.common.collect.Lists;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;

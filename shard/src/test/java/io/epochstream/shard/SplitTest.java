@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;

@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.shard.state.ReplicaSettings;
 import com.sun.management.ThreadMXBean;
 import io.epochstream.protocol.Query.ListTailed;
 import io.epochstream.protocol.Response;

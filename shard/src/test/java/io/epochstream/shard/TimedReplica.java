@@ -1,5 +1,7 @@
 package io.epochstream.shard;
 
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
 import com.sun.management.ThreadMXBean;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;

@@ -2,7 +2,7 @@ package io.epochstream.gateway.session;
 
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.shard.AttemptHandle;
+import io.epochstream.shard.state.AttemptHandle;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;

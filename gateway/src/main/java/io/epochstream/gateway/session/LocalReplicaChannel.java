@@ -8,8 +8,8 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.shard.RequestContext;
-import io.epochstream.shard.ShardService;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ShardService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.epochstream.gateway.session;
 
 import io.epochstream.runtime.WorkingSet;
-import io.epochstream.shard.CachePrefetcher;
+import io.epochstream.shard.state.CachePrefetcher;
 import java.util.List;
 
 /**

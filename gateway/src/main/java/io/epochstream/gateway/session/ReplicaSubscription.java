@@ -6,8 +6,8 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.WorkingSet;
-import io.epochstream.shard.RequestContext;
-import io.epochstream.shard.ShardService;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ShardService;
 import org.jspecify.annotations.Nullable;
 
 /** Carries one stream's changes from the local replica to an I/O loop. */

@@ -15,10 +15,10 @@ import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.WorkingSet;
-import io.epochstream.shard.AttemptHandle;
-import io.epochstream.shard.CachePrefetcher;
-import io.epochstream.shard.RequestContext;
-import io.epochstream.shard.ShardService;
+import io.epochstream.shard.state.AttemptHandle;
+import io.epochstream.shard.state.CachePrefetcher;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ShardService;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

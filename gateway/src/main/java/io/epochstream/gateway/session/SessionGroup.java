@@ -18,7 +18,7 @@ import io.epochstream.runtime.DelayBudget;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.InputClock;
 import io.epochstream.runtime.Network;
-import io.epochstream.shard.ShardService;
+import io.epochstream.shard.state.ShardService;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardTerm;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.shard.ShardService;
+import io.epochstream.shard.state.ShardService;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.epochstream.server.backup;
 
 import io.epochstream.runtime.BlockingExecutor;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.tier.BlockFetcher;
 import io.epochstream.shard.tier.UnreadableBlockException;
 import io.epochstream.storage.object.ObjectStore;

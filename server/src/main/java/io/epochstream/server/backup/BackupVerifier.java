@@ -14,7 +14,7 @@ import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.core.tier.ObjectId;
 import io.epochstream.server.backup.BackupStore.Kind;
-import io.epochstream.shard.EntryReferences;
+import io.epochstream.shard.state.EntryReferences;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;

@@ -41,7 +41,7 @@ import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.server.salvage.LogServer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageRunner;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.storage.Scrubber;
 import java.util.List;

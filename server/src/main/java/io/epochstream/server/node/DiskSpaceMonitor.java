@@ -5,7 +5,7 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.Cancellable;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.ShardReplica;
 import java.util.HashMap;
 import java.util.Map;

@@ -6,7 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.storage.FullDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.io.UncheckedIOException;

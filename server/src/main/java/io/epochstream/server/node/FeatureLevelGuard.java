@@ -8,7 +8,7 @@ import io.epochstream.controller.network.ControlSession.RequestHandler;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.storage.FileDisk;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -12,7 +12,7 @@ import io.epochstream.replication.Membership;
 import io.epochstream.replication.ReplicaGroup;
 import io.epochstream.replication.ReplicatedStateMachine;
 import io.epochstream.shard.RangeListener;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.wal.WriteAheadLog;

@@ -7,7 +7,7 @@ import io.epochstream.replication.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.usage.JvmMemory;
 import io.epochstream.server.usage.ProcessUsage;
-import io.epochstream.shard.ShardCounters;
+import io.epochstream.shard.state.ShardCounters;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.file.Path;
 import java.util.List;

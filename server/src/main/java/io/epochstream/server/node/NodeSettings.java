@@ -4,7 +4,7 @@ import io.epochstream.controller.ControllerSettings;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.wal.WriteAheadLog;
 
 /**

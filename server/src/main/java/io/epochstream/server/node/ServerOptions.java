@@ -13,7 +13,7 @@ import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.nio.file.Path;

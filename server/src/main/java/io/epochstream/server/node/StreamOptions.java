@@ -9,7 +9,7 @@ import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.netty.FramedConnection;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;

@@ -18,7 +18,7 @@ import io.epochstream.replication.LogSummary;
 import io.epochstream.replication.SalvageLogs;
 import io.epochstream.replication.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.RecordRows;
 import io.epochstream.shard.store.ShardRow;

@@ -2,7 +2,7 @@ package io.epochstream.server.salvage;
 
 import io.epochstream.controller.ControlContext;
 import io.epochstream.runtime.BlockingExecutor;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 
 /**
  * What a {@link Salvage} uses of its node.

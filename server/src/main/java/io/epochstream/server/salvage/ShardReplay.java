@@ -11,7 +11,7 @@ import io.epochstream.replication.SalvageLogs;
 import io.epochstream.replication.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.KeyValueStore;

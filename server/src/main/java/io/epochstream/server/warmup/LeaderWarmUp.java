@@ -4,7 +4,7 @@ import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.NettyEventLoop;
-import io.epochstream.shard.ShardContext;
+import io.epochstream.shard.state.ShardContext;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -7,7 +7,7 @@ import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
-import io.epochstream.shard.RequestContext;
+import io.epochstream.shard.request.RequestContext;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.WireProtocol;
-import io.epochstream.shard.RequestContext;
+import io.epochstream.shard.request.RequestContext;
 import io.epochstream.testsupport.ManualLoop;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -10,7 +10,7 @@ import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.controller.placement.PlannerSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
 import io.epochstream.testsupport.simulation.Scheduler;

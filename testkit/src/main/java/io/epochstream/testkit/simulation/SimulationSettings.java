@@ -5,7 +5,7 @@ import io.epochstream.controller.placement.PlannerSettings;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.shard.ShardCounters;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.testkit.scenario.AgentScenario;
 import io.epochstream.testkit.scenario.ScenarioResult;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;

@@ -21,7 +21,7 @@ import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.backup.BackupVerifier;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import io.epochstream.storage.object.ObjectStore;

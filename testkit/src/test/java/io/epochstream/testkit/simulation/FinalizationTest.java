@@ -11,7 +11,7 @@ import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.store.ShardRow;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -11,7 +11,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.fakes.MemoryDisk;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;

@@ -13,7 +13,7 @@ import io.epochstream.replication.CpuTimes;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

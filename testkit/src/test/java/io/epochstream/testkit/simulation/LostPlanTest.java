@@ -9,7 +9,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -24,7 +24,7 @@ import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.resolver.ResolverSource;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testkit.engine.EndedWorkflowList;
 import java.time.Duration;
 import java.util.ArrayList;

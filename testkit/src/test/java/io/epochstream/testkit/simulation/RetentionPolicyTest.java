@@ -12,7 +12,7 @@ import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.server.backup.BackupSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,7 +8,7 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.GroupStatus;
 import io.epochstream.replication.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
-import io.epochstream.shard.ReplicaSettings;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;

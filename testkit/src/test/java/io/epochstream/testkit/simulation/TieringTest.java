@@ -23,7 +23,7 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.backup.RestorePlanner;
-import io.epochstream.shard.ShardCounters.Counter;
+import io.epochstream.shard.state.ShardCounters.Counter;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import java.time.Duration;

@@ -1,0 +1,413 @@
+package io.epochstream.shard.generation;
+
+import io.epochstream.shard.request.RequestSender;
+import io.epochstream.shard.state.AppliedState;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import io.epochstream.core.DataLoss;
+import io.epochstream.core.ForkNotice;
+import io.epochstream.core.SeedPlan;
+import io.epochstream.core.StreamLookup;
+import io.epochstream.core.StreamState;
+import io.epochstream.core.StreamUpdate;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.CommitInfo;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.OffsetRange;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamInfo;
+import io.epochstream.protocol.StreamNames;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one {@link Command.Seed} on the leader. It lists the commits of the predecessor and of the
+ * sources, to find what the conversation loses and what it has already. It logs the result as a
+ * {@link StreamUpdate.BeginSeed}, and then starts a {@link SeedCopier}. Nothing changes before that
+ * entry, so a failure only repeats the work.
+ *
+ * <p>A fork keeps the gaps of the streams that it replaces or copies. Its generation gets the
+ * records before the first data loss and ends with {@code data-lost}, and a continuation gets those
+ * after each loss.
+ */
+final class SeedPlanner {
+  private final AppliedState state;
+  private final RequestSender sender;
+  private final Command.Seed seed;
+  private final Consumer<Response> callback;
+
+  private final ForkChain chain;
+
+  /**
+   * The conversation's offsets of the replaced generation's commits. Each leaves the set once a
+   * part copies it.
+   */
+  private final RangeSet<Long> discardedOffsets = TreeRangeSet.create();
+
+  /** The seed's generation, and then the continuations that get records. */
+  private final List<Target> targets = new ArrayList<>();
+
+  /** The id of the last data loss that has interrupted a source or a stream of the chain, or 0. */
+  private long lastLossId;
+
+  /** The last replaced stream that is in the conversation, or null if the fork needs no notice. */
+  private @Nullable String replacedStream;
+
+  /** The conversation that has the replaced generation and will get the new one, or 0. */
+  private long conversationIncarnation;
+
+  /** Saves a listing for each of many short ranges. */
+  private Response.@Nullable CommitPage lastPage;
+
+  private @Nullable String contentType;
+  private Expiry expiry = Expiry.NEVER;
+
+  /** One stream that the seed creates. */
+  private static final class Target {
+    final String stream;
+    final List<SeedPlan.Part> parts = new ArrayList<>();
+
+    /** The trim point of the first source. */
+    long firstOffset;
+
+    Target(String stream) {
+      this.stream = stream;
+    }
+  }
+
+  SeedPlanner(
+      AppliedState state, RequestSender sender, Command.Seed seed, Consumer<Response> callback) {
+    this.state = state;
+    this.sender = sender;
+    this.seed = seed;
+    this.callback = callback;
+    chain = new ForkChain(seed);
+    targets.add(new Target(seed.stream()));
+  }
+
+  void start() {
+    sender.send(
+        new Query.DescribeAwaited(seed.stream(), Query.DescribeAwaited.ANY),
+        response -> {
+          if (response instanceof Response.Described) {
+            copyRecords();
+          } else if (!(response instanceof Response.Absent absent)) {
+            callback.accept(response);
+          } else if (absent.deletedIncarnation() != 0) {
+            callback.accept(new Response.Done());
+          } else {
+            runWhenLoaded(this::tryFollowChain);
+          }
+        });
+  }
+
+  private boolean tryFollowChain(StreamLookup streams) {
+    StreamState conversation = streams.findStream(StreamNames.getConversation(seed.stream()));
+    if (conversation == null || !chain.tryWalk(streams)) {
+      return false;
+    }
+    lastLossId = chain.getLastLossId();
+    if (seed.startedAtMs() != 0 && !StreamNames.isSideGeneration(seed.stream())) {
+      for (ForkChain.Member member : chain.listReplacedStreams()) {
+        if (member.isInConversation()) {
+          replacedStream = member.name();
+          conversationIncarnation = conversation.getStorageIncarnation();
+        }
+      }
+    }
+    listReplacedCommits(
+        chain.listReplacedStreams().stream()
+            .filter(member -> member.incarnation() != 0)
+            .iterator());
+    return true;
+  }
+
+  private void listReplacedCommits(Iterator<ForkChain.Member> replaced) {
+    if (!replaced.hasNext()) {
+      planRange(0);
+      return;
+    }
+    listCommits(
+        replaced.next().getWholeRange(),
+        page -> {
+          contentType = page.stream().contentType();
+          expiry = page.stream().expiry();
+          page.commits().stream()
+              .filter(
+                  commit ->
+                      conversationIncarnation != 0
+                          && commit.conversationOffset() != CommitInfo.NO_OFFSET)
+              .forEach(commit -> discardedOffsets.add(getConversationRange(commit)));
+          return null;
+        },
+        () -> listReplacedCommits(replaced));
+  }
+
+  private void planRange(int firstIndex) {
+    for (int index = firstIndex; index < seed.ranges().size(); index++) {
+      SeedRange range = seed.ranges().get(index);
+      int rangeIndex = index;
+      if (lastPage == null || !containsRange(lastPage, range)) {
+        listCommits(
+            range, page -> addParts(range, rangeIndex, page), () -> planRange(rangeIndex + 1));
+        return;
+      }
+      Refused refusal = addParts(range, index, lastPage);
+      if (refusal != null) {
+        callback.accept(refusal);
+        return;
+      }
+    }
+    beginSeed();
+  }
+
+  private static boolean containsRange(Response.CommitPage page, SeedRange range) {
+    List<CommitInfo> commits = page.commits();
+    return page.stream().incarnation() == range.incarnation()
+        && page.stream().name().equals(range.stream())
+        && !commits.isEmpty()
+        && commits.get(0).offset() <= range.fromOffset()
+        && range.toOffset() <= commits.get(commits.size() - 1).getEndOffset();
+  }
+
+  private @Nullable Refused addParts(SeedRange range, int rangeIndex, Response.CommitPage page) {
+    Refused refusal = checkSource(range, page.stream());
+    if (refusal != null) {
+      return refusal;
+    }
+    StreamInfo source = page.stream();
+    if (rangeIndex == 0 && !isAfterLoss(source, targets.get(0))) {
+      targets.get(0).firstOffset = source.firstOffset();
+    }
+    String last = source.hasContinuation() ? Objects.requireNonNull(source.next()) : source.name();
+    lastLossId = Math.max(lastLossId, StreamNames.getLossId(last));
+    // An empty source may be a placeholder, whose content type no writer has chosen.
+    if (contentType == null && page.stream().nextOffset() > 0) {
+      contentType = page.stream().contentType();
+    }
+    for (CommitInfo listed : page.commits()) {
+      if (listed.offset() >= range.toOffset() || range.fromOffset() == range.toOffset()) {
+        break;
+      }
+      if (listed.getEndOffset() <= range.fromOffset()) {
+        continue;
+      }
+      CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
+      boolean isInConversation =
+          commit.conversationOffset() != CommitInfo.NO_OFFSET
+              && discardedOffsets.encloses(getConversationRange(commit));
+      if (isInConversation) {
+        discardedOffsets.remove(getConversationRange(commit));
+      }
+      addPart(selectTarget(source).parts, range, commit, isInConversation);
+    }
+    return null;
+  }
+
+  private Target selectTarget(StreamInfo source) {
+    Target target = targets.get(targets.size() - 1);
+    if (isAfterLoss(source, target)) {
+      target =
+          new Target(
+              StreamNames.getContinuation(seed.stream(), StreamNames.getLossId(source.name())));
+      target.firstOffset = source.firstOffset();
+      targets.add(target);
+    }
+    return target;
+  }
+
+  private static boolean isAfterLoss(StreamInfo source, Target target) {
+    return StreamNames.getLossId(source.name()) > StreamNames.getLossId(target.stream);
+  }
+
+  private static void addPart(
+      List<SeedPlan.Part> parts, SeedRange range, CommitInfo commit, boolean isInConversation) {
+    long fromOffset = commit.offset();
+    SeedPlan.Part last = parts.isEmpty() ? null : parts.get(parts.size() - 1);
+    if (last != null
+        && last.isInConversation() == isInConversation
+        && last.range().incarnation() == range.incarnation()
+        && last.range().toOffset() == fromOffset) {
+      fromOffset = parts.remove(parts.size() - 1).range().fromOffset();
+    }
+    parts.add(
+        new SeedPlan.Part(
+            new SeedRange(range.stream(), range.incarnation(), fromOffset, commit.getEndOffset()),
+            isInConversation));
+  }
+
+  private static Range<Long> getConversationRange(CommitInfo commit) {
+    return Range.closedOpen(
+        commit.conversationOffset(), commit.conversationOffset() + commit.recordCount());
+  }
+
+  /**
+   * Passes the pages of {@code range} to {@code onPage}, which may refuse the seed, and then runs
+   * {@code onEnd}. A deleted stream has no page.
+   */
+  private void listCommits(
+      SeedRange range, Function<Response.CommitPage, @Nullable Refused> onPage, Runnable onEnd) {
+    listCommits(range, range.fromOffset(), onPage, onEnd);
+  }
+
+  private void listCommits(
+      SeedRange range,
+      long offset,
+      Function<Response.CommitPage, @Nullable Refused> onPage,
+      Runnable onEnd) {
+    sender.send(
+        new Query.ListCommits(range.stream(), range.incarnation(), offset),
+        response -> {
+          if (!(response instanceof Response.CommitPage page)) {
+            if (SeedCopier.isDeleted(response)) {
+              onEnd.run();
+            } else {
+              callback.accept(response);
+            }
+            return;
+          }
+          lastPage = page;
+          Refused refusal = onPage.apply(page);
+          if (refusal != null) {
+            callback.accept(refusal);
+            return;
+          }
+          long endOffset =
+              page.commits().isEmpty()
+                  ? page.stream().nextOffset()
+                  : page.commits().get(page.commits().size() - 1).getEndOffset();
+          if (endOffset < Math.min(range.toOffset(), page.stream().nextOffset())) {
+            listCommits(range, endOffset, onPage, onEnd);
+          } else {
+            onEnd.run();
+          }
+        });
+  }
+
+  private @Nullable Refused checkSource(SeedRange range, StreamInfo source) {
+    if (range.toOffset() > source.nextOffset()) {
+      return new Refused(
+          ErrorCode.INVALID_REQUEST,
+          "toOffset is %d, but stream \"%s\" ends at offset %d"
+              .formatted(range.toOffset(), source.name(), source.nextOffset()));
+    }
+    boolean hasOtherType =
+        contentType != null
+            && range.fromOffset() < range.toOffset()
+            && !ContentKind.getMediaType(contentType)
+                .equals(ContentKind.getMediaType(source.contentType()));
+    return hasOtherType
+        ? new Refused(
+            ErrorCode.STREAM_CONFLICT,
+            "stream \"%s\" has the content type \"%s\", but the seed has \"%s\""
+                .formatted(source.name(), source.contentType(), contentType))
+        : null;
+  }
+
+  private void beginSeed() {
+    runWhenLoaded(
+        streams -> {
+          StreamState conversation = streams.findStream(StreamNames.getConversation(seed.stream()));
+          if (conversation == null) {
+            return false;
+          }
+          // A fork takes the alias from its predecessor, whatever the engine's clocks say.
+          long startedAtMs =
+              seed.startedAtMs() != 0 && chain.containsStream(conversation.findAliasName())
+                  ? Math.max(
+                      seed.startedAtMs(), conversation.getDirectory().aliases().startedAtMs())
+                  : seed.startedAtMs();
+          addGaps();
+          createTarget(targets.size() - 1, startedAtMs);
+          return true;
+        });
+  }
+
+  /** Ends each target with a gap, and the last one unless it follows every loss. */
+  private void addGaps() {
+    DataLoss loss = state.shard.getDataLoss();
+    boolean precedesLoss =
+        loss.mayHaveLostChain(
+            seed.stream(),
+            seed.startedAtMs() != 0 ? seed.startedAtMs() : chain.getBaseStartedAtMs());
+    // Records that the conversation gets again need the gaps again.
+    boolean isInConversation =
+        conversationIncarnation != 0
+            && !precedesLoss
+            && !chain.endsConversationWithGap()
+            && targets.stream()
+                .flatMap(target -> target.parts.stream())
+                .allMatch(SeedPlan.Part::isInConversation);
+    for (int index = 1; index < targets.size(); index++) {
+      targets
+          .get(index - 1)
+          .parts
+          .add(SeedPlan.Part.ofGap(targets.get(index).stream, isInConversation));
+    }
+    Target last = targets.get(targets.size() - 1);
+    String continuation = loss.getContinuation(last.stream);
+    if ((precedesLoss || lastLossId > StreamNames.getLossId(last.stream))
+        && StreamNames.isContinuation(continuation)
+        && !continuation.equals(last.stream)) {
+      last.parts.add(SeedPlan.Part.ofGap(continuation, isInConversation));
+    }
+  }
+
+  /** The targets are created in reverse, so that no writer is sent to one that lacks its plan. */
+  private void createTarget(int index, long startedAtMs) {
+    Target target = targets.get(index);
+    sender.send(
+        new StreamUpdate.BeginSeed(
+            target.stream,
+            Objects.requireNonNullElse(contentType, seed.contentType()),
+            expiry,
+            seed.reference(),
+            startedAtMs,
+            seed.producerPrefixes(),
+            target.firstOffset,
+            List.copyOf(target.parts),
+            index == 0 ? createNotice() : null),
+        response -> {
+          if (!(response instanceof Response.Done)) {
+            callback.accept(response);
+          } else if (index > 0) {
+            createTarget(index - 1, startedAtMs);
+          } else {
+            copyRecords();
+          }
+        });
+  }
+
+  private @Nullable ForkNotice createNotice() {
+    if (replacedStream == null || conversationIncarnation == 0) {
+      return null;
+    }
+    return new ForkNotice(
+        conversationIncarnation,
+        StreamNames.getGeneration(replacedStream),
+        StreamNames.getGeneration(seed.stream()),
+        discardedOffsets.asRanges().stream()
+            .map(range -> new OffsetRange(range.lowerEndpoint(), range.upperEndpoint()))
+            .toList());
+  }
+
+  private void copyRecords() {
+    new SeedCopier(state, sender, seed.stream(), callback).copyNextPage();
+  }
+
+  private void runWhenLoaded(Predicate<StreamLookup> task) {
+    state.loader.runWhenLoaded(task, () -> callback.accept(new Response.NotLeader(false)));
+  }
+}
