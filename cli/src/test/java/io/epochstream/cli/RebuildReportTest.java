@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.RebuildReport;
-import io.epochstream.replication.LogPosition;
+import io.epochstream.replication.group.LogPosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -8,7 +8,7 @@ import io.epochstream.controller.network.ControlMessage.Pong;
 import io.epochstream.controller.network.ControlMessage.Statistics;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -28,7 +28,7 @@ import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.controller.placement.DiskState;
 import io.epochstream.controller.placement.PlacementLoader;
 import io.epochstream.controller.placement.Planner;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashSet;

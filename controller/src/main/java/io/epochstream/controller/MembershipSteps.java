@@ -1,6 +1,6 @@
 package io.epochstream.controller;
 
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

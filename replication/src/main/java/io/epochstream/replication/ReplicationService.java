@@ -4,10 +4,41 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.replication.balance.LeadershipTransferScheduler;
+import io.epochstream.replication.group.ChangeResult;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.CommittedVoters;
+import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.LostLog;
+import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.group.PlanVersion;
+import io.epochstream.replication.group.Pressure;
+import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.replication.group.ReplicatedStateMachine;
+import io.epochstream.replication.group.ReplicationSettings;
+import io.epochstream.replication.load.CpuTimes;
+import io.epochstream.replication.load.LoopUtilization;
+import io.epochstream.replication.load.StarvationDetector;
+import io.epochstream.replication.log.CatchUpThrottle;
+import io.epochstream.replication.log.ReplicaLog;
+import io.epochstream.replication.peer.FailureDetector;
+import io.epochstream.replication.peer.PeerMessage;
+import io.epochstream.replication.peer.PeerTransport;
+import io.epochstream.replication.peer.PressureExchange;
+import io.epochstream.replication.peer.SlowNodeDetector;
+import io.epochstream.replication.raft.Leadership;
+import io.epochstream.replication.raft.NodeContext;
+import io.epochstream.replication.recovery.TransferSource;
+import io.epochstream.replication.replica.Checkpointer;
+import io.epochstream.replication.replica.CommittedLog;
+import io.epochstream.replication.replica.GroupReplacer;
+import io.epochstream.replication.replica.Replica;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.replication.group.GroupMetadata.State;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -148,7 +179,7 @@ public final class ReplicationService {
   }
 
   /**
-   * Sets the writer of each group's {@link AppliedHistory}, before any group starts. It must apply
+   * Sets the writer of each group's {@code AppliedHistory}, before any group starts. It must apply
    * its argument to the store in order with the writes of the state machines.
    */
   public void setHistoryWriter(Consumer<Mutation> writer) {

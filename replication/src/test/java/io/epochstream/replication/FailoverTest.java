@@ -3,6 +3,10 @@ package io.epochstream.replication;
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.replication.group.ReplicationSettings;
+import io.epochstream.replication.peer.FailureDetector;
+import io.epochstream.replication.raft.LeaderLease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.load.CpuTimes;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntPredicate;

@@ -2,6 +2,9 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.Pressure;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import java.util.function.LongSupplier;

@@ -1,5 +1,9 @@
 package io.epochstream.replication;
 
+import io.epochstream.replication.peer.PeerTransport;
+import io.epochstream.replication.peer.RollbackDetector;
+import io.epochstream.replication.raft.NodeContext;
+import io.epochstream.replication.replica.Replica;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.HashMap;

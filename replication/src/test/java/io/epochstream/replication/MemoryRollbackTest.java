@@ -2,7 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.GroupStatus.Role;
+import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.testsupport.KnownIssues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.Pressure;
 import io.epochstream.testsupport.simulation.Scheduler;
 import org.junit.jupiter.api.Test;
 

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
+import io.epochstream.replication.group.ReplicationSettings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -3,6 +3,10 @@ package io.epochstream.replication;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.log.ReplicaLog;
+import io.epochstream.replication.log.SalvageLogs;
+import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.wal.HardState;

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
+import io.epochstream.replication.group.ReplicationSettings;
 import com.google.common.math.Quantiles;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;

@@ -1,5 +1,11 @@
 package io.epochstream.replication;
 
+import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.LogLoss;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.peer.FailureDetector;
+import io.epochstream.replication.peer.PeerMessage;
+import io.epochstream.replication.peer.PeerTransport;
 import java.util.ArrayList;
 import java.util.List;
 

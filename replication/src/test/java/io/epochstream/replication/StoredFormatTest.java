@@ -2,7 +2,14 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.GroupMetadata.State;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.GroupMetadata;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.group.MembershipEntry;
+import io.epochstream.replication.group.PlanVersion;
+import io.epochstream.replication.group.GroupMetadata.State;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,13 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.PeerMessage.ProbeReply;
+import io.epochstream.replication.group.CommittedVoters;
+import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.LogLoss;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.recovery.ProbeReplies;
+import io.epochstream.replication.peer.PeerMessage.ProbeReply;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.HashMap;
 import java.util.List;

@@ -4,6 +4,7 @@ import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;

@@ -2,6 +2,8 @@ package io.epochstream.replication;
 
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
+import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import io.epochstream.replication.group.Membership;
 import java.util.List;
 
 /** Moves a group to a set of voters one step at a time, as a placement controller would. */

@@ -1,5 +1,9 @@
 package io.epochstream.replication;
 
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.LogLoss;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.LostLog;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.DigestStateMachine.State;
 import io.epochstream.runtime.BlockingExecutor;

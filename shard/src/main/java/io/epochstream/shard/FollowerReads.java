@@ -15,7 +15,7 @@ import com.google.common.collect.ListMultimap;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import java.util.LinkedHashSet;
 import java.util.List;

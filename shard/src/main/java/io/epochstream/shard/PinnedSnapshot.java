@@ -2,7 +2,7 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.store.SnapshotPageReader;

@@ -7,7 +7,7 @@ import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayDeque;

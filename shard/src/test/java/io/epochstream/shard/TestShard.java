@@ -17,7 +17,7 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.epochstream.shard.state.ShardContext;
 import com.sun.management.ThreadMXBean;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;

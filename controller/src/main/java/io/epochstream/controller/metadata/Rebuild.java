@@ -1,8 +1,8 @@
 package io.epochstream.controller.metadata;
 
-import io.epochstream.replication.CommitHistory;
-import io.epochstream.replication.LogPosition;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.Membership;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.CommittedVoters;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.CommittedVoters;
+import io.epochstream.replication.group.Membership;
 
 /**
  * The committed range and members of a shard. Written by the shard's own leader.

@@ -1,6 +1,6 @@
 package io.epochstream.controller.metadata;
 
-import io.epochstream.replication.PlanVersion;
+import io.epochstream.replication.group.PlanVersion;
 
 /**
  * Orders the values of one {@link MetadataRecord} key. Only the leader of one Raft group writes a

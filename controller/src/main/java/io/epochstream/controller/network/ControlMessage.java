@@ -19,7 +19,7 @@ import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.IncompatibleFrameException;
 import io.epochstream.runtime.Service;

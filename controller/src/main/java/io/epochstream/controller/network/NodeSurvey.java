@@ -1,10 +1,10 @@
 package io.epochstream.controller.network;
 
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.CommitHistory;
-import io.epochstream.replication.LogLoss;
-import io.epochstream.replication.LogPosition;
-import io.epochstream.replication.LogSummary;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.LogLoss;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.LogSummary;
 import java.util.List;
 import java.util.Map;
 

@@ -10,7 +10,7 @@ import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

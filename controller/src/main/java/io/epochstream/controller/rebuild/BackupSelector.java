@@ -8,7 +8,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.group.CommitHistory;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;

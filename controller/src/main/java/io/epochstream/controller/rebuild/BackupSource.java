@@ -1,8 +1,8 @@
 package io.epochstream.controller.rebuild;
 
 import io.epochstream.controller.metadata.Rebuild;
-import io.epochstream.replication.CommitHistory;
-import io.epochstream.replication.LogPosition;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.LogPosition;
 import java.util.List;
 
 /**

@@ -2,7 +2,7 @@ package io.epochstream.controller.rebuild;
 
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.group.CommitHistory;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

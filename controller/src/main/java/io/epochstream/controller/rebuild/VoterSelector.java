@@ -5,7 +5,7 @@ import com.google.common.collect.Multiset;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.network.NodeSurvey;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -16,7 +16,7 @@ import io.epochstream.controller.network.ControlMessage.Statistics;
 import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
-import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.runtime.EventLoop;
 import java.time.Instant;
 import java.util.ArrayList;

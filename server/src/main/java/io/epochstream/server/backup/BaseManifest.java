@@ -1,6 +1,6 @@
 package io.epochstream.server.backup;
 
-import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.group.CommitHistory;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.epochstream.server.backup;
 
-import io.epochstream.replication.CommitHistory;
-import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotReader;
 import io.epochstream.shard.store.SnapshotReferences;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.epochstream.server.backup;
 
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.core.tier.ObjectId;
-import io.epochstream.replication.CommitHistory;
+import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.shard.state.EntryReferences;
 import io.epochstream.storage.object.ObjectStore;
 import java.util.HashSet;

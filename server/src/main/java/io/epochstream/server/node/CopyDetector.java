@@ -1,6 +1,6 @@
 package io.epochstream.server.node;
 
-import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.WriteAheadLog;

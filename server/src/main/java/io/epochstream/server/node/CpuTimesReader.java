@@ -2,7 +2,7 @@ package io.epochstream.server.node;
 
 import com.google.common.base.Splitter;
 import com.sun.management.OperatingSystemMXBean;
-import io.epochstream.replication.CpuTimes;
+import io.epochstream.replication.load.CpuTimes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

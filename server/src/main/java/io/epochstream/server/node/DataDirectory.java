@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import static io.epochstream.server.option.OptionPaths.checkExistingDirectory;
 import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 
-import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;

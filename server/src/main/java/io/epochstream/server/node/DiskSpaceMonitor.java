@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.placement.DiskState;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.ShardReplica;

@@ -8,7 +8,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import java.util.Set;
 
 /**

@@ -4,7 +4,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.controller.placement.SplitCause;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.ShardReplica;
 import java.util.HashMap;

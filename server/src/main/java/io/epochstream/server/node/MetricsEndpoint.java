@@ -11,7 +11,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.LatencyBuckets;
 import io.epochstream.server.security.NodeSecurity;

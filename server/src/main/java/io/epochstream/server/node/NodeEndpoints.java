@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.HttpGateway;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.usage.JvmMemory;
 import io.epochstream.server.usage.ProcessUsage;

@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.wal.WriteAheadLog;
 

@@ -1,6 +1,6 @@
 package io.epochstream.server.node;
 
-import io.epochstream.replication.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotReader;
 import io.epochstream.shard.ShardReplica;
 import java.util.HashSet;
 import java.util.Set;

@@ -15,7 +15,7 @@ import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.server.option.OptionPaths;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;

@@ -11,7 +11,7 @@ import io.epochstream.client.cluster.NodeUrl;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.security.SecurityOptions;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.RocksDbStore;

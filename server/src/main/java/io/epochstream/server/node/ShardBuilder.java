@@ -8,7 +8,7 @@ import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.GroupReplacer;
+import io.epochstream.replication.replica.GroupReplacer;
 import io.epochstream.server.salvage.BackupRestorer;
 import io.epochstream.server.salvage.Salvage;
 import io.epochstream.server.salvage.SalvageRunner;

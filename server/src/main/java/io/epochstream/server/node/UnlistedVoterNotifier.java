@@ -5,8 +5,8 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.controller.network.ControlMessage;
-import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.Membership;
 
 /**
  * Asks the voters of a group without a leader to start their replicas, if the map does not tell

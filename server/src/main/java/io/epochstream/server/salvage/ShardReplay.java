@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.CommitHistory;
-import io.epochstream.replication.LogSummary;
-import io.epochstream.replication.ReplicaGroup;
-import io.epochstream.replication.SalvageLogs;
-import io.epochstream.replication.SalvagedLog;
+import io.epochstream.replication.group.CommitHistory;
+import io.epochstream.replication.group.LogSummary;
+import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.replication.log.SalvageLogs;
+import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.state.ShardContext;

@@ -1,6 +1,6 @@
 package io.epochstream.server.salvage;
 
-import io.epochstream.replication.ReplicatedStateMachine;
+import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.epochstream.server.warmup;
 
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.ReplicationService;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.NettyEventLoop;

@@ -15,7 +15,7 @@ import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.ShardTerm;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;

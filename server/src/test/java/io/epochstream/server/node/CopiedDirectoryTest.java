@@ -13,7 +13,7 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.fakes.MemoryDisk;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.epochstream.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.MetadataCodec;
-import io.epochstream.replication.LogLoss;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryDisk;
 import java.util.List;

@@ -43,7 +43,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.ResponseSize;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.state.PendingRequests.Reply;
 import io.epochstream.shard.overload.AdmissionQueue;

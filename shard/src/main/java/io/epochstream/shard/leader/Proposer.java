@@ -8,7 +8,7 @@ import io.epochstream.shard.state.ShardEntry;
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Response;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.shard.state.ShardCounters.Latency;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

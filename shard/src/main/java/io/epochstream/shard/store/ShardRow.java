@@ -5,7 +5,7 @@ import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
+import io.epochstream.replication.group.ReplicatedStateMachine.PartialCopy;
 import io.epochstream.storage.KeyValueReader;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;

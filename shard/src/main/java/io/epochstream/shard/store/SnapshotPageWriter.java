@@ -3,7 +3,7 @@ package io.epochstream.shard.store;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.ReplicatedStateMachine.PartialCopy;
+import io.epochstream.replication.group.ReplicatedStateMachine.PartialCopy;
 import io.epochstream.storage.BulkScan;
 import io.epochstream.storage.KeyBounds;
 import io.epochstream.storage.KeyValueStore;

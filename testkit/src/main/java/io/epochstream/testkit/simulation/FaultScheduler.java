@@ -1,6 +1,6 @@
 package io.epochstream.testkit.simulation;
 
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedNetwork;

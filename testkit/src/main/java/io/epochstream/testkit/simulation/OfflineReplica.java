@@ -12,7 +12,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.replication.ReplicaGroup;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.state.ReplicaSettings;

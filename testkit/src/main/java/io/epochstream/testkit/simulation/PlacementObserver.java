@@ -7,7 +7,7 @@ import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataRecord;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import com.google.common.collect.Sets;
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;

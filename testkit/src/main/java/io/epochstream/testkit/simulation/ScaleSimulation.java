@@ -8,7 +8,7 @@ import io.epochstream.controller.ClusterStatus;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.network.ControllerStatistics;
 import io.epochstream.controller.placement.PlannerSettings;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;

@@ -10,7 +10,7 @@ import io.epochstream.controller.placement.InitialPlacement;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.RestoredPlacement;
 import io.epochstream.protocol.NodeInfo;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.storage.KeyValueStore;

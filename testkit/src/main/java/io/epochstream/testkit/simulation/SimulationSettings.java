@@ -3,7 +3,7 @@ package io.epochstream.testkit.simulation;
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.placement.PlannerSettings;
 import io.epochstream.core.ShardSettings;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testsupport.simulation.Scheduler;

@@ -14,7 +14,7 @@ import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.backup.BackupException;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.backup.BackupStore;

@@ -14,7 +14,7 @@ import io.epochstream.controller.network.ControlClient;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.testkit.engine.EngineCounter;

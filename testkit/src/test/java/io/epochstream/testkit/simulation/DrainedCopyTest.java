@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.shard.ShardReplica;
 import java.time.Duration;
 import java.util.List;

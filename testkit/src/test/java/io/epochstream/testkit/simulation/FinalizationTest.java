@@ -9,7 +9,7 @@ import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.store.ShardRow;

@@ -10,7 +10,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.fakes.MemoryDisk;
 import java.time.Duration;

@@ -6,7 +6,7 @@ import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.testkit.simulation.ScaleSimulation.IdleTraffic;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

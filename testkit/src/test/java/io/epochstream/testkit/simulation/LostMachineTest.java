@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testkit.scenario.AgentScenario;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.NodeRecord;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.server.node.NodeIdentity;
 import java.time.Duration;
 import java.util.List;

@@ -5,8 +5,8 @@ import static io.epochstream.testkit.simulation.ClusterFixture.setIsolated;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
-import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.GroupStatus.Role;
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.GroupStatus.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;

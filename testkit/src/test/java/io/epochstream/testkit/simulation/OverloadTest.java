@@ -2,7 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.epochstream.testkit.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.metadata.ShardDescriptor;
-import io.epochstream.replication.Membership;
+import io.epochstream.replication.group.Membership;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;

@@ -15,7 +15,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.storage.DamagedBlockException;
 import java.time.Duration;
 import java.util.List;

@@ -18,7 +18,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.ResolverOptions;
 import io.epochstream.resolver.ResolverSource;

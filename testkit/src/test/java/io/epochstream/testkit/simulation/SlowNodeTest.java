@@ -10,7 +10,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;

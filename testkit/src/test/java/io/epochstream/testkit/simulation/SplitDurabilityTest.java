@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.GroupStatus;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.ShardReplica;

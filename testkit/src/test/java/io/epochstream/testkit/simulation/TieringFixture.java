@@ -19,7 +19,7 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.backup.BackupStore;

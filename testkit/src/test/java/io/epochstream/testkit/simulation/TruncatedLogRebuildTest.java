@@ -9,7 +9,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.replication.ReplicationSettings;
+import io.epochstream.replication.group.ReplicationSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

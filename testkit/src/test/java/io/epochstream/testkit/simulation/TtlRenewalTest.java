@@ -19,7 +19,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;

@@ -17,7 +17,7 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.GroupStatus;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
