@@ -1,6 +1,7 @@
 package io.epochstream.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -49,6 +50,11 @@ class ArchitectureTest {
           .resideInAnyPackage(toPackages(MODULES.subList(i, MODULES.size())))
           .check(classes);
     }
+  }
+
+  @Test
+  void packagesFormNoCycle() {
+    slices().matching("io.epochstream.(**)").should().beFreeOfCycles().check(classes);
   }
 
   @Test

@@ -7,8 +7,6 @@ import io.epochstream.client.cluster.BindingGuard;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.GenerationDeleter;
-import io.epochstream.client.cluster.HistoryRead;
-import io.epochstream.client.cluster.PageRead;
 import io.epochstream.client.feed.FeedPage;
 import io.epochstream.client.feed.FeedReader;
 import io.epochstream.client.feed.FeedRequest;

@@ -1,8 +1,7 @@
-package io.epochstream.client.cluster;
+package io.epochstream.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.client.RecordPage;
 import io.epochstream.client.tail.StartLocator;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TtlRenewer;

@@ -1,9 +1,8 @@
-package io.epochstream.client.cluster;
+package io.epochstream.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.LongMath;
-import io.epochstream.client.HistoryPage;
 import io.epochstream.client.tail.StartLocator;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TtlRenewer;
