@@ -2,9 +2,9 @@ package io.epochstream.replication;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.primitives.Longs;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.replication.group.ReplicatedStateMachine;
-import com.google.common.primitives.Longs;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;

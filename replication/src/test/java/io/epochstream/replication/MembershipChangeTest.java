@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.group.ChangeResult;
 import io.epochstream.replication.group.CommittedVoters;
+import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.ReplicaGroup;
-import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;

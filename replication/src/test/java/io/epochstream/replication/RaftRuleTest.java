@@ -2,6 +2,8 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.group.ChangeResult;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
@@ -11,10 +13,6 @@ import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.MembershipEntry;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.peer.PeerMessage;
-import io.epochstream.replication.raft.LeaderLease;
-import io.epochstream.replication.recovery.StateTransfer;
-import com.google.common.collect.Iterables;
-import io.epochstream.protocol.ShardLeader;
 import io.epochstream.replication.peer.PeerMessage.Append;
 import io.epochstream.replication.peer.PeerMessage.AppendReply;
 import io.epochstream.replication.peer.PeerMessage.CommitNotice;
@@ -26,6 +24,8 @@ import io.epochstream.replication.peer.PeerMessage.StaleTerm;
 import io.epochstream.replication.peer.PeerMessage.Unavailable;
 import io.epochstream.replication.peer.PeerMessage.VoteReply;
 import io.epochstream.replication.peer.PeerMessage.VoteRequest;
+import io.epochstream.replication.raft.LeaderLease;
+import io.epochstream.replication.recovery.StateTransfer;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.replication.group.GroupStatus.Role;
+import io.epochstream.replication.group.ReplicationSettings;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

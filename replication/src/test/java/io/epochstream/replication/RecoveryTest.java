@@ -3,11 +3,11 @@ package io.epochstream.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.replication.replica.OutageTracker;
-import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.testsupport.KnownIssues;

@@ -2,8 +2,8 @@ package io.epochstream.replication;
 
 import static io.epochstream.testsupport.simulation.Scheduler.MILLISECOND;
 
-import io.epochstream.replication.group.ReplicationSettings;
 import com.google.common.math.Quantiles;
+import io.epochstream.replication.group.ReplicationSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

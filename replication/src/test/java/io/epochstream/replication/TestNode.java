@@ -1,11 +1,11 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.ShardLeader;
+import io.epochstream.replication.DigestStateMachine.State;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LostLog;
-import io.epochstream.protocol.ShardLeader;
-import io.epochstream.replication.DigestStateMachine.State;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Network;
 import io.epochstream.storage.StorageOwner;

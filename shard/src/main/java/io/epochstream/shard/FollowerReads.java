@@ -2,6 +2,13 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Response;
+import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.query.QueryHandler;
 import io.epochstream.shard.schedule.ScopedExecutor;
 import io.epochstream.shard.state.AppliedState;
@@ -10,13 +17,6 @@ import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.state.ShardService;
 import io.epochstream.shard.state.Subscriptions;
 import io.epochstream.shard.state.TailReports;
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
-import io.epochstream.core.StreamState;
-import io.epochstream.protocol.Query;
-import io.epochstream.protocol.Response;
-import io.epochstream.replication.group.ReplicaGroup;
-import io.epochstream.runtime.Cancellable;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,8 @@
 package io.epochstream.shard;
 
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.replication.group.ReplicatedStateMachine.PartialCopy;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.shard.store.SnapshotPageWriter;
 import java.util.Optional;

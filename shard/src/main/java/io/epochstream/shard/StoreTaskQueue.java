@@ -1,7 +1,7 @@
 package io.epochstream.shard;
 
-import io.epochstream.shard.schedule.TaskGate;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.schedule.TaskGate;
 import io.epochstream.shard.store.ShardDeletion;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;

@@ -2,11 +2,11 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.sun.management.ThreadMXBean;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;

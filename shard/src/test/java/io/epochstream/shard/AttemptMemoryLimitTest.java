@@ -2,14 +2,14 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardContext;
-import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;

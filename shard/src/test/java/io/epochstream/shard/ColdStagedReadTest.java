@@ -2,14 +2,14 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.state.ShardCounters.Counter;
 import java.util.ArrayList;
 import java.util.List;

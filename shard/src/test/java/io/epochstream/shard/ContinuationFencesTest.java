@@ -3,12 +3,12 @@ package io.epochstream.shard;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
 import java.util.List;
 import java.util.stream.Stream;

@@ -2,8 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -13,6 +11,8 @@ import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;

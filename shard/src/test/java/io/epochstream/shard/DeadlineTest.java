@@ -2,8 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -13,6 +11,8 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.testsupport.KnownIssues;

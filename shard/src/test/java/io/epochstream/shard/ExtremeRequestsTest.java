@@ -3,7 +3,6 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.core.RequestValidator;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -18,6 +17,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.wire.RequestCodec;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashSet;

@@ -2,7 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -15,6 +14,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SequencedFeedEntry;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.store.FeedRows;
 import java.util.ArrayList;
 import java.util.List;

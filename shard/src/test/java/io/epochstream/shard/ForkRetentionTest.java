@@ -3,7 +3,6 @@ package io.epochstream.shard;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
@@ -13,6 +12,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,7 +3,6 @@ package io.epochstream.shard;
 import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
@@ -18,6 +17,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;

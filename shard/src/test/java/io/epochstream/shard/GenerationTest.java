@@ -4,7 +4,6 @@ import static io.epochstream.shard.TestShard.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -21,6 +20,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,12 +2,12 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.leader.HeldPrepares;
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.leader.HeldPrepares;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;

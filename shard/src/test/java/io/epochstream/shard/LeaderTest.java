@@ -3,8 +3,6 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -16,6 +14,8 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,7 +3,6 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.primitives.Bytes;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -14,6 +13,7 @@ import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,10 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.AttemptOperation;
-import io.epochstream.shard.state.Operation;
-import io.epochstream.shard.state.ShardEntry;
-import io.epochstream.shard.state.StreamOperation;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
@@ -16,6 +12,10 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.runtime.ObjectPool;
+import io.epochstream.shard.state.AttemptOperation;
+import io.epochstream.shard.state.Operation;
+import io.epochstream.shard.state.ShardEntry;
+import io.epochstream.shard.state.StreamOperation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -2,12 +2,12 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.shard.state.ReplicaSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -2,7 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -22,6 +21,7 @@ import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

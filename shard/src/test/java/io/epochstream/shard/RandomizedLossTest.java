@@ -2,7 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.collect.Iterables;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -15,6 +14,7 @@ import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -2,12 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.leader.ExpiryScheduler;
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.AttemptHandle;
-import io.epochstream.shard.state.CachePrefetcher;
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.StreamState;
@@ -21,6 +15,12 @@ import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.shard.leader.ExpiryScheduler;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.AttemptHandle;
+import io.epochstream.shard.state.CachePrefetcher;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -2,10 +2,10 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.ShardService;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ShardService;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,9 +2,6 @@ package io.epochstream.shard;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.AttemptHandle;
-import io.epochstream.shard.state.CachePrefetcher;
 import com.google.common.collect.Lists;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -14,6 +11,9 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.AttemptHandle;
+import io.epochstream.shard.state.CachePrefetcher;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,6 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.google.common.collect.Lists;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -16,6 +15,7 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardCounters.Counter;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.Table;

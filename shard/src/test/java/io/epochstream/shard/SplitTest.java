@@ -2,10 +2,10 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardCounters.Counter;
 import java.util.HashMap;
 import java.util.List;

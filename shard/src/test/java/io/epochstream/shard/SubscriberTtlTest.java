@@ -2,13 +2,13 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardService;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardService;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

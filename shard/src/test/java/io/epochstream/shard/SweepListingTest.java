@@ -2,10 +2,10 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -2,11 +2,11 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
 import com.sun.management.ThreadMXBean;
 import io.epochstream.protocol.Query.ListTailed;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.shard.state.ReplicaSettings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,11 +3,11 @@ package io.epochstream.shard;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.state.ShardCounters;
-import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayDeque;

@@ -1,12 +1,12 @@
 package io.epochstream.shard;
 
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardContext;
 import com.sun.management.ThreadMXBean;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;

@@ -2,10 +2,10 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardContext;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,11 +3,11 @@ package io.epochstream.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.shard.state.DeleteBudget;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardContext;
-import io.epochstream.protocol.Command;
-import io.epochstream.protocol.ErrorCode;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.RocksDbStore;

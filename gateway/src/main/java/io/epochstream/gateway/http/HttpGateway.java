@@ -2,6 +2,9 @@ package io.epochstream.gateway.http;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Joiner;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.http.attempt.AttemptCommandParser;
 import io.epochstream.gateway.http.attempt.AttemptEndpoint;
 import io.epochstream.gateway.http.attempt.AttemptRecordsEndpoint;
@@ -32,10 +35,6 @@ import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.sse.MovePlan;
 import io.epochstream.gateway.http.sse.SseContext;
 import io.epochstream.gateway.http.sse.TailRegistry;
-import com.google.common.base.Joiner;
-import io.epochstream.client.cluster.ChannelOptions;
-import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.CpuPressure;
@@ -45,13 +44,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseEncoder;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -139,7 +134,8 @@ public final class HttpGateway {
     putRoute(HttpMethod.PUT, streamPath, StreamWriteEndpoint::createStream);
     putRoute(HttpMethod.POST, streamPath, StreamWriteEndpoint::appendRecords);
     putRoute(HttpMethod.DELETE, streamPath, StreamWriteEndpoint::deleteStream);
-    PageEndpoint.forEachFile((path, handler) -> addRoute(HttpMethod.GET, path, Access.Action.NONE, handler));
+    PageEndpoint.forEachFile(
+        (path, handler) -> addRoute(HttpMethod.GET, path, Access.Action.NONE, handler));
   }
 
   /** Serves {@code path} with {@code handler}, which must respond on the loop, at once or later. */

@@ -2,8 +2,8 @@ package io.epochstream.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;

@@ -2,8 +2,8 @@ package io.epochstream.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.client.token.Grant;
+import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Redirection;

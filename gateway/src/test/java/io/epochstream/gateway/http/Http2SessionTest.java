@@ -5,9 +5,9 @@ import static io.epochstream.gateway.http.HttpConnectionFixture.SETTINGS;
 import static io.epochstream.gateway.http.HttpConnectionFixture.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.connection.Http2UnavailableResponder;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.http.Http2TestClient.Call;
+import io.epochstream.gateway.http.connection.Http2UnavailableResponder;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Expiry;

@@ -3,9 +3,9 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;

@@ -3,8 +3,8 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.events.EventId;
 import io.epochstream.client.tail.TailPosition;
+import io.epochstream.gateway.http.events.EventId;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;

@@ -3,12 +3,12 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.connection.Access;
-import io.epochstream.gateway.http.connection.HttpSettings;
-import io.epochstream.gateway.http.request.JsonBody;
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.primitives.Bytes;
 import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.gateway.http.connection.Access;
+import io.epochstream.gateway.http.connection.HttpSettings;
+import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;

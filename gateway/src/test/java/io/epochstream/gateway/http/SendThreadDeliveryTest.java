@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.epochstream.gateway.http.connection.IsolationGuard;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.flush.FlushTarget;
+import io.epochstream.gateway.http.connection.IsolationGuard;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;

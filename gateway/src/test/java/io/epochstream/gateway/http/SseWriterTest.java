@@ -3,10 +3,10 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushTarget;
+import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;

@@ -1,9 +1,9 @@
 package io.epochstream.gateway.http;
 
-import io.epochstream.gateway.http.connection.HttpSettings;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Limits;

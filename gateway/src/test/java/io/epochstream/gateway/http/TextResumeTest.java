@@ -3,11 +3,11 @@ package io.epochstream.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Utf8;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.gateway.http.events.EventId;
 import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.request.TextValues;
-import com.google.common.base.Utf8;
-import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;

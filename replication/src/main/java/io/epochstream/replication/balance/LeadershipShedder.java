@@ -6,11 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.epochstream.replication.load.StarvationDetector;
 import io.epochstream.replication.log.ReplicaLog;
+import io.epochstream.replication.peer.PeerMessage.SheddingOffer;
 import io.epochstream.replication.peer.SlowNodeDetector;
 import io.epochstream.replication.raft.Leadership;
 import io.epochstream.replication.raft.NodeContext;
 import io.epochstream.replication.replica.Replica;
-import io.epochstream.replication.peer.PeerMessage.SheddingOffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

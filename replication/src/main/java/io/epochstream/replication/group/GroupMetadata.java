@@ -11,7 +11,8 @@ import io.netty.buffer.Unpooled;
  *
  * @param commitIndex the commit index when the marker was written
  * @param split the group's latest split entry, or the origin if there is none
- * @param divergedNodeId if not 0, the replica waits for an operator; see {@code Recovery.recordDivergence}
+ * @param divergedNodeId if not 0, the replica waits for an operator; see {@code
+ *     Recovery.recordDivergence}
  * @param termJumps the positions on both sides of the latest term jumps through the marker
  * @param sealed whether the group has ended. This outlasts the deletion of the replica
  */
@@ -37,7 +38,8 @@ public record GroupMetadata(
     DELETED
   }
 
-  public GroupMetadata(State state, Configuration configuration, long commitIndex, LogPosition split) {
+  public GroupMetadata(
+      State state, Configuration configuration, long commitIndex, LogPosition split) {
     this(state, configuration, commitIndex, split, 0, CommitHistory.EMPTY, false);
   }
 

@@ -1,9 +1,9 @@
 package io.epochstream.replication.log;
 
-import io.epochstream.replication.group.LogPosition;
-import io.epochstream.replication.group.ReplicatedStateMachine;
 import com.google.common.collect.Range;
 import io.epochstream.replication.group.GroupMetadata.State;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotInstaller;
 import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotReader;
 import io.epochstream.runtime.EventLoop;

@@ -1,7 +1,7 @@
 package io.epochstream.replication.peer;
 
-import io.epochstream.replication.load.CpuTimes;
 import com.google.common.net.HostAndPort;
+import io.epochstream.replication.load.CpuTimes;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;

@@ -1,5 +1,6 @@
 package io.epochstream.replication.peer;
 
+import com.google.common.collect.Range;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
@@ -11,7 +12,6 @@ import io.epochstream.replication.group.Pressure;
 import io.epochstream.replication.group.Quorum;
 import io.epochstream.replication.load.LoopUtilization;
 import io.epochstream.replication.load.StarvationDetector;
-import com.google.common.collect.Range;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.List;
 

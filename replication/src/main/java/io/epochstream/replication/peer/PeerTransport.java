@@ -1,12 +1,12 @@
 package io.epochstream.replication.peer;
 
-import io.epochstream.replication.load.CpuTimes;
-import io.epochstream.replication.log.ReplicaLog;
 import com.google.common.base.CharMatcher;
 import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.VersionRange;
+import io.epochstream.replication.load.CpuTimes;
+import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.peer.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -110,7 +110,8 @@ public final class PeerTransport {
     featureLevels = levels;
   }
 
-  public void startWatchdog(EventLoop watchdogLoop, Network watchdogNetwork, Supplier<CpuTimes> cpuTimes) {
+  public void startWatchdog(
+      EventLoop watchdogLoop, Network watchdogNetwork, Supplier<CpuTimes> cpuTimes) {
     watchdog = new LoopWatchdog(watchdogLoop, watchdogNetwork, cpuTimes, this::createHeartbeat);
     updateWatchdogPeers();
   }

@@ -98,7 +98,8 @@ public final class PressureExchange {
    * Returns the pressure of the other voters. A full disk, also this node's, counts if the leader
    * has no quorum without it.
    */
-  public Pressure computeFollowerPressure(Membership membership, BooleanSupplier hasQuorumWithSpace) {
+  public Pressure computeFollowerPressure(
+      Membership membership, BooleanSupplier hasQuorumWithSpace) {
     if (reportsByPeer.isEmpty() && !isLocalDiskFull()) {
       return Pressure.NONE;
     }

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.replication.load.LoopDelayProbe;
 import io.epochstream.replication.load.StarvationDetector;
-import com.google.common.primitives.Ints;
 import io.epochstream.replication.peer.PeerLatency.Series;
 import io.epochstream.replication.peer.PeerMessage.DelayReport;
 import io.epochstream.runtime.EventLoop;

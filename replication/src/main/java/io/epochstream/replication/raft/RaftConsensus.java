@@ -3,6 +3,7 @@ package io.epochstream.replication.raft;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.replication.group.GroupMetadata;
+import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.log.CatchUpQuota;
 import io.epochstream.replication.log.EntryCache;
@@ -11,7 +12,6 @@ import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.FailureDetector;
 import io.epochstream.replication.peer.PeerLink;
 import io.epochstream.replication.peer.PeerMessage;
-import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.peer.PeerMessage.Append;
 import io.epochstream.replication.peer.PeerMessage.AppendRejection;
 import io.epochstream.replication.peer.PeerMessage.AppendReply;
@@ -97,7 +97,8 @@ public final class RaftConsensus implements Leadership.Listener {
   /** The first report replaces one that this replica sent before it copied a snapshot. */
   private boolean hasReported;
 
-  public RaftConsensus(NodeContext node, ReplicaLog log, StateMachineDriver driver, Listener listener) {
+  public RaftConsensus(
+      NodeContext node, ReplicaLog log, StateMachineDriver driver, Listener listener) {
     this.node = node;
     this.log = log;
     this.driver = driver;

@@ -2,18 +2,18 @@ package io.epochstream.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
+import io.epochstream.replication.group.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.FailureDetector;
 import io.epochstream.replication.peer.PeerMessage;
-import io.epochstream.replication.raft.NodeContext;
-import com.google.common.collect.Sets;
-import io.epochstream.replication.group.GroupMetadata.State;
 import io.epochstream.replication.peer.PeerMessage.Probe;
 import io.epochstream.replication.peer.PeerMessage.ProbeReply;
 import io.epochstream.replication.peer.PeerMessage.TransferReply;
+import io.epochstream.replication.raft.NodeContext;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.epochstream.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.replication.group.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.log.CatchUpQuota;
@@ -9,8 +10,6 @@ import io.epochstream.replication.log.EntryCache;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.FailureDetector;
-import io.epochstream.replication.raft.NodeContext;
-import io.epochstream.replication.group.GroupMetadata.State;
 import io.epochstream.replication.peer.PeerMessage.CloseSnapshot;
 import io.epochstream.replication.peer.PeerMessage.FetchLog;
 import io.epochstream.replication.peer.PeerMessage.FetchPage;
@@ -21,6 +20,7 @@ import io.epochstream.replication.peer.PeerMessage.SnapshotHeader;
 import io.epochstream.replication.peer.PeerMessage.SnapshotPage;
 import io.epochstream.replication.peer.PeerMessage.TransferReply;
 import io.epochstream.replication.peer.PeerMessage.TransferRequest;
+import io.epochstream.replication.raft.NodeContext;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

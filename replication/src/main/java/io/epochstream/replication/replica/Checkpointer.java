@@ -1,5 +1,7 @@
 package io.epochstream.replication.replica;
 
+import com.google.common.math.LongMath;
+import com.google.common.primitives.Longs;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.replication.log.CatchUpThrottle;
 import io.epochstream.replication.log.ReplicaLog;
@@ -8,8 +10,6 @@ import io.epochstream.replication.peer.PeerMessage;
 import io.epochstream.replication.peer.PeerTransport;
 import io.epochstream.replication.peer.PressureExchange;
 import io.epochstream.replication.raft.NodeContext;
-import com.google.common.math.LongMath;
-import com.google.common.primitives.Longs;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.ArrayList;
@@ -78,7 +78,8 @@ public final class Checkpointer {
   /** The log position at which the next rewrite may start, so that rewrites cannot fill the log. */
   private long nextRewritePosition;
 
-  public Checkpointer(NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
+  public Checkpointer(
+      NodeContext node, Consumer<Runnable> storeFlusher, Map<Integer, Replica> replicas) {
     nodeId = node.nodeId();
     loop = node.loop();
     lastStartNanos = loop.nanoTime() - PREFERRED_INTERVAL_NANOS;

@@ -3,13 +3,13 @@ package io.epochstream.replication.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.GroupMetadata;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LogSummary;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.MembershipEntry;
-import com.google.common.primitives.Bytes;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;

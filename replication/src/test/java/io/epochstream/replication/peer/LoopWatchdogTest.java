@@ -2,10 +2,10 @@ package io.epochstream.replication.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochstream.replication.load.CpuTimes;
 import com.google.common.net.HostAndPort;
 import com.google.common.reflect.Reflection;
 import io.epochstream.protocol.Feature;
+import io.epochstream.replication.load.CpuTimes;
 import io.epochstream.replication.peer.RollbackDetector.FrameCounts;
 import io.epochstream.runtime.Connection;
 import io.epochstream.testsupport.ManualLoop;

@@ -1,11 +1,11 @@
 package io.epochstream.replication.recovery;
 
-import io.epochstream.replication.group.LogLoss;
-import io.epochstream.replication.group.LogPosition;
-import io.epochstream.replication.group.Quorum;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import io.epochstream.replication.group.LogLoss;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.Quorum;
 import io.epochstream.replication.peer.PeerMessage.ProbeReply;
 import java.util.Collections;
 import java.util.List;

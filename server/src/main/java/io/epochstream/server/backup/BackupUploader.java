@@ -2,8 +2,8 @@ package io.epochstream.server.backup;
 
 import io.epochstream.controller.ControlContext;
 import io.epochstream.protocol.ShardRoute;
-import io.epochstream.replication.replica.CommittedLog;
 import io.epochstream.replication.group.GroupStatus;
+import io.epochstream.replication.replica.CommittedLog;
 import io.epochstream.shard.ShardReplica;
 import java.time.Duration;
 import java.util.LinkedHashMap;

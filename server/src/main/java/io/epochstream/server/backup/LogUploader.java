@@ -2,9 +2,9 @@ package io.epochstream.server.backup;
 
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
-import io.epochstream.replication.replica.CommittedLog;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.log.SalvagedLog;
+import io.epochstream.replication.replica.CommittedLog;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayList;

@@ -2,14 +2,14 @@ package io.epochstream.server.node;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.RoutingChannel;
+import io.epochstream.gateway.http.HttpGateway;
+import io.epochstream.gateway.http.attempt.SocketEndpoint;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.Http2UnavailableResponder;
-import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.connection.HttpSettings;
-import io.epochstream.gateway.http.sse.MovePlan;
 import io.epochstream.gateway.http.connection.PauseDetector;
 import io.epochstream.gateway.http.connection.RefusalCounts;
-import io.epochstream.gateway.http.attempt.SocketEndpoint;
+import io.epochstream.gateway.http.sse.MovePlan;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Limits;

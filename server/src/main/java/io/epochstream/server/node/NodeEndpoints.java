@@ -1,8 +1,8 @@
 package io.epochstream.server.node;
 
+import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.server.usage.JvmMemory;

@@ -1,7 +1,7 @@
 package io.epochstream.server.warmup;
 
-import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.ReplicationService;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.shard.state.ShardContext;

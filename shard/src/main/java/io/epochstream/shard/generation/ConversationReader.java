@@ -1,7 +1,5 @@
 package io.epochstream.shard.generation;
 
-import io.epochstream.shard.request.RequestSender;
-import io.epochstream.shard.state.AppliedState;
 import com.google.common.math.LongMath;
 import io.epochstream.core.ForkNotice;
 import io.epochstream.core.NameDirectory;
@@ -19,6 +17,8 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.request.RequestSender;
+import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.store.RecordReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

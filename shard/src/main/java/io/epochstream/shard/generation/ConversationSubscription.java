@@ -1,13 +1,13 @@
 package io.epochstream.shard.generation;
 
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.ShardService;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.ShardService;
 import java.util.List;
 
 /**
@@ -28,7 +28,8 @@ public final class ConversationSubscription implements ShardService.Subscriber, 
   private Cancellable rowSubscription = () -> {};
   private Phase phase = Phase.ABSENT;
 
-  public ConversationSubscription(AppliedState state, String name, ShardService.Subscriber subscriber) {
+  public ConversationSubscription(
+      AppliedState state, String name, ShardService.Subscriber subscriber) {
     this.state = state;
     this.name = name;
     this.subscriber = subscriber;

@@ -2,8 +2,6 @@ package io.epochstream.shard.generation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.request.RequestSender;
-import io.epochstream.shard.state.AppliedState;
 import io.epochstream.core.AliasHistory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
@@ -17,6 +15,8 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.request.RequestSender;
+import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.store.StreamId;
 import java.util.List;
 import java.util.Optional;

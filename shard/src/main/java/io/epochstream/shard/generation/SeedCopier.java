@@ -3,8 +3,6 @@ package io.epochstream.shard.generation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.request.RequestSender;
-import io.epochstream.shard.state.AppliedState;
 import io.epochstream.core.SeedPlan;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamUpdate;
@@ -17,6 +15,8 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.shard.request.RequestSender;
+import io.epochstream.shard.state.AppliedState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

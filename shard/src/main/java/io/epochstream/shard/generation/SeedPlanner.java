@@ -1,7 +1,5 @@
 package io.epochstream.shard.generation;
 
-import io.epochstream.shard.request.RequestSender;
-import io.epochstream.shard.state.AppliedState;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -23,6 +21,8 @@ import io.epochstream.protocol.Response.Refused;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.request.RequestSender;
+import io.epochstream.shard.state.AppliedState;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.epochstream.shard.generation;
 
-import io.epochstream.shard.request.RequestSender;
-import io.epochstream.shard.state.AppliedState;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.request.RequestSender;
+import io.epochstream.shard.state.AppliedState;
 import java.util.function.Consumer;
 
 /**

@@ -1,21 +1,19 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.DeleteBudget;
-import io.epochstream.shard.state.PendingRequests;
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.core.StreamUpdate;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.protocol.wire.RequestSize;
-import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.replication.group.Pressure;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.shard.overload.AdmissionQueue;
 import io.epochstream.shard.overload.AttemptCredits;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.DeleteBudget;
+import io.epochstream.shard.state.PendingRequests;
+import io.epochstream.shard.state.ShardContext;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +128,9 @@ public final class Admission {
     if (!startsWork && (records == null || records.getRecordCount() == 0)) {
       // Only the count applies, so that no amount of payload can lock out an outcome.
       return checkLimit(
-          (long) requestCount * PendingRequests.REQUEST_OVERHEAD_BYTES, LEADER_BUDGET_BYTES, OTHER_LIMIT_PERCENT);
+          (long) requestCount * PendingRequests.REQUEST_OVERHEAD_BYTES,
+          LEADER_BUDGET_BYTES,
+          OTHER_LIMIT_PERCENT);
     }
     if (context.isDiskExhausted() || group.getFollowerPressure() == Pressure.DISK_FULL) {
       return new Response.Refused(

@@ -1,11 +1,11 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.DataLossPage;
 import java.util.function.BiConsumer;
 

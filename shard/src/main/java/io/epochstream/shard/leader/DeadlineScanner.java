@@ -1,8 +1,8 @@
 package io.epochstream.shard.leader;
 
+import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.ShardContext;
-import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.Deadline;
 import java.util.List;
 import java.util.function.BiConsumer;

@@ -1,11 +1,11 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.AppliedState;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ReservedNames;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.AppliedState;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 

@@ -1,11 +1,11 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Response;
+import io.epochstream.shard.state.ShardContext;
 import org.jspecify.annotations.Nullable;
 
 /**

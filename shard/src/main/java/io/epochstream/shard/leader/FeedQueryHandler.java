@@ -2,8 +2,6 @@ package io.epochstream.shard.leader;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.shard.schedule.ReadScheduler;
-import io.epochstream.shard.state.AppliedState;
 import com.google.common.hash.Hashing;
 import io.epochstream.core.feed.FeedHistory;
 import io.epochstream.protocol.ErrorCode;
@@ -13,6 +11,8 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.feed.FeedScan;
+import io.epochstream.shard.schedule.ReadScheduler;
+import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.store.FeedRows;
 import io.epochstream.storage.KeyValueStore;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.state.CachedStream;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.shard.state.CachedStream;
 import java.util.List;
 
 /**

@@ -1,8 +1,8 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.state.PendingRequests;
 import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.runtime.DelayLog;
+import io.epochstream.shard.state.PendingRequests;
 import io.epochstream.shard.state.PendingRequests.Reply;
 import org.jspecify.annotations.Nullable;
 

@@ -2,17 +2,17 @@ package io.epochstream.shard.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableSet;
+import io.epochstream.core.StreamUpdate;
+import io.epochstream.core.tier.ObjectId;
+import io.epochstream.protocol.Feature;
+import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.HashOrderedStreams;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.shard.state.ShardEntry;
 import io.epochstream.shard.state.StreamOperation;
-import com.google.common.collect.ImmutableSet;
-import io.epochstream.core.StreamUpdate;
-import io.epochstream.core.tier.ObjectId;
-import io.epochstream.protocol.Feature;
-import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.tier.ObjectPacker;
 import io.epochstream.shard.tier.ObjectTier;
 import io.epochstream.shard.tier.PackedName;

@@ -2,14 +2,14 @@ package io.epochstream.shard.leader;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.Operation;
-import io.epochstream.shard.state.ShardEntry;
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.Operation;
 import io.epochstream.shard.state.ShardCounters.Latency;
+import io.epochstream.shard.state.ShardEntry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -180,13 +180,16 @@ final class Proposer {
   /** Ends the open entry, so that the next operation starts a new one. */
   void sealOpenEntry() {
     if (openEntry != null) {
-      boolean takesArray = openBuffer.capacity() > ShardEntry.MAX_BUFFER_BYTES && !openBuffer.isWritable();
+      boolean takesArray =
+          openBuffer.capacity() > ShardEntry.MAX_BUFFER_BYTES && !openBuffer.isWritable();
       byte[] encoded = takesArray ? openBuffer.array() : ByteBufUtil.getBytes(openBuffer);
       openEntry.moveRecordsTo(encoded);
       sealedProposals.add(new Proposal(openEntry, encoded, openEntryStartNanos));
       openEntry = null;
       openBuffer =
-          openBuffer.capacity() > ShardEntry.MAX_BUFFER_BYTES ? Unpooled.buffer() : openBuffer.clear();
+          openBuffer.capacity() > ShardEntry.MAX_BUFFER_BYTES
+              ? Unpooled.buffer()
+              : openBuffer.clear();
       queueFlush();
     }
   }

@@ -1,8 +1,5 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.request.RequestSender;
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RetentionAction;
@@ -10,7 +7,10 @@ import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.request.RequestSender;
 import io.epochstream.shard.retention.RetentionScan;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.ShardCounters;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

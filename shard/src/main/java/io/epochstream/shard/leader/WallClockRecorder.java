@@ -1,9 +1,9 @@
 package io.epochstream.shard.leader;
 
-import io.epochstream.shard.state.ShardClock;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.WallClockEstimate;
 import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.shard.state.ShardClock;
 import java.util.Arrays;
 
 /** Logs the wall clock of a majority of the voters, for one term of leadership. */

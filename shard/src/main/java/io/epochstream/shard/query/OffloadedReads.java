@@ -2,14 +2,14 @@ package io.epochstream.shard.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.schedule.ReadScheduler;
-import io.epochstream.shard.state.CachedStream;
-import io.epochstream.shard.state.ShardContext;
 import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.core.tier.Extent;
 import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.schedule.ReadScheduler;
+import io.epochstream.shard.state.CachedStream;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.ExtentRows;
 import io.epochstream.shard.store.ListingScan;
 import io.epochstream.shard.store.StreamId;

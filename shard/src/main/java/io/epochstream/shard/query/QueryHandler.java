@@ -3,13 +3,6 @@ package io.epochstream.shard.query;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.schedule.ReadScheduler;
-import io.epochstream.shard.schedule.SlicedIteration;
-import io.epochstream.shard.state.ActiveAttempt;
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.CachedStream;
-import io.epochstream.shard.state.HashOrderedStreams;
-import io.epochstream.shard.state.UnwrittenCommits;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.epochstream.core.Attempt;
@@ -26,6 +19,13 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.DeferrableWork;
+import io.epochstream.shard.schedule.ReadScheduler;
+import io.epochstream.shard.schedule.SlicedIteration;
+import io.epochstream.shard.state.ActiveAttempt;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.CachedStream;
+import io.epochstream.shard.state.HashOrderedStreams;
+import io.epochstream.shard.state.UnwrittenCommits;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.ListingScan;
 import io.epochstream.shard.store.Listings;
@@ -143,7 +143,8 @@ public final class QueryHandler {
    * @param onMiss runs instead if the stream is cached by now, or if the store has no such record;
    *     only a state that is known to be current can give the reason
    */
-  public void readColdAttempt(Query.ReadStaged query, Consumer<Response> callback, Runnable onMiss) {
+  public void readColdAttempt(
+      Query.ReadStaged query, Consumer<Response> callback, Runnable onMiss) {
     if (!isColdRead(query)) {
       onMiss.run();
       return;
@@ -196,7 +197,8 @@ public final class QueryHandler {
   }
 
   /** {@code stream} must stay pinned until {@code callback} has run. */
-  public void answerQuery(Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
+  public void answerQuery(
+      Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read) {
       Response response = readCommittedInline(read, stream);
       if (response != null) {

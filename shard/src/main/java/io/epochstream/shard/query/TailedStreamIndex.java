@@ -1,10 +1,10 @@
 package io.epochstream.shard.query;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableSortedSet;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.TailReports;
 import io.epochstream.shard.state.TailedStream;
-import com.google.common.base.Suppliers;
-import com.google.common.collect.ImmutableSortedSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;

@@ -2,9 +2,6 @@ package io.epochstream.shard.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.state.AppliedState;
-import io.epochstream.shard.state.CachedStream;
-import io.epochstream.shard.state.TailedStream;
 import com.google.common.collect.ImmutableSortedSet;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Expiry;
@@ -14,6 +11,9 @@ import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.state.AppliedState;
+import io.epochstream.shard.state.CachedStream;
+import io.epochstream.shard.state.TailedStream;
 import io.epochstream.shard.store.StoredStream;
 import io.epochstream.storage.KeyValueReader;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package io.epochstream.shard.state;
 
-import io.epochstream.shard.schedule.ScopedExecutor;
 import io.epochstream.core.ShardState;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.shard.feed.FeedTrimmer;
+import io.epochstream.shard.schedule.ScopedExecutor;
 import io.epochstream.shard.store.ShardRow;
 import java.util.function.Consumer;
 

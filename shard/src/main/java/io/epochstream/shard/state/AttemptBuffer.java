@@ -3,10 +3,10 @@ package io.epochstream.shard.state;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.memory.ChainedTable;
 import com.google.common.collect.ImmutableList;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.SequenceRanges;
+import io.epochstream.shard.memory.ChainedTable;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.PackedRecords;
 import io.epochstream.shard.store.RecordRun;

@@ -53,7 +53,8 @@ public final class CachePrefetcher {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the reads.
   private long checksum;
 
-  public void addRequest(StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
+  public void addRequest(
+      StreamCache cache, Request request, long hash, @Nullable AttemptHandle handle) {
     if (handle == null || request instanceof Command.Open) {
       String name =
           request instanceof Command command

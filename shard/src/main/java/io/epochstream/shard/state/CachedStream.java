@@ -2,11 +2,11 @@ package io.epochstream.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.memory.ChainedTable;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.shard.memory.ChainedTable;
 import io.epochstream.shard.store.StreamId;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;

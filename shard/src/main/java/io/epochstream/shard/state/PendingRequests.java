@@ -2,14 +2,14 @@ package io.epochstream.shard.state;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.shard.memory.MemoryAccount;
+import io.epochstream.core.StreamUpdate;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
-import io.epochstream.core.StreamUpdate;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.shard.memory.MemoryAccount;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,7 +97,8 @@ public final class PendingRequests {
     return replies.isEmpty() ? null : replies.iterator().next();
   }
 
-  public Reply trackRequest(Request request, @Nullable CachedStream stream, Consumer<Response> callback) {
+  public Reply trackRequest(
+      Request request, @Nullable CachedStream stream, Consumer<Response> callback) {
     Reply reply = new Reply(request, stream, callback);
     replies.add(reply);
     startRequest(estimateBytes(request), stream);

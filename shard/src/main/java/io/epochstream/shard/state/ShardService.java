@@ -1,11 +1,11 @@
 package io.epochstream.shard.state;
 
-import io.epochstream.shard.request.RequestContext;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.shard.request.RequestContext;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,15 +2,15 @@ package io.epochstream.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.memory.MemoryAccount;
-import io.epochstream.shard.schedule.ScopedExecutor;
-import io.epochstream.shard.schedule.SlicedIteration;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.tier.Extent;
 import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.shard.memory.MemoryAccount;
+import io.epochstream.shard.schedule.ScopedExecutor;
+import io.epochstream.shard.schedule.SlicedIteration;
 import io.epochstream.shard.store.BufferedRecords;
 import io.epochstream.shard.store.FeedRows;
 import io.epochstream.shard.store.Garbage;

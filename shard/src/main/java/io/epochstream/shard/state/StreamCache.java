@@ -2,14 +2,14 @@ package io.epochstream.shard.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.shard.memory.ChainedTable;
-import io.epochstream.shard.memory.MemoryAccount;
 import com.google.common.collect.Lists;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.memory.ChainedTable;
+import io.epochstream.shard.memory.MemoryAccount;
 import io.epochstream.shard.store.StoredAttempts;
 import io.epochstream.shard.store.StoredStream;
 import io.epochstream.shard.store.StreamId;

@@ -136,7 +136,8 @@ public final class StreamLoader {
    * Like {@link StreamCache#readGenerationName}, but runs {@code onClosed} instead if the replica's
    * state closes first, or if the row may be missing because its name was archived meanwhile.
    */
-  public void readGenerationName(StreamId id, Consumer<Optional<String>> callback, Runnable onClosed) {
+  public void readGenerationName(
+      StreamId id, Consumer<Optional<String>> callback, Runnable onClosed) {
     indexReads.add(onClosed);
     long archivedCount = cache.archivedStreamCount;
     cache.readGenerationName(

@@ -3,9 +3,9 @@ package io.epochstream.shard.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import io.epochstream.shard.memory.MemoryAccount;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
+import io.epochstream.shard.memory.MemoryAccount;
 import io.epochstream.storage.FifoByteCache;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

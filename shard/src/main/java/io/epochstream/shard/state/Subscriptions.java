@@ -47,7 +47,8 @@ public final class Subscriptions {
     /** Whether the subscriber's last snapshot had no stream. */
     boolean awaitsStream;
 
-    public Subscription(String streamName, boolean provisional, ShardService.Subscriber subscriber) {
+    public Subscription(
+        String streamName, boolean provisional, ShardService.Subscriber subscriber) {
       this.streamName = streamName;
       this.provisional = provisional;
       this.subscriber = subscriber;

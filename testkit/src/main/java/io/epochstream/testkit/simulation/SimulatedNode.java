@@ -7,7 +7,6 @@ import io.epochstream.controller.RestoreFounder;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.network.ControlSession;
 import io.epochstream.controller.network.JoinClient;
-import io.epochstream.gateway.http.HttpGateway;
 import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.gateway.session.SessionGroup;
 import io.epochstream.protocol.Limits;
@@ -15,8 +14,8 @@ import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.ReplicationService;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
@@ -28,10 +27,10 @@ import io.epochstream.server.node.NodeEnvironment;
 import io.epochstream.server.node.NodeIdentity;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.server.node.RestoreRequest;
-import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.shard.request.RequestContext;
-import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.request.RequestContext;
+import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.shard.state.ShardService;
 import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
@@ -315,7 +314,8 @@ final class SimulatedNode {
           Network ioNetwork = cluster.network.createEndpoint(process, ioLoop);
           sessions.enableRelay(ioNetwork, info.address());
           var leaderChannel =
-              sessions.createGatewayChannel(ioNetwork, info.address(), HttpSettings.CHANNEL_OPTIONS);
+              sessions.createGatewayChannel(
+                  ioNetwork, info.address(), HttpSettings.CHANNEL_OPTIONS);
           gateway =
               new GatewayChannel.Gateway(
                   process, ioLoop, sessions.createTailChannel(leaderChannel));

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.AsyncClient;
 import io.epochstream.client.OutcomeSource;
+import io.epochstream.client.PageRead;
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.client.PageRead;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;

@@ -2,11 +2,11 @@ package io.epochstream.gateway.http.attempt;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.primitives.Bytes;
+import io.epochstream.core.RecordValidator;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
-import com.google.common.primitives.Bytes;
-import io.epochstream.core.RecordValidator;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;

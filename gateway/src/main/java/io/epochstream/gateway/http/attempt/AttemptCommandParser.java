@@ -2,11 +2,11 @@ package io.epochstream.gateway.http.attempt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.request.JsonFields;
-import io.epochstream.gateway.http.request.RefusalException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import io.epochstream.gateway.http.request.JsonFields;
+import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;

@@ -2,13 +2,13 @@ package io.epochstream.gateway.http.attempt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.JsonOutput;
 import io.epochstream.gateway.http.format.RecordFormats;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
-import com.google.common.base.Splitter;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;

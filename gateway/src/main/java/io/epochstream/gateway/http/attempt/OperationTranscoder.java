@@ -2,6 +2,7 @@ package io.epochstream.gateway.http.attempt;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.primitives.Ints;
 import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.gateway.http.connection.RefusalCounts;
 import io.epochstream.gateway.http.format.JsonOutput;
@@ -9,7 +10,6 @@ import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
-import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;

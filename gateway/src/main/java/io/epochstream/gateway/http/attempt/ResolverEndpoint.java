@@ -1,10 +1,10 @@
 package io.epochstream.gateway.http.attempt;
 
+import io.epochstream.client.GenerationLocator;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
-import io.epochstream.client.GenerationLocator;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.ResolverRequest.Reason;

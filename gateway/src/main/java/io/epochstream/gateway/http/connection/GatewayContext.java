@@ -1,32 +1,16 @@
 package io.epochstream.gateway.http.connection;
 
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.request.IncomingRequest;
-import com.google.common.base.Joiner;
-import io.epochstream.client.cluster.ChannelOptions;
-import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.gateway.flush.FlushScheduler;
-import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.Response;
-import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 
 /** What the connections of one gateway share. Owned by the gateway's loop. */
 public final class GatewayContext {
@@ -49,7 +33,11 @@ public final class GatewayContext {
   private RefusalCounts refusalCounts = new RefusalCounts();
   private boolean closed;
 
-  public GatewayContext(EventLoop loop, ClusterChannel channel, HttpSettings settings, Consumer<HttpExchange> router) {
+  public GatewayContext(
+      EventLoop loop,
+      ClusterChannel channel,
+      HttpSettings settings,
+      Consumer<HttpExchange> router) {
     this.loop = loop;
     this.channel = channel;
     this.settings = settings;

@@ -70,7 +70,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   /** Whether a {@link LingeringClose} discards the input, so that reads must stay enabled. */
   private boolean lingering;
 
-  public HttpConnection(GatewayContext gateway, Function<HttpConnection, RequestInput> inputFactory) {
+  public HttpConnection(
+      GatewayContext gateway, Function<HttpConnection, RequestInput> inputFactory) {
     this.gateway = gateway;
     assembler = new RequestAssembler(gateway, this::enqueueRequest);
     input = inputFactory.apply(this);

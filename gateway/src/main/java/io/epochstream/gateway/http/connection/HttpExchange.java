@@ -2,15 +2,15 @@ package io.epochstream.gateway.http.connection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import io.epochstream.client.cluster.Caller;
+import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.output.LargeBodyWriter;
 import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.RefusalException;
-import com.google.common.base.Splitter;
-import io.epochstream.client.cluster.Caller;
-import io.epochstream.client.cluster.ClusterChannel;
-import io.epochstream.client.tail.PageScheduler;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;

@@ -2,18 +2,18 @@ package io.epochstream.gateway.http.endpoint;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.format.JsonReplies;
-import io.epochstream.gateway.http.request.JsonBody;
-import io.epochstream.gateway.http.request.JsonFields;
-import io.epochstream.gateway.http.request.RefusalException;
-import io.epochstream.gateway.http.request.TextValues;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import com.google.common.collect.Range;
 import com.google.common.io.BaseEncoding;
+import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.format.JsonReplies;
+import io.epochstream.gateway.http.request.JsonBody;
+import io.epochstream.gateway.http.request.JsonFields;
+import io.epochstream.gateway.http.request.RefusalException;
+import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;

@@ -1,5 +1,9 @@
 package io.epochstream.gateway.http.endpoint;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import io.epochstream.client.feed.FeedReader;
+import io.epochstream.client.feed.FeedRequest;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.FeedFormat;
@@ -8,10 +12,6 @@ import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.gateway.http.sse.SseContext;
-import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
-import io.epochstream.client.feed.FeedReader;
-import io.epochstream.client.feed.FeedRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 

@@ -1,14 +1,14 @@
 package io.epochstream.gateway.http.endpoint;
 
+import io.epochstream.client.feed.FeedPage;
+import io.epochstream.client.feed.FeedReader;
+import io.epochstream.client.feed.FeedRequest;
+import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.FeedFormat;
 import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.sse.SseContext;
 import io.epochstream.gateway.http.sse.SseWriter;
-import io.epochstream.client.feed.FeedPage;
-import io.epochstream.client.feed.FeedReader;
-import io.epochstream.client.feed.FeedRequest;
-import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.Cancellable;
 import java.util.List;

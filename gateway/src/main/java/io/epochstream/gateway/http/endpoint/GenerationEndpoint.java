@@ -1,13 +1,13 @@
 package io.epochstream.gateway.http.endpoint;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.TextValues;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;

@@ -1,8 +1,7 @@
 package io.epochstream.gateway.http.endpoint;
 
-import io.epochstream.gateway.http.connection.HttpExchange;
 import com.google.common.io.Resources;
-import io.netty.handler.codec.http.HttpMethod;
+import io.epochstream.gateway.http.connection.HttpExchange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.epochstream.gateway.http.endpoint;
 
-import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.request.TextValues;
 import com.google.common.net.UrlEscapers;
 import com.google.common.primitives.Longs;
+import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.handler.codec.http.HttpHeaders;

@@ -2,13 +2,6 @@ package io.epochstream.gateway.http.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.gateway.http.connection.Access;
-import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.format.StreamDataEncoder;
-import io.epochstream.gateway.http.request.TextValues;
-import io.epochstream.gateway.http.sse.SseContext;
-import io.epochstream.gateway.http.sse.SseWriter;
-import io.epochstream.gateway.http.sse.TailRegistry;
 import com.google.common.base.Utf8;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
@@ -16,6 +9,13 @@ import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
 import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.gateway.http.connection.Access;
+import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.format.StreamDataEncoder;
+import io.epochstream.gateway.http.request.TextValues;
+import io.epochstream.gateway.http.sse.SseContext;
+import io.epochstream.gateway.http.sse.SseWriter;
+import io.epochstream.gateway.http.sse.TailRegistry;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;

@@ -3,14 +3,14 @@ package io.epochstream.gateway.http.endpoint;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Strings;
+import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
-import com.google.common.base.Strings;
-import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;

@@ -2,13 +2,13 @@ package io.epochstream.gateway.http.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochstream.client.tail.TailEvent;
 import io.epochstream.gateway.http.format.ConversationFormat;
 import io.epochstream.gateway.http.format.JsonOutput;
 import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.format.RecordFormats;
 import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.sse.SseWriter;
-import io.epochstream.client.tail.TailEvent;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;

@@ -2,10 +2,10 @@ package io.epochstream.gateway.http.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.request.RefusalException;
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.epochstream.client.tail.TailPosition;
+import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.Query;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,11 @@ package io.epochstream.gateway.http.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Strings;
+import io.epochstream.client.tail.AttemptKey;
+import io.epochstream.client.tail.HeldRecords;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.IncomingRequest;
@@ -9,11 +14,6 @@ import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
-import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
-import io.epochstream.client.tail.AttemptKey;
-import io.epochstream.client.tail.HeldRecords;
-import io.epochstream.client.tail.TailPosition;
 import io.epochstream.protocol.Limits;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;

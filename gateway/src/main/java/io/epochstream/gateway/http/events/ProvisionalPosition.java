@@ -2,15 +2,15 @@ package io.epochstream.gateway.http.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.request.JsonBody;
-import io.epochstream.gateway.http.request.JsonFields;
-import io.epochstream.gateway.http.request.RefusalException;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import io.epochstream.client.tail.AttemptKey;
 import io.epochstream.client.tail.HeldRecords;
+import io.epochstream.gateway.http.request.JsonBody;
+import io.epochstream.gateway.http.request.JsonFields;
+import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import java.util.Base64;

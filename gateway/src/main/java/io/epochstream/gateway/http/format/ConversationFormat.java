@@ -2,8 +2,8 @@ package io.epochstream.gateway.http.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.client.HistoryPage;
+import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;

@@ -1,11 +1,11 @@
 package io.epochstream.gateway.http.format;
 
-import io.epochstream.gateway.http.request.TextValues;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.ErrorCode;

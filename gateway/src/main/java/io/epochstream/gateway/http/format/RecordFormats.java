@@ -2,8 +2,8 @@ package io.epochstream.gateway.http.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.output.OutputBudget;
 import com.google.common.base.Utf8;
+import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.RecordBatch;
 import java.io.ByteArrayOutputStream;

@@ -1,9 +1,9 @@
 package io.epochstream.gateway.http.sse;
 
+import com.google.common.base.Splitter;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.request.IncomingRequest;
-import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

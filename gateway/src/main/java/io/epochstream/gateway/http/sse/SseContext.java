@@ -1,9 +1,9 @@
 package io.epochstream.gateway.http.sse;
 
+import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.http.format.StreamDataEncoder;
 import io.epochstream.gateway.http.output.ByteQueue;
 import io.epochstream.gateway.http.output.OutputBudget;
-import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.runtime.CoarseTimers;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.DeferrableWork;

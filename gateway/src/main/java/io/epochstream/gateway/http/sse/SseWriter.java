@@ -2,14 +2,14 @@ package io.epochstream.gateway.http.sse;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.output.ByteQueue;
-import io.epochstream.gateway.http.output.OutputBudget;
-import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.flush.FlushTarget;
+import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.output.ByteQueue;
+import io.epochstream.gateway.http.output.OutputBudget;
+import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.DirectSocket;
 import io.epochstream.runtime.netty.SharedSocket;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>At most one write is in progress in the channel, and the cursors pause meanwhile. Otherwise
  * the channel holds no output, so a chunk can use {@link DirectSocket} or {@link SharedSocket}.
  */
-public final class SseWriter extends FlushTarget implements OutputBudget.Holder, KeepAliveTable.Entry {
+public final class SseWriter extends FlushTarget
+    implements OutputBudget.Holder, KeepAliveTable.Entry {
   /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 

@@ -1,9 +1,5 @@
 package io.epochstream.gateway.http.sse;
 
-import io.epochstream.gateway.http.connection.AbandonedRequests;
-import io.epochstream.gateway.http.connection.HttpConnection;
-import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.request.RefusalException;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochstream.client.cluster.Caller;
@@ -14,6 +10,10 @@ import io.epochstream.client.tail.TailEvent;
 import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailView;
+import io.epochstream.gateway.http.connection.AbandonedRequests;
+import io.epochstream.gateway.http.connection.HttpConnection;
+import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;

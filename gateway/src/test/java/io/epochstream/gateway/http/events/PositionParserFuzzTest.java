@@ -2,9 +2,9 @@ package io.epochstream.gateway.http.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
-import io.epochstream.client.tail.TailPosition;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
