@@ -1,4 +1,4 @@
-package io.epochstream.client.cluster;
+package io.epochstream.client;
 
 import static io.epochstream.client.cluster.TestMessages.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
