@@ -1,6 +1,5 @@
 package io.epochstream.client;
 
-import static io.epochstream.client.cluster.TestMessages.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.tail.TailPosition;
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class PageReadTest {
+  private static final String STREAM = "chat";
   private static final Response REPLACED =
       new Response.Refused(
           ErrorCode.STREAM_REPLACED, "scripted", List.of(), createInfo(8, 5), null);

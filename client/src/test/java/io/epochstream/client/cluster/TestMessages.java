@@ -9,8 +9,8 @@ import io.epochstream.protocol.Response;
 import java.util.List;
 
 /** Requests and responses for the tests of a channel's parts. */
-public final class TestMessages {
-  public static final String STREAM = "chat";
+final class TestMessages {
+  static final String STREAM = "chat";
   static final Command.Open OPEN = createOpen(STREAM);
   static final Command APPEND = new Command.Append(OPEN.attempt(), 0, RecordBatch.ofStrings("a"));
   static final Command COMMIT = new Command.Commit(OPEN.attempt());
