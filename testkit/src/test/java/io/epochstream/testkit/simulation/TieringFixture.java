@@ -77,7 +77,10 @@ final class TieringFixture implements AutoCloseable {
       long retainedLogBytes) {
     NodeSettings node =
         new NodeSettings(
-                ReplicaSettings.DEFAULT.withWriteThresholds(1 << 20, 100),
+                // An archived stream has also outlived the feed's retention.
+                ReplicaSettings.DEFAULT
+                    .withWriteThresholds(1 << 20, 100)
+                    .withFeedRetentionMs(OFFLOAD_AFTER.toMillis()),
                 ReplicationSettings.DEFAULTS.withLogLimits(
                     retainedLogBytes / 4, retainedLogBytes, 16 << 10),
                 SimulationSettings.FIXED_PLACEMENT,
