@@ -111,10 +111,30 @@ class LostLogTest {
       cluster.awaitCondition("the shutdown", () -> !nodeA.getProcess().isAlive());
     }
     damageLog(nodeA);
+    if (!shutsDown) {
+      // The store has the first segment's entries, so that damage alone leaves the log usable.
+      NodeStorage storage = nodeA.getStorage().copy();
+      storage.disk().deleteFile("wal.end");
+      nodeA.replaceStorage(storage);
+    }
     cluster.nodes.forEach(SimulatedNode::start);
 
     assertThat(client.readTailOffset()).isEqualTo(-1);
     assertThat(getStatus(nodeB).lostNodeIds()).containsExactly(nodeA.getId());
+  }
+
+  @Test
+  void damagedSegmentWhoseEntriesTheStoreHasNeedsNoOperator() {
+    client.commitRecord(1);
+    cluster.runFor(Duration.ofMillis(100));
+    NodeStorage backup = nodeB.getStorage().copy();
+    nodeC.cutPower();
+    LongStream.rangeClosed(2, 30).forEach(client::commitRecord);
+    nodeB.replaceStorage(backup);
+    damageLog(nodeA);
+    cluster.nodes.forEach(SimulatedNode::start);
+
+    assertThat(client.readTailOffset()).isEqualTo(30);
   }
 
   @Test
