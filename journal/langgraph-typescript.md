@@ -25,3 +25,9 @@ The seeded test, with four styles of writing, lost records in 3 of its first 100
 - A subgraph's finished task was rolled back with its parent before its save, but LangGraph still saved its result. Outputs are now stored before a rollback.
 - A subgraph can run on after its parent task has failed. Its writes were discarded, and its checkpoints made the resume skip them. Such a subgraph now saves nothing.
 - A wrong guess for that loss: the subgraph deleted outputs that its parent's rollback had hidden. That was possible too, and is fixed.
+
+An independent test of about 320 graph scenarios in both languages found three more faults.
+
+- LangGraph saves `__error__` for a node that returns a command for its parent graph, so every handoff lost that node's records. Such a try now counts as finished.
+- A token that was restored within one attempt found its model call's savepoint, which the restore had just rolled back. It now belongs to the restored output.
+- In both languages, a loop's batch of items shared the outcome of its last item. It lost a finished node's text or committed a failed try's. A batch of whole items from both now fails the attempt.

@@ -121,6 +121,30 @@ async def test_joined_tokens_of_a_failed_model_call_are_refused():
         await run_attempts(write_tokens_and_answer)
 
 
+@pytest.mark.parametrize(
+    ("batch_ends", "is_refused"),
+    [(("Sydney", "anberra"), True), ((". ", "anberra"), True), ((". ", "!", "anberra"), False)],
+)
+async def test_batch_that_spans_a_failed_and_a_kept_try_is_refused(batch_ends, is_refused):
+    create_node = Scenario("astream").create_node
+    steps = [{"plan": create_node("Plan. ")}, {"answer": create_node("Canberra", 1)}]
+    graph = build_graph(*steps, retry_policy=RETRY)
+
+    async def write_batches():
+        batch = ""
+        async for text in graph.astream({}, stream_mode="custom"):
+            batch += text
+            if batch.endswith(batch_ends):
+                await write({"text": batch})
+                batch = ""
+
+    if is_refused:
+        with pytest.raises(RuntimeError, match=REFUSAL):
+            await run_attempts(write_batches)
+    else:
+        assert await run_attempts(write_batches) == [{"text": "Plan. "}, {"text": "Canberra"}]
+
+
 @pytest.mark.parametrize("title", ["title", "Sydney!", "Canberra"])
 @pytest.mark.parametrize("stream_mode", ["custom", "updates"])
 async def test_unrelated_record_after_a_retried_node_is_accepted(stream_mode, title):

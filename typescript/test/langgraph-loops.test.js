@@ -147,6 +147,30 @@ test("a resume emits the messages that a failed loop had not written", async () 
   expect([records.join(""), answer.mock.calls.length]).toEqual(["Canberra", 1]);
 });
 
+test.each(["messages", "events"])(
+  "a resume within one attempt emits the unread tokens of %s",
+  async (mode) => {
+    const model = new FakeListChatModel({ responses: ["Canberra"] });
+    const answer = vi.fn(async () => ({ text: (await model.invoke("?")).text }));
+    const graph = buildGraph([{ answer }], {}, { checkpointer: new MemorySaver() });
+    const writeTokens = async (input) => {
+      const items = await (mode === "messages"
+        ? graph.stream(input, { ...CONFIG, streamMode: "messages" })
+        : graph.streamEvents(input, { ...CONFIG, version: "v2" }));
+      for await (const item of items) {
+        const text = (mode === "messages" ? item[0] : item.data.chunk)?.content ?? "";
+        await write(text);
+        if (input !== null && text === "n") {
+          await vi.waitUntil(async () => (await graph.getState(CONFIG)).values.text, 60_000);
+          throw new ModelError();
+        }
+      }
+    };
+    const records = await runAttempts(() => writeTokens({ text: "" }).catch(() => writeTokens(null)));
+    expect([records.join(""), answer.mock.calls.length]).toEqual(["Canberra", 1]);
+  },
+);
+
 test.each([{}, RETRY])("a subgraph's updates appear once, with the options %j", async (options) => {
   const subgraph = buildGraph([{ plan: createNode("Plan. ") }, { answer: createNode("Canberra", 1) }]);
   const graph = buildGraph([{ sub: subgraph }], options, { checkpointer: new MemorySaver() });
@@ -191,6 +215,29 @@ test.each([
   const runActivity = () => runAttempts(() => consumeItems(graph.stream({}, CUSTOM)));
   await expect(runActivity()).rejects.toThrow("text of a failed try");
   expect((await runActivity()).join("")).toBe("Canberra");
+});
+
+test.each([
+  ["is withdrawn with a finished node's text", ["Sydney", "anberra"], "text of a failed try"],
+  ["is kept with a failed try's text", [". ", "anberra"], "text of a failed try"],
+  ["has the items of one try", [". ", "!", "anberra"], undefined],
+])("a batch of items that %s", async (_, batchEnds, expectedError) => {
+  const graph = buildGraph([{ plan: createNode("Plan. ") }, { answer: createNode("Canberra", 1) }], RETRY);
+  const result = runAttempts(async () => {
+    let batch = "";
+    for await (const text of await graph.stream({}, CUSTOM)) {
+      batch += text;
+      if (batchEnds.some((end) => batch.endsWith(end))) {
+        await write({ text: batch });
+        batch = "";
+      }
+    }
+  });
+  if (expectedError === undefined) {
+    expect(await result).toEqual([{ text: "Plan. " }, { text: "Canberra" }]);
+  } else {
+    await expect(result).rejects.toThrow(expectedError);
+  }
 });
 
 test("an unrelated record after a node's retry is accepted", async () => {

@@ -94,6 +94,24 @@ describe.each(STYLES)("%s", (style) => {
     expect([first.join(""), second.join("")]).toEqual(["Plan. Approve? ", "Approve? Canberra"]);
   });
 
+  test.each([
+    ["a node's retry", RETRY],
+    ["a resume", {}],
+  ])(
+    "a node that returns a command for its parent graph keeps its records, before %s",
+    async (_, options) => {
+      const plan = createNode("Plan. ");
+      const handOff = async () =>
+        new Command({ graph: Command.PARENT, goto: "answer", update: await plan() });
+      const graph = new StateGraph(State)
+        .addNode("planner", buildGraph([{ handOff }]), { ends: ["answer"] })
+        .addNode("answer", createNode("Canberra", 1), options)
+        .addEdge(START, "planner")
+        .compile({ checkpointer });
+      expect(await scenario.runActivity(graph)).toBe("Plan. Canberra");
+    },
+  );
+
   test("sends to one node are separate tasks", async () => {
     const nodes = [createNode("ab"), createNode("cd", 1, 10), createNode("ef")];
     const graph = new StateGraph(State)

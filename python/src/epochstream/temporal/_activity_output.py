@@ -229,9 +229,10 @@ class ActivityOutput(Generic[AttemptType]):
             return [records[sequence] for sequence in sequences if sequence not in omitted]
 
     def write_record(self, record: object, savepoint: SavepointNode | None) -> Awaitable[None]:
+        encoded_record = encode_record(record)
         if self.select_savepoint is not None:
             savepoint = self.select_savepoint(record, savepoint)
-        capacity = self.append_record(encode_record(record), savepoint)
+        capacity = self.append_record(encoded_record, savepoint)
         if capacity is None:
             return _QUEUED
         if not _is_in_event_loop():

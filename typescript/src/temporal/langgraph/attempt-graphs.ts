@@ -5,7 +5,7 @@ import type { GraphOutputs } from "./graph-outputs.js";
 import type { CallbackHandler, Checkpointer, Chunk, LoopParameters, StreamEvent } from "./internals.js";
 import { wrapMethod } from "./internals.js";
 import { ItemQueue, type StreamItem } from "./item-queue.js";
-import { findMixedText, haveCommonText } from "./item-text.js";
+import { findMixedText, haveCommonText, listTextsByField } from "./item-text.js";
 import { TaskLog } from "./task-log.js";
 
 export interface RunState {
@@ -32,6 +32,9 @@ export class AttemptGraphs implements Framework {
   readonly #outermostQueues: ItemQueue[] = [];
   /** By the run id of each model call, and by each message that it has streamed. */
   readonly #modelSavepoints = new Map<unknown, Savepoint>();
+  /** The texts of each record that a loop wrote after several items, which it may combine. */
+  readonly #batches: { texts: string[]; items: StreamItem[] }[] = [];
+  #isRestoringItem = false;
 
   constructor(output: ActivityOutput) {
     this.#output = output;
@@ -56,7 +59,7 @@ export class AttemptGraphs implements Framework {
 
   /** Notes the source of each chunk that a graph emits. */
   watchChunks(stream: LoopParameters["stream"], queue: ItemQueue): void {
-    queue.emitValue = (chunk: Chunk) => stream.push(chunk);
+    queue.emitValue = (chunk: Chunk) => this.#restoreItem(() => stream.push(chunk));
     wrapMethod(stream, "push", (push) => (chunk) => {
       const [, mode, data] = chunk;
       if (stream.modes.has(mode)) {
@@ -76,7 +79,8 @@ export class AttemptGraphs implements Framework {
     if (queue === undefined) {
       this.#eventQueues.set(handler, (queue = createQueue()));
       const writer = handler.writer!;
-      queue.emitValue = (event: StreamEvent) => void writer.write(event).catch(() => {});
+      queue.emitValue = (event: StreamEvent) =>
+        this.#restoreItem(() => void writer.write(event).catch(() => {}));
       wrapMethod(writer, "write", (write) => (event) => {
         const isToken = event.event === "on_chat_model_stream";
         const payload = isToken
@@ -111,8 +115,19 @@ export class AttemptGraphs implements Framework {
     return handler;
   }
 
+  /** A restored token belongs to the restored output, because the savepoint of its model call is rolled back. */
+  #restoreItem(emitItem: () => void): void {
+    this.#isRestoringItem = true;
+    try {
+      emitItem();
+    } finally {
+      this.#isRestoringItem = false;
+    }
+  }
+
   #addItem(queue: ItemQueue, item: Pick<StreamItem, "value" | "identity" | "payload">, modelKey: unknown) {
-    const savepoint = this.#output.createLenientSavepoint(this.#modelSavepoints.get(modelKey));
+    const modelSavepoint = this.#isRestoringItem ? undefined : this.#modelSavepoints.get(modelKey);
+    const savepoint = this.#output.createLenientSavepoint(modelSavepoint);
     queue.addItem({ ...item, taskId: taskStorage.getStore()?.taskId, savepoint });
   }
 
@@ -125,6 +140,9 @@ export class AttemptGraphs implements Framework {
 
   /** The caller of a generator around a loop does not inherit the loop's context, but writes the item's text. */
   selectSavepoint(record: unknown, savepoint: Savepoint | undefined): Savepoint | undefined {
+    if (taskStorage.getStore() === undefined) {
+      this.#endBatches(record);
+    }
     const isRecordOf = (item: StreamItem | undefined) =>
       item?.savepoint.hasWrites === false &&
       item.savepoint !== savepoint &&
@@ -134,6 +152,15 @@ export class AttemptGraphs implements Framework {
     return (
       this.#outermostQueues.map(({ currentItem }) => currentItem).find(isRecordOf)?.savepoint ?? savepoint
     );
+  }
+
+  #endBatches(record: unknown): void {
+    for (const { batchItems } of this.#outermostQueues) {
+      const items = batchItems.splice(0);
+      if (items.length > 1) {
+        this.#batches.push({ texts: [...listTextsByField([record]).values()].flat(), items });
+      }
+    }
   }
 
   /** A failed task's subgraphs and functional tasks keep their results, so a resume needs their output. */
@@ -171,14 +198,22 @@ export class AttemptGraphs implements Framework {
       .listRecords(undefined, graphSavepoints)
       .map((json) => JSON.parse(json) as unknown);
     const taskIds = new Set(items.filter((item) => !isKept(item)).map(({ taskId }) => taskId));
-    for (const group of [items, ...[...taskIds].map((id) => items.filter(({ taskId }) => taskId === id))]) {
-      const text = findMixedText(records, group.map(getPayload), group.filter(isKept).map(getPayload));
+    const checkTexts = (texts: unknown[], group: StreamItem[]) => {
+      const text = findMixedText(texts, group.map(getPayload), group.filter(isKept).map(getPayload));
       if (text !== undefined) {
         throw new Error(
-          `a record outside the loop over a graph has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item in the loop, or write the graph's result`,
+          `a record that combines a graph's items has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item by itself in the loop, or write the graph's result`,
         );
       }
-    }
+    };
+    checkTexts(records, items);
+    taskIds.forEach((id) =>
+      checkTexts(
+        records,
+        items.filter(({ taskId }) => taskId === id),
+      ),
+    );
+    this.#batches.forEach((batch) => checkTexts(batch.texts, batch.items));
   }
 }
 

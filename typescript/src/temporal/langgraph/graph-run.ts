@@ -19,6 +19,8 @@ export class GraphRun {
   readonly #watchedTasks = new WeakSet<PregelTask>();
   /** The last tries that have neither a result nor an interrupt. */
   readonly #unfinishedTries = new Set<Output>();
+  /** LangGraph saves an error for a try that throws a command for the parent graph, although it has not failed. */
+  readonly #controlFlowTries = new WeakSet<Output>();
   /** The tasks that finished after the rollback of their caller, and whose output is thus not stored. */
   readonly #discardedTries = new Map<unknown, Output>();
   readonly #stepOutputs = new Map<string, Output>();
@@ -117,7 +119,8 @@ export class GraphRun {
       const lastTry = this.#tries.get(loop.tasks[taskId]?.writes ?? writes);
       if (lastTry !== undefined) {
         this.#unfinishedTries.delete(lastTry);
-        if (!hasResult(writes) && writes.some(([channel]) => channel === "__error__")) {
+        const hasError = !hasResult(writes) && writes.some(([channel]) => channel === "__error__");
+        if (hasError && !this.#controlFlowTries.has(lastTry)) {
           this.#withdrawFailedTry(lastTry);
         }
       }
@@ -213,6 +216,7 @@ export class GraphRun {
       } catch (error) {
         if (isControlFlow(error)) {
           this.#unfinishedTries.delete(thisTry);
+          this.#controlFlowTries.add(thisTry);
         }
         if (isControlFlow(error) || hasResult(task.writes)) {
           finishTry();

@@ -25,6 +25,8 @@ export class ItemQueue {
   readonly unreadItems: StreamItem[] = [];
   /** The items with a payload, if the activity's own code reads them. */
   readonly payloadItems: StreamItem[] = [];
+  /** Those of `payloadItems` that the loop has received since the activity's own code last wrote. */
+  readonly batchItems: StreamItem[] = [];
   currentItem: StreamItem | undefined;
   hasLoopWrites = false;
   /** Whether a loop reads the items, or may yet do so. */
@@ -109,6 +111,9 @@ export class ItemQueue {
     if (index >= 0) {
       this.unreadItems.splice(0, index);
       this.currentItem = this.unreadItems[0]!;
+      if (this.isOutermost && this.currentItem.payload !== undefined) {
+        this.batchItems.push(this.currentItem);
+      }
       this.#scope = Object.assign(scope, { savepoint: this.currentItem.savepoint });
     }
   }

@@ -8,7 +8,7 @@ import copy
 import json
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from typing import Any
 
 from langchain_core.messages import BaseMessage
@@ -17,6 +17,8 @@ from ..._savepoint_tree import SavepointNode
 from .._activity_output import ActivityOutput
 
 FieldPath = tuple[object, ...]
+Delivery = tuple[object, str, SavepointNode]
+"""An item's payload, the name of its task, and its savepoint."""
 
 
 class _ItemText(str):
@@ -37,14 +39,24 @@ class DeliveredItems:
 
     def __init__(self) -> None:
         self.graph_savepoints: list[SavepointNode] = []
-        self._deliveries: list[tuple[object, str, SavepointNode]] = []
+        self._deliveries: list[Delivery] = []
         """Keeps each payload alive, and with that its `id`."""
         self._savepoints_by_id: dict[int, SavepointNode] = {}
+        self._batches: list[tuple[dict[FieldPath, str], list[Delivery]]] = []
+        """The texts of each record that followed several items, which it may combine."""
+        self._batch_start_index = 0
 
     def add_item(self, payload: object, task_name: str, savepoint: SavepointNode) -> None:
         self._deliveries.append((payload, task_name, savepoint))
         if type(payload) in (_ItemText, dict, list):
             self._savepoints_by_id[id(payload)] = savepoint
+
+    def end_batch(self, record: object) -> None:
+        """Called for each record that the activity's own code writes, outside the graphs' tasks."""
+        items = self._deliveries[self._batch_start_index :]
+        self._batch_start_index += len(items)
+        if len(items) > 1:
+            self._batches.append((_join_fields([record]), items))
 
     def select_savepoint(
         self, record: object, caller_savepoint: SavepointNode | None
@@ -56,30 +68,32 @@ class DeliveredItems:
         return caller_savepoint
 
     def check_records(self, output: ActivityOutput[Any]) -> None:
-        """Raises an error if records outside the graphs have failed and kept items' text."""
+        """Raises an error if records that combine items have failed and kept items' text."""
         if not any(savepoint.is_rolled_back for _, _, savepoint in self._deliveries):
             return
         records = map(json.loads, output.list_records(None, self.graph_savepoints))
-        written_texts = _join_fields(records).values()
-        for text in self._list_mixed_texts():
-            if any(_contains_text(written_text, text) for written_text in written_texts):
-                raise RuntimeError(
-                    "a record outside the loop over a graph has the text of a failed try, in "
-                    f"{text[:80]!r}; write each item by itself, or write the graph's result"
-                )
+        written_texts = _join_fields(records)
+        deliveries_by_task = defaultdict[str, list[Delivery]](list)
+        for delivery in self._deliveries:
+            deliveries_by_task[delivery[1]].append(delivery)
+        for items in (self._deliveries, *deliveries_by_task.values()):
+            _check_texts(written_texts, items)
+        for batch_texts, items in self._batches:
+            _check_texts(batch_texts, items)
 
-    def _list_mixed_texts(self) -> Iterator[str]:
-        """Yields the text of all tasks, and of each one, as it is with the failed tries."""
-        groups = defaultdict[str | None, list[tuple[object, SavepointNode]]](list)
-        for payload, task_name, savepoint in self._deliveries:
-            groups[None].append((payload, savepoint))
-            groups[task_name].append((payload, savepoint))
-        for items in groups.values():
-            texts = _join_fields(payload for payload, _ in items)
-            kept_texts = _join_fields(payload for payload, node in items if not node.is_rolled_back)
-            for path, kept_text in kept_texts.items():
-                if kept_text and _normalize_text(texts[path]) != _normalize_text(kept_text):
-                    yield texts[path]
+
+def _check_texts(written_texts: dict[FieldPath, str], items: list[Delivery]) -> None:
+    """Raises an error if `written_texts` repeat the text of `items` with that of failed tries."""
+    texts = _join_fields(payload for payload, _, _ in items)
+    kept_texts = _join_fields(payload for payload, _, node in items if not node.is_rolled_back)
+    for path, kept_text in kept_texts.items():
+        text = texts[path]
+        is_mixed = kept_text and _normalize_text(text) != _normalize_text(kept_text)
+        if is_mixed and any(_contains_text(written, text) for written in written_texts.values()):
+            raise RuntimeError(
+                "a record that combines a graph's items has the text of a failed try, in "
+                f"{text[:80]!r}; write each item by itself, or write the graph's result"
+            )
 
 
 def _contains_text(written_text: str, text: str) -> bool:

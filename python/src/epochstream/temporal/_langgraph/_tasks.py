@@ -37,6 +37,13 @@ class AttemptGraphs:
     """Of the items at which a loop was left."""
     delivered_items: DeliveredItems = field(default_factory=DeliveredItems)
 
+    def select_savepoint(
+        self, record: object, caller_savepoint: SavepointNode | None
+    ) -> SavepointNode | None:
+        if current_task.get() is None:
+            self.delivered_items.end_batch(record)
+        return self.delivered_items.select_savepoint(record, caller_savepoint)
+
 
 _creation_lock = threading.Lock()
 
@@ -45,7 +52,7 @@ def get_graphs(output: ActivityOutput[Any]) -> AttemptGraphs:
     with _creation_lock:
         if not isinstance(graphs := output.framework_state, AttemptGraphs):
             graphs = output.framework_state = AttemptGraphs()
-            output.select_savepoint = graphs.delivered_items.select_savepoint
+            output.select_savepoint = graphs.select_savepoint
             output.return_checks.append(lambda: graphs.delivered_items.check_records(output))
         return graphs
 
