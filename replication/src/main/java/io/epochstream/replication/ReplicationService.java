@@ -542,7 +542,7 @@ public final class ReplicationService {
    */
   public boolean hasLostCommit(int shardId, CommitHistory history, long minGeneration) {
     ReplicaLog log = getStartedLog(shardId);
-    LogPosition last = history.getLastPosition();
+    LogPosition last = history.findLastPosition();
     boolean contradicts =
         (last.index() >= log.getBaseIndex() && !log.contains(last))
             || log.getCommitHistory().contradicts(history);

@@ -37,8 +37,8 @@ public record CommitHistory(List<LogPosition> positions) {
     return !Comparators.isInStrictOrder(merged, Comparator.comparingLong(LogPosition::index));
   }
 
-  /** Returns the latest position, or the origin if there is none. */
-  public LogPosition getLastPosition() {
+  /** Returns the latest position, or the origin. A backup's JSON would include a public getter. */
+  public LogPosition findLastPosition() {
     return positions.isEmpty() ? LogPosition.ORIGIN : positions.get(positions.size() - 1);
   }
 
@@ -52,7 +52,7 @@ public record CommitHistory(List<LogPosition> positions) {
    */
   public CommitHistory extendTo(LogPosition next) {
     int count = positions.size();
-    LogPosition last = getLastPosition();
+    LogPosition last = findLastPosition();
     if (count > 0 && next.index() <= last.index()) {
       return this;
     }
