@@ -134,7 +134,7 @@ final class ControllerLeader {
   }
 
   private long getGeneration() {
-    return context.replication().getCommittedVoters(groupId).generation();
+    return context.replication().getLogs().getCommittedVoters(groupId).generation();
   }
 
   /** Only a rebuilt controller has a predecessor whose records it may lack. */

@@ -110,7 +110,7 @@ public final class FailureReporter {
 
   private void pingSuccessor() {
     NodeRecord successor = context.map().findLiveSuccessor(context.nodeId());
-    if (successor != null && !context.replication().isPeerAlive(successor.id())) {
+    if (successor != null && !context.replication().getPeers().isPeerAlive(successor.id())) {
       context
           .client()
           .sendRequest(
@@ -150,7 +150,7 @@ public final class FailureReporter {
   private boolean isAlive(int nodeId) {
     return nodeId == context.nodeId()
         ? !context.replication().isDiskStalled()
-        : context.replication().isPeerAlive(nodeId);
+        : context.replication().getPeers().isPeerAlive(nodeId);
   }
 
   private void reportNode(int nodeId) {

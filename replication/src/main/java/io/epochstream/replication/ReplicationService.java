@@ -86,6 +86,8 @@ public final class ReplicationService {
   private final Consumer<ShardLeader> leaderListener;
   private final Map<Integer, Replica> replicas = new TreeMap<>();
   private final Checkpointer checkpointer;
+  private final LocalLogs logs;
+  private final Peers peers;
   private final LoopUtilization utilization = new LoopUtilization();
   private final StarvationDetector starvation = new StarvationDetector();
   private final LeadershipTransferScheduler leadershipTransfers;
@@ -162,6 +164,8 @@ public final class ReplicationService {
     lastTickNanos = loop.nanoTime();
     catchUpDeadlineNanos = lastTickNanos;
 
+    logs = new LocalLogs(node, replicas);
+    peers = new Peers(node);
     checkpointer = new Checkpointer(node, storeFlusher, replicas);
     utilization.addSource(loop::getBusyNanos);
     leadershipTransfers = new LeadershipTransferScheduler(node, replicas, utilization);
@@ -399,6 +403,14 @@ public final class ReplicationService {
     return new CommittedLog(requireNonNull(replicas.get(shardId)), replicas);
   }
 
+  public LocalLogs getLogs() {
+    return logs;
+  }
+
+  public Peers getPeers() {
+    return peers;
+  }
+
   /** Returns the operations with which a rebuild ends a group and starts its successor. */
   public GroupReplacer getReplacer() {
     return new GroupReplacer(node, replicas);
@@ -418,11 +430,6 @@ public final class ReplicationService {
   public ChangeResult changePlanVersion(int shardId, PlanVersion version) {
     Leadership leadership = getLeadership(shardId);
     return leadership == null ? ChangeResult.NOT_LEADER : leadership.changePlanVersion(version);
-  }
-
-  /** Returns the plan version that the started replica of {@code shardId} knows as committed. */
-  public PlanVersion getPlanVersion(int shardId) {
-    return requireNonNull(replicas.get(shardId)).getLog().getCommittedConfiguration().planVersion();
   }
 
   /**
@@ -465,21 +472,6 @@ public final class ReplicationService {
     return replica == null ? null : replica.getStatus();
   }
 
-  /** Returns the last membership in the log of the started {@code shardId}, committed or not. */
-  public Membership getLatestMembership(int shardId) {
-    return getStartedLog(shardId).getMembership();
-  }
-
-  /** Returns whether the started replica of {@code shardId} counts the vote of {@code nodeId}. */
-  public boolean isActiveVoter(int shardId, int nodeId) {
-    return getStartedLog(shardId).getQuorum().isActiveVoter(nodeId);
-  }
-
-  /** Returns the last voters that the started {@code shardId} knows to be committed. */
-  public CommittedVoters getCommittedVoters(int shardId) {
-    return getStartedLog(shardId).getCommittedVoters();
-  }
-
   /**
    * Returns whether the started replica of {@code shardId} leads, or has caught up with a leader
    * that counts it in quorums. It can then take the place of another voter.
@@ -495,58 +487,6 @@ public final class ReplicationService {
   /** Returns whether the loop has paused for long enough that peers may have suspended the node. */
   private boolean isTickOverdue() {
     return node.loop().nanoTime() - lastTickNanos > MAX_TICK_GAP_NANOS;
-  }
-
-  /** Returns whether this node reaches a quorum of the started {@code shardId}. */
-  public boolean isQuorumReachable(int shardId) {
-    return getStartedLog(shardId).getQuorum().isMetBy(node::isReachable);
-  }
-
-  /** Returns whether the replica of {@code shardId} may hold commits that its group lacks. */
-  public boolean mayHoldLastCopy(int shardId) {
-    Replica replica = replicas.get(shardId);
-    return replica != null && replica.mayHoldLastCopy();
-  }
-
-  /**
-   * Returns the lowest generation of a group that has removed this node after the last commit of
-   * the local replica. It is 0 if that is unknown, because release 0.2.0 counted no generations.
-   */
-  public long getMinRemovalGeneration(int shardId) {
-    Replica replica = replicas.get(shardId);
-    CommittedVoters voters =
-        replica == null ? CommittedVoters.NONE : replica.getLog().getCommittedVoters();
-    boolean isVoter = voters.generation() > 0 && voters.nodeIds().contains(node.nodeId());
-    return voters.generation() + (isVoter ? 1 : 0);
-  }
-
-  /**
-   * Returns the last commit in the local log of {@code shardId}, or the origin without a replica.
-   */
-  public LogPosition getCommittedPosition(int shardId) {
-    Replica replica = replicas.get(shardId);
-    return replica == null
-        ? LogPosition.ORIGIN
-        : replica.getLog().getPosition(replica.getLog().getCommitIndex());
-  }
-
-  /** Returns the commits in the local log of {@code shardId}, which are none without a replica. */
-  public CommitHistory getCommitHistory(int shardId) {
-    Replica replica = replicas.get(shardId);
-    return replica == null ? CommitHistory.EMPTY : replica.getLog().getCommitHistory();
-  }
-
-  /**
-   * On a confirmed leader, returns whether the log contradicts {@code history} or is below {@code
-   * minGeneration}.
-   */
-  public boolean hasLostCommit(int shardId, CommitHistory history, long minGeneration) {
-    ReplicaLog log = getStartedLog(shardId);
-    LogPosition last = history.findLastPosition();
-    boolean contradicts =
-        (last.index() >= log.getBaseIndex() && !log.contains(last))
-            || log.getCommitHistory().contradicts(history);
-    return contradicts || log.getConfiguration().generation() < minGeneration;
   }
 
   /** Stops a replica, whose commits {@code leaderId} has lost, until a rebuild. */
@@ -568,18 +508,6 @@ public final class ReplicationService {
   /** Returns the status of every local replica, by ascending shard id. */
   public List<GroupStatus> getGroupStatuses() {
     return replicas.values().stream().map(Replica::getStatus).toList();
-  }
-
-  /**
-   * Returns whether {@code nodeId}, which shares a group with this node, is connected and sending.
-   */
-  public boolean isPeerAlive(int nodeId) {
-    return node.transport().isAlive(nodeId);
-  }
-
-  /** Returns whether this node tries to keep a session with {@code nodeId} and cannot reach it. */
-  public boolean isPeerUnreachable(int nodeId) {
-    return node.transport().getUnreachableNanos(nodeId) > 0;
   }
 
   /**
@@ -620,36 +548,9 @@ public final class ReplicationService {
     node.slowNodes().setSlowdownListener(listener);
   }
 
-  /** Returns whether this node waits much longer for {@code nodeId} than for its other peers. */
-  public boolean isPeerSlow(int nodeId) {
-    return node.slowNodes().suspectsPeer(nodeId);
-  }
-
   /** Returns whether this node gets too little CPU time, unlike its peers. Thread-safe. */
   public boolean isStarvedUnlikePeers() {
     return starvedUnlikePeers;
-  }
-
-  /**
-   * Passes the id and the estimated wall clock, in milliseconds, of each peer that has sent one.
-   */
-  public void forEachPeerClock(BiConsumer<Integer, Long> action) {
-    node.transport().forEachPeerClock(action);
-  }
-
-  /** Like {@link #forEachPeerClock}, and also passes the reported and the restored clocks. */
-  public void forEachEstimatedClock(BiConsumer<Integer, Long> action) {
-    node.transport().forEachEstimatedClock(action);
-  }
-
-  /** Sets the wall clock of {@code nodeId} as an earlier process has estimated it. */
-  public void restorePeerClock(int nodeId, long timeMs) {
-    node.transport().getClock(nodeId).recordReport(timeMs);
-  }
-
-  /** Keeps a session with {@code peerId} for the next 30 s, even if it shares no group. */
-  public void retainPeer(int peerId) {
-    node.transport().retainPeer(peerId);
   }
 
   /**
@@ -685,12 +586,6 @@ public final class ReplicationService {
   private @Nullable Leadership getLeadership(int shardId) {
     Replica replica = replicas.get(shardId);
     return replica == null ? null : replica.getLeadership();
-  }
-
-  private ReplicaLog getStartedLog(int shardId) {
-    Replica replica = replicas.get(shardId);
-    checkArgument(replica != null, "shard %s is not started", shardId);
-    return replica.getLog();
   }
 
   private Replica addReplica(int shardId, ReplicatedStateMachine stateMachine) {

@@ -429,7 +429,7 @@ class RecoveryTest {
     cluster.restartNode(3);
     cluster.runMillis(3000);
     assertThat(cluster.getNode(3).getStatus(0).awaitedNodeIds()).containsExactly(1, 2);
-    assertThat(cluster.getNode(1).service.isPeerAlive(3)).isFalse();
+    assertThat(cluster.getNode(1).service.getPeers().isPeerAlive(3)).isFalse();
   }
 
   private static TestCluster loseSecondCopy(boolean empty) {

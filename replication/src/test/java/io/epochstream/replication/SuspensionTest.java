@@ -118,7 +118,7 @@ class SuspensionTest {
   void shutdownWaitsForTheReinstatementOfAVoterThatHasJustReturned() {
     suspendThirdNode();
     cluster.network.heal();
-    cluster.waitUntil("the connection", () -> cluster.getNode(2).service.isPeerAlive(3));
+    cluster.waitUntil("the connection", () -> cluster.getNode(2).service.getPeers().isPeerAlive(3));
     shutDownNode(2);
 
     cluster.awaitProgress();
@@ -128,7 +128,7 @@ class SuspensionTest {
   void shutdownDoesNotSuspendAVoterThatPausesBriefly() {
     cluster.getNode(3).loop.pause(900 * MILLISECOND);
     cluster.runMillis(400);
-    assertThat(cluster.getNode(1).service.isPeerAlive(3)).isFalse();
+    assertThat(cluster.getNode(1).service.getPeers().isPeerAlive(3)).isFalse();
     shutDownNode(1);
 
     cluster.awaitProgress();
@@ -196,7 +196,7 @@ class SuspensionTest {
     suspendThirdNode();
     TestNode second = cluster.getNode(2);
     cluster.network.heal();
-    cluster.waitUntil("the connection", () -> cluster.getNode(1).service.isPeerAlive(3));
+    cluster.waitUntil("the connection", () -> cluster.getNode(1).service.getPeers().isPeerAlive(3));
     second.diskResumeNanos = second.loop.nanoTime() + 200 * MILLISECOND;
     cluster.runMillis(150);
     assertThat(getSuspendedIds(1)).containsExactly(3);

@@ -85,7 +85,7 @@ public final class ClockMonitor {
   private void compareClocks() {
     if (map.getReplicationFactor() <= REFERENCE_COUNT || replication.getGroupStatuses().isEmpty()) {
       // This node shares groups with too few machines, so it connects to others for their clocks.
-      listReferenceNodeIds().forEach(replication::retainPeer);
+      listReferenceNodeIds().forEach(replication.getPeers()::retainPeer);
     }
     List<Long> clocksMs = listClocksMs(loop.currentTimeMillis());
     if (medianOffsetMs.isPresent()
@@ -101,7 +101,7 @@ public final class ClockMonitor {
   /** Returns one clock for each known machine, including this one, in ascending order. */
   private List<Long> listClocksMs(long localMs) {
     Map<String, Long> clocksByMachine = new HashMap<>();
-    replication.forEachPeerClock(
+    replication.getPeers().forEachPeerClock(
         (peerId, clockMs) -> {
           NodeRecord peer = map.findNode(peerId);
           if (peer != null) {

@@ -556,7 +556,7 @@ public final class ControlPlane {
   }
 
   private boolean isMember(int groupId, int nodeId) {
-    return context.replication().getLatestMembership(groupId).contains(nodeId)
+    return context.replication().getLogs().getLatestMembership(groupId).contains(nodeId)
         || requireNonNull(context.replication().getGroupStatus(groupId))
             .membership()
             .contains(nodeId);
@@ -575,7 +575,7 @@ public final class ControlPlane {
       return new Refused("node " + request.nodeId() + " is a member");
     }
     return context
-            .replication()
+            .replication().getLogs()
             .hasLostCommit(request.groupId(), request.history(), request.minGeneration())
         ? new ControlMessage.Diverged(context.nodeId())
         : new Accepted();

@@ -299,7 +299,7 @@ final class LocalReplicas {
 
           @Override
           public boolean isEntryDiscarded(long index) {
-            return context.replication().getCommittedPosition(shardId).index() < index;
+            return context.replication().getLogs().getCommittedPosition(shardId).index() < index;
           }
 
           @Override

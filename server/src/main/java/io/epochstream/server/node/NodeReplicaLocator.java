@@ -53,7 +53,7 @@ final class NodeReplicaLocator implements ReplicaLocator {
   private boolean isLivePeer(NodeRecord peer) {
     return peer.id() != node.getDirectory().getLocalNodeId()
         && !peer.down()
-        && !node.getReplication().isPeerSlow(peer.id())
-        && !node.getReplication().isPeerUnreachable(peer.id());
+        && !node.getReplication().getPeers().isPeerSlow(peer.id())
+        && !node.getReplication().getPeers().isPeerUnreachable(peer.id());
   }
 }

@@ -133,7 +133,7 @@ final class NodeSurveyor {
         lostLog.getLoss(groupId).cause(),
         status.awaitedNodeIds(),
         replacer.summarizeLog(groupId),
-        context.replication().getCommitHistory(groupId));
+        context.replication().getLogs().getCommitHistory(groupId));
   }
 
   private NodeSurvey.Condition getCondition(GroupStatus status) {

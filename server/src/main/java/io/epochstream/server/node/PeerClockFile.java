@@ -51,7 +51,7 @@ final class PeerClockFile {
       }
     }
     storedOffsetsMs.forEach(
-        (nodeId, offsetMs) -> replication.restorePeerClock(nodeId, clock.getTimeMs() + offsetMs));
+        (nodeId, offsetMs) -> replication.getPeers().restorePeerClock(nodeId, clock.getTimeMs() + offsetMs));
     scheduleCheck();
   }
 
@@ -61,7 +61,7 @@ final class PeerClockFile {
 
   private void storeChanges() {
     Map<Integer, Long> offsetsMs = new TreeMap<>();
-    replication.forEachEstimatedClock(
+    replication.getPeers().forEachEstimatedClock(
         (nodeId, timeMs) -> offsetsMs.put(nodeId, timeMs - clock.getTimeMs()));
     if (offsetsMs.entrySet().stream().allMatch(this::isStored)) {
       scheduleCheck();

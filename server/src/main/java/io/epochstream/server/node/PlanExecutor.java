@@ -112,9 +112,9 @@ final class PlanExecutor {
         status.membership(),
         plan.voters(),
         nodeId -> requireNonNull(context.map().findNode(nodeId)).info().machine(),
-        nodeId -> nodeId == context.nodeId() || context.replication().isPeerAlive(nodeId),
+        nodeId -> nodeId == context.nodeId() || context.replication().getPeers().isPeerAlive(nodeId),
         nodeId ->
-            context.replication().isPeerAlive(nodeId)
+            context.replication().getPeers().isPeerAlive(nodeId)
                 && status.followerLag().getOrDefault(nodeId, Long.MAX_VALUE)
                     < Math.min(status.lastIndex(), ReplicaGroup.MAX_UNAPPLIED_PROPOSALS));
   }
@@ -126,9 +126,9 @@ final class PlanExecutor {
   private ShardDescriptor publishDescriptor(GroupStatus status) {
     ShardDescriptor known = context.map().findShard(status.shardId());
     Version version = known == null ? Version.INITIAL : known.version();
-    long generation = context.replication().getCommittedVoters(status.shardId()).generation();
+    long generation = context.replication().getLogs().getCommittedVoters(status.shardId()).generation();
 
-    Version planVersion = Version.from(context.replication().getPlanVersion(status.shardId()));
+    Version planVersion = Version.from(context.replication().getLogs().getPlanVersion(status.shardId()));
     ShardDescriptor actual =
         replicas
             .createDescriptor(version, status.shardId(), status.membership(), generation)

@@ -120,7 +120,7 @@ final class ReaderBalancer {
     return node.id() != context.nodeId()
         && !node.down()
         && node.state() != NodeRecord.State.REMOVING
-        && !context.replication().isPeerUnreachable(node.id());
+        && !context.replication().getPeers().isPeerUnreachable(node.id());
   }
 
   private void applyPlan(List<NodeInfo> nodes, Map<Integer, ControlMessage> replies) {

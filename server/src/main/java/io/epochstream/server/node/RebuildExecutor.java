@@ -140,8 +140,8 @@ final class RebuildExecutor {
    * have another history.
    */
   private boolean isCovered(int groupId, Rebuild rebuild, Rebuild.Group successor) {
-    LogPosition committed = context.replication().getCommittedPosition(groupId);
-    CommitHistory history = context.replication().getCommitHistory(groupId);
+    LogPosition committed = context.replication().getLogs().getCommittedPosition(groupId);
+    CommitHistory history = context.replication().getLogs().getCommitHistory(groupId);
     List<Rebuild.ComparedLog> logs =
         rebuild.comparedLogs().stream().filter(log -> log.groupId() == groupId).toList();
     boolean wasCompared =

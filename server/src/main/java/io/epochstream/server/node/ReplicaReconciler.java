@@ -98,7 +98,7 @@ final class ReplicaReconciler {
       // Streams need no controller. An election in progress may reveal a suspension, however.
       return groupId == context.map().getControllerId()
           && (status.role() == GroupStatus.Role.LEARNER
-              || !context.replication().isQuorumReachable(groupId));
+              || !context.replication().getLogs().isQuorumReachable(groupId));
     }
     return status.role() == GroupStatus.Role.LEARNER
         || context.replication().isCurrentVoter(groupId);
@@ -270,7 +270,7 @@ final class ReplicaReconciler {
             context.replication().recordDivergence(groupId, diverged.leaderId());
           } else if (reply instanceof ControlMessage.Accepted
               && !assignedGroups.containsKey(groupId)
-              && !context.replication().mayHoldLastCopy(groupId)
+              && !context.replication().getLogs().mayHoldLastCopy(groupId)
               && !backup.needsLog(groupId)) {
             replicas.deleteReplica(groupId);
           }
@@ -286,8 +286,8 @@ final class ReplicaReconciler {
             new ControlMessage.ConfirmRemoval(
                 groupId,
                 context.nodeId(),
-                context.replication().getCommitHistory(groupId),
-                context.replication().getMinRemovalGeneration(groupId)),
+                context.replication().getLogs().getCommitHistory(groupId),
+                context.replication().getLogs().getMinRemovalGeneration(groupId)),
             reply -> {
               if (!closed) {
                 callback.accept(reply);

@@ -211,7 +211,7 @@ final class RowRepairer {
 
     private void askPeer(int peerId, List<Long> attemptNumbers) {
       HostAndPort address = context.map().findAddress(peerId);
-      if (address == null || !context.replication().isPeerAlive(peerId)) {
+      if (address == null || !context.replication().getPeers().isPeerAlive(peerId)) {
         handleReply(peerId, new ControlMessage.Unavailable("the node is unreachable"), false);
         return;
       }

@@ -26,7 +26,7 @@ final class UnlistedVoterNotifier {
     if (status.leaderId() != 0 || status.role() != GroupStatus.Role.FOLLOWER) {
       return;
     }
-    Membership latest = context.replication().getLatestMembership(status.shardId());
+    Membership latest = context.replication().getLogs().getLatestMembership(status.shardId());
     ShardDescriptor actual =
         replicas.createDescriptor(Version.INITIAL, status.shardId(), latest, /* generation= */ 0);
     ShardDescriptor listed = context.map().findShard(status.shardId());
@@ -38,8 +38,8 @@ final class UnlistedVoterNotifier {
               && listed.rangeIndex() >= actual.rangeIndex();
       if (!isListed
           && address != null
-          && context.replication().isActiveVoter(status.shardId(), voterId)
-          && context.replication().isPeerAlive(voterId)) {
+          && context.replication().getLogs().isActiveVoter(status.shardId(), voterId)
+          && context.replication().getPeers().isPeerAlive(voterId)) {
         context.client().sendRequest(address, new ControlMessage.StartReplica(actual), reply -> {});
       }
     }

@@ -41,7 +41,7 @@ final class QuorumObserver {
         // A promotion enlarges the quorum before any map has it.
         voterCount =
             Math.max(
-                voterCount, node.getReplication().getLatestMembership(shard.id()).voters().size());
+                voterCount, node.getReplication().getLogs().getLatestMembership(shard.id()).voters().size());
       }
     }
     int quorumSize = voterCount / 2 + 1;
@@ -55,7 +55,7 @@ final class QuorumObserver {
     return voterIds.stream()
         .allMatch(
             voterId ->
-                node.getReplication().isActiveVoter(shardId, voterId)
+                node.getReplication().getLogs().isActiveVoter(shardId, voterId)
                     && cluster.network.isIntact(
                         node.getHost(), cluster.getNode(voterId).getHost()));
   }

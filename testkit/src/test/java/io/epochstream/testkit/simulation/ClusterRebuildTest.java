@@ -375,7 +375,7 @@ class ClusterRebuildTest {
 
     assertThat(node.isReady()).isFalse();
     assertThat(node.getGroupStatuses()).isEmpty();
-    assertThat(cluster.getNode(1).getReplication().isPeerAlive(3)).isFalse();
+    assertThat(cluster.getNode(1).getReplication().getPeers().isPeerAlive(3)).isFalse();
     assertThat(ShardRow.readAll(cluster.openStore(node.getStorage().copy()))).hasSize(1);
     assertRefused(node, List.of(), "another history");
   }

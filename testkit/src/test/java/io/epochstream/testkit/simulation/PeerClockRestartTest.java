@@ -66,7 +66,7 @@ class PeerClockRestartTest {
     survivors.forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
     Map<Integer, Long> clocksMs = new HashMap<>();
-    cluster.getNode(1).getReplication().forEachEstimatedClock(clocksMs::put);
+    cluster.getNode(1).getReplication().getPeers().forEachEstimatedClock(clocksMs::put);
     return clocksMs;
   }
 }
