@@ -12,7 +12,7 @@ import io.epochstream.replication.group.ChangeResult;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.group.GroupMetadata.State;
+import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LostLog;

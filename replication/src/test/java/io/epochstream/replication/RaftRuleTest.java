@@ -10,7 +10,7 @@ import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
-import io.epochstream.replication.group.MembershipEntry;
+import io.epochstream.replication.log.MembershipEntry;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.peer.PeerMessage;
 import io.epochstream.replication.peer.PeerMessage.Append;

@@ -94,23 +94,4 @@ public record Configuration(
         new PlanVersion(Fields.readVarLong(input), Fields.readVarLong(input)));
   }
 
-  /** Reads the format of release 0.3.0, and skips its restore ids. */
-  static Configuration readWithoutPlanVersion(ByteBuf input) {
-    Configuration configuration =
-        readWithoutGeneration(input)
-            .withPromotableIds(Membership.readNodeIds(input))
-            .withGeneration(Fields.readVarLong(input));
-    for (int remaining = Fields.readVarInt(input); remaining > 0; remaining--) {
-      var unused = Fields.readVarLong(input);
-    }
-    return configuration;
-  }
-
-  /** Reads the format of release 0.2.0, and skips the term of its suspensions. */
-  static Configuration readWithoutGeneration(ByteBuf input) {
-    Configuration configuration =
-        new Configuration(Membership.read(input), Membership.readNodeIds(input));
-    var unused = Fields.readVarLong(input);
-    return configuration;
-  }
 }

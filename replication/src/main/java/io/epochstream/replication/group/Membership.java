@@ -114,7 +114,7 @@ public record Membership(List<Integer> voters, List<Integer> learners) {
     nodeIds.forEach(nodeId -> Fields.writeVarLong(output, nodeId));
   }
 
-  static Membership read(ByteBuf input) {
+  public static Membership read(ByteBuf input) {
     return new Membership(readNodeIds(input), readNodeIds(input));
   }
 

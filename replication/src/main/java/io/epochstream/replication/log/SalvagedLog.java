@@ -2,10 +2,8 @@ package io.epochstream.replication.log;
 
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.group.GroupMetadata;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LogSummary;
-import io.epochstream.replication.group.MembershipEntry;
 import io.epochstream.replication.group.Quorum;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.storage.KeyValueReader;

@@ -1,7 +1,7 @@
 package io.epochstream.replication.log;
 
 import com.google.common.collect.Range;
-import io.epochstream.replication.group.GroupMetadata.State;
+import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotInstaller;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.replication.group.ChangeResult;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.Membership;
-import io.epochstream.replication.group.MembershipEntry;
+import io.epochstream.replication.log.MembershipEntry;
 import io.epochstream.replication.group.PlanVersion;
 import io.epochstream.replication.group.Quorum;
 import io.epochstream.replication.log.ReplicaLog;

@@ -2,7 +2,7 @@ package io.epochstream.replication.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.replication.group.GroupMetadata;
+import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.log.CatchUpQuota;

@@ -2,7 +2,7 @@ package io.epochstream.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.replication.group.GroupMetadata.State;
+import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.log.CatchUpQuota;

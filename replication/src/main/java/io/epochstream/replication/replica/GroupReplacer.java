@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.group.GroupMetadata;
+import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LogSummary;

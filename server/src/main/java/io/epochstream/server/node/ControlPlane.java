@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.server.migration.StoppedHistoryFile;
 import com.google.common.collect.Lists;
 import io.epochstream.controller.ClusterHealth;
 import io.epochstream.controller.ClusterHealth.GroupHealth;

@@ -1,5 +1,6 @@
 package io.epochstream.server.node;
 
+import io.epochstream.server.migration.StoppedHistoryFile;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;

@@ -3,6 +3,7 @@ package io.epochstream.server.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.server.migration.StoppedHistoryFile;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.RestoreFounder;

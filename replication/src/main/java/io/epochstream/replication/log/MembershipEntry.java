@@ -1,5 +1,8 @@
-package io.epochstream.replication.group;
+package io.epochstream.replication.log;
 
+import io.epochstream.replication.migration.ReleasedFormats;
+import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.Membership;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -25,9 +28,9 @@ public final class MembershipEntry {
     if (payload[0] == VERSION_WITHOUT_SUSPENSIONS) {
       return new Configuration(Membership.read(input.skipBytes(1)));
     } else if (payload[0] == VERSION_WITHOUT_GENERATION) {
-      return Configuration.readWithoutGeneration(input.skipBytes(1));
+      return ReleasedFormats.readWithoutGeneration(input.skipBytes(1));
     } else if (payload[0] == VERSION_WITHOUT_PLAN) {
-      return Configuration.readWithoutPlanVersion(input.skipBytes(1));
+      return ReleasedFormats.readWithoutPlanVersion(input.skipBytes(1));
     }
     Fields.checkFormatVersion(input, "membership entry", FORMAT_VERSION);
     return Configuration.read(input);

@@ -1,5 +1,10 @@
-package io.epochstream.replication.group;
+package io.epochstream.replication.log;
 
+import io.epochstream.replication.migration.ReleasedFormats;
+import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.group.CommitHistory;
 import com.google.common.primitives.Ints;
 import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
@@ -68,8 +73,8 @@ public record GroupMetadata(
         State.valueOf(Fields.readString(input)),
         switch (version) {
           case VERSION_WITHOUT_SUSPENSIONS -> new Configuration(Membership.read(input));
-          case VERSION_WITHOUT_GENERATION -> Configuration.readWithoutGeneration(input);
-          case VERSION_WITHOUT_PLAN -> Configuration.readWithoutPlanVersion(input);
+          case VERSION_WITHOUT_GENERATION -> ReleasedFormats.readWithoutGeneration(input);
+          case VERSION_WITHOUT_PLAN -> ReleasedFormats.readWithoutPlanVersion(input);
           default -> Configuration.read(input);
         },
         Fields.readVarLong(input),
