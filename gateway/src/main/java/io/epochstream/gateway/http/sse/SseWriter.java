@@ -45,6 +45,15 @@ public final class SseWriter extends FlushTarget
     FINISHED
   }
 
+  private enum WriteState {
+    /** The channel holds no output. */
+    IDLE,
+    /** The socket has yet to accept all of one write. */
+    BLOCKED,
+    /** Output is dropped, and the connection closes. This state is final. */
+    FAILED
+  }
+
   private final ByteQueue output;
   private final HttpExchange exchange;
   private final EventLoop loop;
@@ -71,6 +80,7 @@ public final class SseWriter extends FlushTarget
 
   private int keepAliveIndex = KeepAliveTable.NO_INDEX;
   private State state = State.OPEN;
+  private WriteState writeState = WriteState.IDLE;
 
   private long lastProvisionalNanos;
   private long keepAliveDeadlineNanos;
@@ -78,12 +88,10 @@ public final class SseWriter extends FlushTarget
   private boolean chunked;
   private boolean hasBacklog = true;
   private boolean headersFlushed;
-  private boolean writeInProgress;
   private boolean cursorsPaused = true;
 
   // These concern only a response with a backlog.
   private boolean holdsBudget;
-  private boolean writeFailed;
   private long accountedBytes;
   private int blockedWriteBytes;
   private long blockedSinceNanos;
@@ -146,11 +154,10 @@ public final class SseWriter extends FlushTarget
   /** Drops the output and disconnects if the node cannot hold it. The reader then resumes. */
   private void checkHardLimit() {
     long sizeBytes = output.getSizeBytes();
-    if (writeFailed) {
+    if (writeState == WriteState.FAILED) {
       output.clear();
     } else if (!shared.outputBudget.tryAdmitEncoding(sizeBytes, sizeBytes)) {
-      writeFailed = true;
-      writeInProgress = true;
+      writeState = WriteState.FAILED;
       updateBudget();
       // In a task, because the caller is delivering an event. The close bypasses a TLS handler.
       ChannelHandlerContext firstContext = context.pipeline().firstContext();
@@ -218,10 +225,10 @@ public final class SseWriter extends FlushTarget
   }
 
   private void flushChunk(long nowNanos, boolean usesSendThread) {
-    if (!writeInProgress && !tryReclaimSocket()) {
+    if (writeState == WriteState.IDLE && !tryReclaimSocket()) {
       return;
     }
-    if (!writeInProgress && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
+    if (writeState == WriteState.IDLE && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
       setKeepAliveDeadline(
           nowNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos));
       ByteBuffer chunk = removeChunk();
@@ -230,7 +237,7 @@ public final class SseWriter extends FlushTarget
       }
     }
     updateBackpressure();
-    if (writeInProgress) {
+    if (writeState != WriteState.IDLE) {
       return;
     }
     if (output.getSizeBytes() > 0) {
@@ -324,19 +331,18 @@ public final class SseWriter extends FlushTarget
     int writeBytes = chunk.remaining();
     ChannelFuture write =
         context.writeAndFlush(context.alloc().ioBuffer(writeBytes).writeBytes(chunk));
-    // After a failure this stays set, which stops all further writes.
-    writeInProgress = !write.isSuccess();
-    if (writeInProgress) {
+    if (!write.isSuccess()) {
+      writeState = WriteState.BLOCKED;
       blockedWriteBytes = writeBytes;
       blockedSinceNanos = loop.nanoTime();
       write.addListener(
           result -> {
             blockedWriteBytes = 0;
-            if (result.isSuccess() && !writeFailed) {
-              writeInProgress = false;
+            if (result.isSuccess() && writeState != WriteState.FAILED) {
+              writeState = WriteState.IDLE;
               requestFlush(FlushPriority.BULK);
             } else {
-              writeFailed = true;
+              writeState = WriteState.FAILED;
               context.close();
               updateBudget();
             }
@@ -345,7 +351,7 @@ public final class SseWriter extends FlushTarget
   }
 
   private void updateBackpressure() {
-    boolean congested = writeInProgress;
+    boolean congested = writeState != WriteState.IDLE;
     if (congested || holdsBudget || output.getSizeBytes() > OutputBudget.EXEMPT_BYTES) {
       updateBudget();
       congested |=
@@ -360,7 +366,7 @@ public final class SseWriter extends FlushTarget
 
   private void updateBudget() {
     OutputBudget budget = shared.outputBudget;
-    if (writeFailed) {
+    if (writeState == WriteState.FAILED) {
       output.clear();
     }
     long previousBytes = accountedBytes;
@@ -389,7 +395,7 @@ public final class SseWriter extends FlushTarget
 
   @Override
   public long getStallNanos(long nowNanos) {
-    return writeInProgress ? nowNanos - blockedSinceNanos : 0;
+    return writeState != WriteState.IDLE ? nowNanos - blockedSinceNanos : 0;
   }
 
   @Override
@@ -400,7 +406,7 @@ public final class SseWriter extends FlushTarget
   /** A reader takes silence for a failure, so an overdue write passes all but urgent ones. */
   @Override
   public void onKeepAliveDue(long nowNanos) {
-    if (writeInProgress) {
+    if (writeState != WriteState.IDLE) {
       setKeepAliveDeadline(nowNanos + activeKeepAliveNanos);
       return;
     }
