@@ -30,7 +30,7 @@ class ArchitectureTest {
           "testkit",
           "bench");
 
-  private final JavaClasses classes =
+  private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("io.epochstream");
@@ -48,13 +48,13 @@ class ArchitectureTest {
           .should()
           .dependOnClassesThat()
           .resideInAnyPackage(toPackages(MODULES.subList(i, MODULES.size())))
-          .check(classes);
+          .check(CLASSES);
     }
   }
 
   @Test
   void packagesFormNoCycle() {
-    slices().matching("io.epochstream.(**)").should().beFreeOfCycles().check(classes);
+    slices().matching("io.epochstream.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
@@ -81,6 +81,6 @@ class ArchitectureTest {
         .orShould()
         .dependOnClassesThat()
         .belongToAnyOf(Thread.class)
-        .check(classes);
+        .check(CLASSES);
   }
 }
