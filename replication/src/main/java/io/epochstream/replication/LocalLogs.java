@@ -1,63 +1,17 @@
 package io.epochstream.replication;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import com.google.common.net.HostAndPort;
-import io.epochstream.protocol.ShardLeader;
-import io.epochstream.protocol.VersionRange;
-import io.epochstream.replication.balance.LeadershipTransferScheduler;
-import io.epochstream.replication.group.ChangeResult;
+
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.CommittedVoters;
-import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.log.GroupMetadata.State;
-import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.LogPosition;
-import io.epochstream.replication.group.LostLog;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.PlanVersion;
-import io.epochstream.replication.group.Pressure;
-import io.epochstream.replication.group.ReplicaGroup;
-import io.epochstream.replication.group.ReplicatedStateMachine;
-import io.epochstream.replication.group.ReplicationSettings;
-import io.epochstream.replication.load.CpuTimes;
-import io.epochstream.replication.load.LoopUtilization;
-import io.epochstream.replication.load.StarvationDetector;
-import io.epochstream.replication.log.CatchUpThrottle;
 import io.epochstream.replication.log.ReplicaLog;
-import io.epochstream.replication.peer.FailureDetector;
-import io.epochstream.replication.peer.PeerMessage;
-import io.epochstream.replication.peer.PeerTransport;
-import io.epochstream.replication.peer.PressureExchange;
-import io.epochstream.replication.peer.SlowNodeDetector;
-import io.epochstream.replication.raft.Leadership;
 import io.epochstream.replication.raft.NodeContext;
-import io.epochstream.replication.recovery.TransferSource;
-import io.epochstream.replication.replica.Checkpointer;
-import io.epochstream.replication.replica.CommittedLog;
-import io.epochstream.replication.replica.GroupReplacer;
 import io.epochstream.replication.replica.Replica;
-import io.epochstream.runtime.Cancellable;
-import io.epochstream.runtime.Connection;
-import io.epochstream.runtime.ConnectionHandler;
-import io.epochstream.runtime.EventLoop;
-import io.epochstream.runtime.Network;
-import io.epochstream.storage.Mutation;
-import io.epochstream.storage.wal.WriteAheadLog;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.DoubleSupplier;
-import java.util.function.IntFunction;
-import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Answers queries about the logs of one node's replicas. All calls are on the shard loop. */
 public final class LocalLogs {
@@ -146,5 +100,4 @@ public final class LocalLogs {
     checkArgument(replica != null, "shard %s is not started", shardId);
     return replica.getLog();
   }
-
 }

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.log.GroupMetadata;
-import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
-import io.epochstream.replication.log.MembershipEntry;
 import io.epochstream.replication.group.PlanVersion;
+import io.epochstream.replication.log.GroupMetadata;
+import io.epochstream.replication.log.GroupMetadata.State;
+import io.epochstream.replication.log.MembershipEntry;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -93,5 +93,4 @@ public record Configuration(
         Fields.readVarLong(input),
         new PlanVersion(Fields.readVarLong(input), Fields.readVarLong(input)));
   }
-
 }

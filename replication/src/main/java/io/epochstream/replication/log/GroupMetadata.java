@@ -1,12 +1,12 @@
 package io.epochstream.replication.log;
 
-import io.epochstream.replication.migration.ReleasedFormats;
+import com.google.common.primitives.Ints;
+import io.epochstream.protocol.Fields;
+import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
-import io.epochstream.replication.group.CommitHistory;
-import com.google.common.primitives.Ints;
-import io.epochstream.protocol.Fields;
+import io.epochstream.replication.migration.ReleasedFormats;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,9 +1,9 @@
 package io.epochstream.replication.log;
 
-import io.epochstream.replication.migration.ReleasedFormats;
+import io.epochstream.protocol.Fields;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.Membership;
-import io.epochstream.protocol.Fields;
+import io.epochstream.replication.migration.ReleasedFormats;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

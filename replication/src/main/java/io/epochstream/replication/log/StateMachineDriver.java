@@ -1,11 +1,11 @@
 package io.epochstream.replication.log;
 
 import com.google.common.collect.Range;
-import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.ReplicatedStateMachine;
 import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotInstaller;
 import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.wal.LogEntry;

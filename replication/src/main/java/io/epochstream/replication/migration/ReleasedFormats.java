@@ -1,12 +1,9 @@
 package io.epochstream.replication.migration;
 
 import io.epochstream.protocol.Fields;
-import io.netty.buffer.ByteBuf;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.Membership;
+import io.netty.buffer.ByteBuf;
 
 /** Reads the configurations that earlier releases wrote to the log. */
 public final class ReleasedFormats {
@@ -31,5 +28,4 @@ public final class ReleasedFormats {
     var unused = Fields.readVarLong(input);
     return configuration;
   }
-
 }

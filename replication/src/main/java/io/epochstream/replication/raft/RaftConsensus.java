@@ -2,11 +2,11 @@ package io.epochstream.replication.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.log.CatchUpQuota;
 import io.epochstream.replication.log.EntryCache;
+import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.FailureDetector;

@@ -3,9 +3,9 @@ package io.epochstream.replication.recovery;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
-import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.FailureDetector;

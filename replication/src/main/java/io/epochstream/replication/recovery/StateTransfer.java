@@ -2,11 +2,11 @@ package io.epochstream.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.log.CatchUpQuota;
 import io.epochstream.replication.log.EntryCache;
+import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.FailureDetector;

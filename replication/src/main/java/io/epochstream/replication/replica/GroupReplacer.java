@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LogSummary;
 import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.replication.raft.NodeContext;

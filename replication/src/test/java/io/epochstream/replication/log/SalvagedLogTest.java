@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import io.epochstream.replication.group.Configuration;
-import io.epochstream.replication.log.GroupMetadata;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LogSummary;
 import io.epochstream.replication.group.Membership;
-import io.epochstream.replication.log.MembershipEntry;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;

@@ -129,7 +129,9 @@ final class BackupRowRepairer {
         context.loop().schedule(POLL_NANOS, this::pollSource);
       } else if (source == null) {
         abandonRows("it does not reach index " + minIndex);
-      } else if (source.history().contradicts(context.replication().getLogs().getCommitHistory(route.id()))) {
+      } else if (source
+          .history()
+          .contradicts(context.replication().getLogs().getCommitHistory(route.id()))) {
         abandonRows("it has another history");
       } else {
         restorer.restoreTemporarily(

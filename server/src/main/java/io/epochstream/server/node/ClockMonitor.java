@@ -101,13 +101,15 @@ public final class ClockMonitor {
   /** Returns one clock for each known machine, including this one, in ascending order. */
   private List<Long> listClocksMs(long localMs) {
     Map<String, Long> clocksByMachine = new HashMap<>();
-    replication.getPeers().forEachPeerClock(
-        (peerId, clockMs) -> {
-          NodeRecord peer = map.findNode(peerId);
-          if (peer != null) {
-            clocksByMachine.put(peer.info().machine(), clockMs);
-          }
-        });
+    replication
+        .getPeers()
+        .forEachPeerClock(
+            (peerId, clockMs) -> {
+              NodeRecord peer = map.findNode(peerId);
+              if (peer != null) {
+                clocksByMachine.put(peer.info().machine(), clockMs);
+              }
+            });
     clocksByMachine.put(localNode.machine(), localMs);
     return clocksByMachine.values().stream().sorted().toList();
   }

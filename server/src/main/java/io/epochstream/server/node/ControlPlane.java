@@ -2,7 +2,6 @@ package io.epochstream.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import io.epochstream.server.migration.StoppedHistoryFile;
 import com.google.common.collect.Lists;
 import io.epochstream.controller.ClusterHealth;
 import io.epochstream.controller.ClusterHealth.GroupHealth;
@@ -39,6 +38,7 @@ import io.epochstream.replication.group.Pressure;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
+import io.epochstream.server.migration.StoppedHistoryFile;
 import io.epochstream.server.salvage.LogServer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageRunner;
@@ -576,7 +576,8 @@ public final class ControlPlane {
       return new Refused("node " + request.nodeId() + " is a member");
     }
     return context
-            .replication().getLogs()
+            .replication()
+            .getLogs()
             .hasLostCommit(request.groupId(), request.history(), request.minGeneration())
         ? new ControlMessage.Diverged(context.nodeId())
         : new Accepted();

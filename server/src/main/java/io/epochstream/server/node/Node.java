@@ -1,6 +1,5 @@
 package io.epochstream.server.node;
 
-import io.epochstream.server.migration.StoppedHistoryFile;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -13,6 +12,7 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.runtime.LatencyBuckets;
 import io.epochstream.server.backup.BackupEnvironment;
+import io.epochstream.server.migration.StoppedHistoryFile;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
 import io.epochstream.server.salvage.SealedSnapshots;

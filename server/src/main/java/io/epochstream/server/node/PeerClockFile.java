@@ -51,7 +51,8 @@ final class PeerClockFile {
       }
     }
     storedOffsetsMs.forEach(
-        (nodeId, offsetMs) -> replication.getPeers().restorePeerClock(nodeId, clock.getTimeMs() + offsetMs));
+        (nodeId, offsetMs) ->
+            replication.getPeers().restorePeerClock(nodeId, clock.getTimeMs() + offsetMs));
     scheduleCheck();
   }
 
@@ -61,8 +62,10 @@ final class PeerClockFile {
 
   private void storeChanges() {
     Map<Integer, Long> offsetsMs = new TreeMap<>();
-    replication.getPeers().forEachEstimatedClock(
-        (nodeId, timeMs) -> offsetsMs.put(nodeId, timeMs - clock.getTimeMs()));
+    replication
+        .getPeers()
+        .forEachEstimatedClock(
+            (nodeId, timeMs) -> offsetsMs.put(nodeId, timeMs - clock.getTimeMs()));
     if (offsetsMs.entrySet().stream().allMatch(this::isStored)) {
       scheduleCheck();
       return;

@@ -112,7 +112,8 @@ final class PlanExecutor {
         status.membership(),
         plan.voters(),
         nodeId -> requireNonNull(context.map().findNode(nodeId)).info().machine(),
-        nodeId -> nodeId == context.nodeId() || context.replication().getPeers().isPeerAlive(nodeId),
+        nodeId ->
+            nodeId == context.nodeId() || context.replication().getPeers().isPeerAlive(nodeId),
         nodeId ->
             context.replication().getPeers().isPeerAlive(nodeId)
                 && status.followerLag().getOrDefault(nodeId, Long.MAX_VALUE)
@@ -126,9 +127,11 @@ final class PlanExecutor {
   private ShardDescriptor publishDescriptor(GroupStatus status) {
     ShardDescriptor known = context.map().findShard(status.shardId());
     Version version = known == null ? Version.INITIAL : known.version();
-    long generation = context.replication().getLogs().getCommittedVoters(status.shardId()).generation();
+    long generation =
+        context.replication().getLogs().getCommittedVoters(status.shardId()).generation();
 
-    Version planVersion = Version.from(context.replication().getLogs().getPlanVersion(status.shardId()));
+    Version planVersion =
+        Version.from(context.replication().getLogs().getPlanVersion(status.shardId()));
     ShardDescriptor actual =
         replicas
             .createDescriptor(version, status.shardId(), status.membership(), generation)

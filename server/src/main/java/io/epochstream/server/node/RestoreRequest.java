@@ -3,7 +3,6 @@ package io.epochstream.server.node;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.epochstream.server.migration.StoppedHistoryFile;
 import com.google.common.net.HostAndPort;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.RestoreFounder;
@@ -17,6 +16,7 @@ import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.replication.group.LogLoss;
+import io.epochstream.server.migration.StoppedHistoryFile;
 import io.epochstream.server.option.OptionPaths;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;

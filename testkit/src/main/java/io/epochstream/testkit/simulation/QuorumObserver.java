@@ -41,7 +41,8 @@ final class QuorumObserver {
         // A promotion enlarges the quorum before any map has it.
         voterCount =
             Math.max(
-                voterCount, node.getReplication().getLogs().getLatestMembership(shard.id()).voters().size());
+                voterCount,
+                node.getReplication().getLogs().getLatestMembership(shard.id()).voters().size());
       }
     }
     int quorumSize = voterCount / 2 + 1;

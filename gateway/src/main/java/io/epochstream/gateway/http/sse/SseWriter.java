@@ -228,7 +228,8 @@ public final class SseWriter extends FlushTarget
     if (writeState == WriteState.IDLE && !tryReclaimSocket()) {
       return;
     }
-    if (writeState == WriteState.IDLE && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
+    if (writeState == WriteState.IDLE
+        && (output.getSizeBytes() > 0 || !headersFlushed || isTrailerDue())) {
       setKeepAliveDeadline(
           nowNanos + (endsWithProvisional ? activeKeepAliveNanos : keepAliveNanos));
       ByteBuffer chunk = removeChunk();
