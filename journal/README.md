@@ -184,6 +184,7 @@ that a later one has replaced in whole or in part.
 
 | Entry | Decision |
 | --- | --- |
+| [package-layers](package-layers.md) | Divide the three largest packages into layers, and let a test reject cycles between packages |
 | [history-checker](history-checker.md) | Use one simulated engine and one incremental checker, with records that verify themselves |
 | [adapter-conformance](adapter-conformance.md) | Check the plugins of all languages with one driver, against Temporal's histories |
 | [simulation](simulation.md) | Simulate whole clusters under random subsets of faults, and plant bugs by patching bytecode |
