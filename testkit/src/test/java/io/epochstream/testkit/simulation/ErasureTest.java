@@ -89,7 +89,7 @@ class ErasureTest {
 
   static List<PlantedBug> listBugs() {
     return List.of(
-        omitCall("shard.ShardContext", "eraseTrimmedRecords", "forEach"),
+        omitCall("shard.state.ShardContext", "eraseTrimmedRecords", "forEach"),
         omitCall("shard.store.ReclaimPass", "reclaimGarbage", "tryEraseRollbacks"),
         omitCall("storage.segment.SegmentedStore", "eraseDeletedRows", "markSegmentsForErasure"),
         omitCall("replication.ReplicationService", "expireLog", "expireLog"),

@@ -16,17 +16,17 @@ class FeedSimulationTest {
     return List.of(
         new PlantedBug(
             "no entry for a delete",
-            "shard.ChangeRecorder",
+            "shard.state.ChangeRecorder",
             "onDeleted",
             PlantedBug.removeCalls("recordDelete")),
         new PlantedBug(
             "no entry for an end",
-            "shard.ChangeRecorder",
+            "shard.state.ChangeRecorder",
             "onEnded",
             PlantedBug.removeCalls("recordEnd")),
         new PlantedBug(
             "a cursor survives a data loss",
-            "shard.FeedQueryHandler",
+            "shard.leader.FeedQueryHandler",
             "listSegments",
             PlantedBug.removeCalls("lastSkippedIncarnation")));
   }

@@ -19,7 +19,7 @@ class OverloadTest {
   void starvedLeadersAreReplacedWithoutTheWatchdog() throws Exception {
     new PlantedBug(
             "no watchdog",
-            "replication.PeerTransport",
+            "replication.peer.PeerTransport",
             "updateWatchdogPeers",
             PlantedBug.removeCalls("setPeerAddresses"))
         .runPlanted(() -> assertThat(countElectionsUnderStarvation()).isPositive());

@@ -20,14 +20,17 @@ record PlantedBug(
   static final PlantedBug NO_RECOVERY_RULE =
       new PlantedBug(
           "no recovery rule",
-          "replication.Recovery",
+          "replication.recovery.Recovery",
           "hasEnoughReplies",
           Advice.to(ReturnTrue.class));
 
   /** Needs a rollback in the middle of an election, which only {@link OldDiskTest} arranges. */
   static final PlantedBug NO_TERM_ADOPTION =
       new PlantedBug(
-          "no term adoption", "replication.Recovery", "evaluateReplies", removeCalls("saveTerm"));
+          "no term adoption",
+          "replication.recovery.Recovery",
+          "evaluateReplies",
+          removeCalls("saveTerm"));
 
   /** Damages a segment, which stops its node before any wrong answer. See {@link PowerLossTest}. */
   static final PlantedBug NO_SEGMENT_FSYNC =
@@ -45,14 +48,14 @@ record PlantedBug(
   static final PlantedBug NO_PERIODIC_COMMIT_INDEX =
       new PlantedBug(
           "no periodic save of the commit index",
-          "replication.Checkpointer",
+          "replication.replica.Checkpointer",
           "saveCommitIndex",
           removeCalls("saveCommitIndex"));
 
   static final PlantedBug SNAPSHOT_SKIPS_SPLIT =
       new PlantedBug(
           "a snapshot skips a split",
-          "replication.StateTransfer",
+          "replication.recovery.StateTransfer",
           "startInstallation",
           removeCalls("applyLoggedSplit"));
 
@@ -84,12 +87,12 @@ record PlantedBug(
         NO_RECOVERY_RULE,
         new PlantedBug(
             "followers wait for a restarted leader",
-            "replication.RaftConsensus",
+            "replication.raft.RaftConsensus",
             "onSessionChange",
             removeCalls("forgetLeader")),
         new PlantedBug(
             "shard time follows the wall clock",
-            "shard.ShardClock",
+            "shard.state.ShardClock",
             "getTimeMs",
             Advice.to(FollowWallClock.class)),
         new PlantedBug(
@@ -99,7 +102,7 @@ record PlantedBug(
             removeCalls("isFixedExpiryPremature")),
         new PlantedBug(
             "a request has no age",
-            "shard.ExpiryScheduler",
+            "shard.leader.ExpiryScheduler",
             "isMaintenanceDue",
             removeCalls("getAgeNanos")),
         new PlantedBug(
@@ -114,17 +117,17 @@ record PlantedBug(
             Advice.to(ReturnFalse.class)),
         new PlantedBug(
             "acknowledgement before the majority",
-            "replication.Leadership",
+            "replication.raft.Leadership",
             "computeQuorumValue",
             Advice.to(CommitAlone.class)),
         new PlantedBug(
             "read without confirmed leadership",
-            "replication.Leadership",
+            "replication.raft.Leadership",
             "computeQuorumValue",
             Advice.to(ConfirmAlone.class)),
         new PlantedBug(
             "follower read without a read index",
-            "replication.Replica",
+            "replication.replica.Replica",
             "awaitReadIndex",
             Advice.to(RunCallbackAtOnce.class)));
   }

@@ -18,7 +18,7 @@ class RestoreSimulationTest {
     return List.of(
         new PlantedBug(
             "no entry for the restore",
-            "shard.Leader",
+            "shard.leader.Leader",
             "start",
             PlantedBug.removeCalls("recordRestore")),
         new PlantedBug(

@@ -27,7 +27,7 @@ class TieringSimulationTest {
             Advice.to(PlantedBug.ReturnTrue.class)),
         new PlantedBug(
             "an archived name seems to be absent",
-            "shard.NameRecaller",
+            "shard.leader.NameRecaller",
             "requireLocalName",
             Advice.to(PlantedBug.ReturnTrue.class)));
   }
