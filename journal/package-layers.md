@@ -17,6 +17,11 @@ HTTP connections reached their shared state through the gateway, which names eve
 A script took the references from javac, and made a declaration public only if another package uses it. The cost is about 900 more public declarations,
 including mutable fields of `CachedStream` and `ShardContext`, and some that only tests use.
 
+## What failed
+
+The moves compiled and passed their modules' tests, yet broke two things that the compiler cannot see. `CommitHistory.getLastPosition` became public,
+so Jackson wrote it into base manifests, which no restore could then read. And 17 planted bugs name their classes in strings. Run the backup and planted-bug tests after any such move.
+
 ## Left as it was
 
 - `shard.state` keeps the cache, the applier and the store writer together, because they share mutable objects on the path of every append.
