@@ -31,3 +31,4 @@ An independent test of about 320 graph scenarios in both languages found three m
 - LangGraph saves `__error__` for a node that returns a command for its parent graph, so every handoff lost that node's records. Such a try now counts as finished.
 - A token that was restored within one attempt found its model call's savepoint, which the restore had just rolled back. It now belongs to the restored output.
 - In both languages, a loop's batch of items shared the outcome of its last item. It lost a finished node's text or committed a failed try's. A batch of whole items from both now fails the attempt.
+  A resume still restores such a loop's records instead of its items, so it loses what was buffered. Replaying only the tokens would repeat the text of a loop that also writes its buffer at each update.

@@ -8,6 +8,7 @@ import pytest
 from langchain_core.language_models.fake_chat_models import FakeListChatModel
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_stream_writer
+from temporalio.exceptions import ApplicationError
 from test_langgraph import CONFIG, RETRY, Scenario, build_graph
 from test_langgraph_loops import get_input, run_attempts
 
@@ -216,6 +217,36 @@ async def test_resume_does_not_repeat_items_that_a_loop_has_buffered_and_written
                 sentence = ""
 
     assert await run_attempts(write_sentences) == ["One Two.", "Three."]
+
+
+async def test_batch_with_a_failed_try_is_not_retried_because_a_resume_would_restore_it():
+    graph = build_answer_graph(checkpointer=InMemorySaver())
+
+    async def write_batch():
+        batch = ""
+        async for text in graph.astream({}, CONFIG, stream_mode="custom"):
+            batch += text
+            if batch.endswith("anberra"):
+                await write(batch)
+
+    with pytest.raises(ApplicationError, match=REFUSAL) as raised:
+        await run_attempts(write_batch)
+    assert raised.value.non_retryable
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+async def test_resume_yields_the_items_that_a_loop_has_buffered_after_its_first_write():
+    graph = build_resumed_graph()
+
+    async def write_batches():
+        batch = ""
+        async for text in graph.astream(get_input(graph), CONFIG, stream_mode="custom"):
+            batch += text
+            if text in ("P", "anberra"):
+                await write(batch)
+                batch = ""
+
+    assert "".join(await run_attempts(write_batches)) == "Plan. Canberra"
 
 
 async def test_finished_activity_retains_no_output():

@@ -6,6 +6,7 @@ import { FakeListChatModel } from "@langchain/core/utils/testing";
 import { MemorySaver } from "@langchain/langgraph";
 import { beforeEach, expect, test, vi } from "vitest";
 import { restoreCheckpoint, saveCheckpoint, savepoint, write } from "../dist/temporal/index.js";
+import { expectFailure } from "./support/known-issues.js";
 import {
   buildGraph,
   CONFIG,
@@ -271,6 +272,39 @@ test("a resume does not repeat items that a loop has buffered and written", asyn
     }
   });
   expect(records).toEqual(["One Two.", "Three."]);
+});
+
+test("a batch with a failed try's text is not retried, because a resume would restore it", async () => {
+  const graph = buildGraph([{ answer: createNode("Canberra", 1) }], RETRY, {
+    checkpointer: new MemorySaver(),
+  });
+  const result = runAttempts(async () => {
+    let batch = "";
+    for await (const text of await graph.stream({}, CUSTOM)) {
+      if ((batch += text).endsWith("anberra")) await write(batch);
+    }
+  });
+  await expect(result).rejects.toMatchObject({
+    nonRetryable: true,
+    message: expect.stringContaining("text of a failed try"),
+  });
+});
+
+test("a resume emits the items that a loop has buffered after its first write", async () => {
+  const graph = buildResumedGraph();
+  const records = await runAttempts(async (attempt) => {
+    let batch = "";
+    for await (const text of await graph.stream(getInput(attempt), CUSTOM)) {
+      batch += text;
+      if (text === "P" || text === "anberra") {
+        await write(batch);
+        batch = "";
+      }
+    }
+  });
+  await expectFailure("A resumed LangGraph graph omits text that its loop had buffered", /PCanberra/, () =>
+    expect(records.join("")).toBe("Plan. Canberra"),
+  );
 });
 
 test("the example of docs/savepoints.md prints the answer", async (context) => {

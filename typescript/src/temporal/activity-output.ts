@@ -263,6 +263,6 @@ function checkActivityCanWrite({ info: { isLocal, workflowExecution, activityTyp
   }
 }
 
-function createUsageFailure(message: string): ApplicationFailure {
+export function createUsageFailure(message: string): ApplicationFailure {
   return ApplicationFailure.nonRetryable(message, "EpochStreamUnsupportedWrite");
 }

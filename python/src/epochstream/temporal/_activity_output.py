@@ -244,13 +244,13 @@ class ActivityOutput(Generic[AttemptType]):
     ) -> "Future[None] | None":
         name = self._info.activity_type
         if self._info.is_local:
-            raise _create_usage_error(
+            raise create_usage_error(
                 f"the local activity {name} cannot write; call it with execute_activity"
             )
         if self.refusal is not None:
-            raise _create_usage_error(self.refusal)
+            raise create_usage_error(self.refusal)
         if not self._info.workflow_id:
-            raise _create_usage_error(
+            raise create_usage_error(
                 f"the standalone activity {name} has no stream; call it from a workflow"
             )
         is_on_loop = threading.get_ident() == self._loop_thread_id
@@ -318,7 +318,7 @@ class _InboundInterceptor(ActivityInboundInterceptor):
 def convert_activity_error(error: BaseException) -> BaseException:
     """Returns the error of an activity that has written, and then raised `error`."""
     if isinstance(error, _get_async_completion_type()):
-        return _create_usage_error("an activity that writes cannot complete asynchronously")
+        return create_usage_error("an activity that writes cannot complete asynchronously")
     return error
 
 
@@ -330,7 +330,7 @@ def _get_async_completion_type() -> type[BaseException]:
         return type(error)
 
 
-def _create_usage_error(message: str) -> ApplicationError:
+def create_usage_error(message: str) -> ApplicationError:
     return ApplicationError(message, type="EpochStreamUnsupportedWrite", non_retryable=True)
 
 

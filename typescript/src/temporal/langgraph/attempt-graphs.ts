@@ -1,6 +1,6 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import type { Savepoint } from "../../savepoint.js";
-import type { ActivityOutput, Framework } from "../activity-output.js";
+import { type ActivityOutput, createUsageFailure, type Framework } from "../activity-output.js";
 import type { GraphOutputs } from "./graph-outputs.js";
 import type { CallbackHandler, Checkpointer, Chunk, LoopParameters, StreamEvent } from "./internals.js";
 import { wrapMethod } from "./internals.js";
@@ -33,7 +33,7 @@ export class AttemptGraphs implements Framework {
   /** By the run id of each model call, and by each message that it has streamed. */
   readonly #modelSavepoints = new Map<unknown, Savepoint>();
   /** The texts of each record that a loop wrote after several items, which it may combine. */
-  readonly #batches: { texts: string[]; items: StreamItem[] }[] = [];
+  readonly #batches: { texts: string[]; items: StreamItem[]; isInLoop: boolean }[] = [];
   #isRestoringItem = false;
 
   constructor(output: ActivityOutput) {
@@ -155,10 +155,11 @@ export class AttemptGraphs implements Framework {
   }
 
   #endBatches(record: unknown): void {
-    for (const { batchItems } of this.#outermostQueues) {
+    for (const { batchItems, hasLoopWrites, currentItem } of this.#outermostQueues) {
       const items = batchItems.splice(0);
       if (items.length > 1) {
-        this.#batches.push({ texts: [...listTextsByField([record]).values()].flat(), items });
+        const texts = [...listTextsByField([record]).values()].flat();
+        this.#batches.push({ texts, items, isInLoop: hasLoopWrites || currentItem !== undefined });
       }
     }
   }
@@ -198,14 +199,17 @@ export class AttemptGraphs implements Framework {
       .listRecords(undefined, graphSavepoints)
       .map((json) => JSON.parse(json) as unknown);
     const taskIds = new Set(items.filter((item) => !isKept(item)).map(({ taskId }) => taskId));
-    const checkTexts = (texts: unknown[], group: StreamItem[]) => {
+    const checkTexts = (texts: unknown[], group: StreamItem[], isRestorable = false) => {
       const text = findMixedText(texts, group.map(getPayload), group.filter(isKept).map(getPayload));
       if (text !== undefined) {
-        throw new Error(
-          `a record that combines a graph's items has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item by itself in the loop, or write the graph's result`,
-        );
+        const message = `a record that combines a graph's items has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item by itself in the loop, or write the graph's result`;
+        throw isRestorable ? createUsageFailure(message) : new Error(message);
       }
     };
+    // A retry that resumes the graph would restore the records of its loop, and commit them.
+    this.#batches.forEach((batch) =>
+      checkTexts(batch.texts, batch.items, batch.isInLoop && this.#logs.size > 0),
+    );
     checkTexts(records, items);
     taskIds.forEach((id) =>
       checkTexts(
@@ -213,7 +217,6 @@ export class AttemptGraphs implements Framework {
         items.filter(({ taskId }) => taskId === id),
       ),
     );
-    this.#batches.forEach((batch) => checkTexts(batch.texts, batch.items));
   }
 }
 

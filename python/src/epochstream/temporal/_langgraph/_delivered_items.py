@@ -8,13 +8,13 @@ import copy
 import json
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from langchain_core.messages import BaseMessage
 
 from ..._savepoint_tree import SavepointNode
-from .._activity_output import ActivityOutput
+from .._activity_output import ActivityOutput, create_usage_error
 
 FieldPath = tuple[object, ...]
 Delivery = tuple[object, str, SavepointNode]
@@ -67,22 +67,29 @@ class DeliveredItems:
             return savepoint
         return caller_savepoint
 
-    def check_records(self, output: ActivityOutput[Any]) -> None:
+    def check_records(self, output: ActivityOutput[Any], has_checkpointer: bool) -> None:
         """Raises an error if records that combine items have failed and kept items' text."""
         if not any(savepoint.is_rolled_back for _, _, savepoint in self._deliveries):
             return
+        # A retry that resumes the graph would restore the records of its loop, and commit them.
+        is_restorable = has_checkpointer and any(node.has_writes for _, _, node in self._deliveries)
+        create_error = create_usage_error if is_restorable else RuntimeError
+        for batch_texts, items in self._batches:
+            _check_texts(batch_texts, items, create_error)
         records = map(json.loads, output.list_records(None, self.graph_savepoints))
         written_texts = _join_fields(records)
         deliveries_by_task = defaultdict[str, list[Delivery]](list)
         for delivery in self._deliveries:
             deliveries_by_task[delivery[1]].append(delivery)
         for items in (self._deliveries, *deliveries_by_task.values()):
-            _check_texts(written_texts, items)
-        for batch_texts, items in self._batches:
-            _check_texts(batch_texts, items)
+            _check_texts(written_texts, items, RuntimeError)
 
 
-def _check_texts(written_texts: dict[FieldPath, str], items: list[Delivery]) -> None:
+def _check_texts(
+    written_texts: dict[FieldPath, str],
+    items: list[Delivery],
+    create_error: Callable[[str], Exception],
+) -> None:
     """Raises an error if `written_texts` repeat the text of `items` with that of failed tries."""
     texts = _join_fields(payload for payload, _, _ in items)
     kept_texts = _join_fields(payload for payload, _, node in items if not node.is_rolled_back)
@@ -90,7 +97,7 @@ def _check_texts(written_texts: dict[FieldPath, str], items: list[Delivery]) -> 
         text = texts[path]
         is_mixed = kept_text and _normalize_text(text) != _normalize_text(kept_text)
         if is_mixed and any(_contains_text(written, text) for written in written_texts.values()):
-            raise RuntimeError(
+            raise create_error(
                 "a record that combines a graph's items has the text of a failed try, in "
                 f"{text[:80]!r}; write each item by itself, or write the graph's result"
             )

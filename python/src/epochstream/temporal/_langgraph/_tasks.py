@@ -53,7 +53,9 @@ def get_graphs(output: ActivityOutput[Any]) -> AttemptGraphs:
         if not isinstance(graphs := output.framework_state, AttemptGraphs):
             graphs = output.framework_state = AttemptGraphs()
             output.select_savepoint = graphs.select_savepoint
-            output.return_checks.append(lambda: graphs.delivered_items.check_records(output))
+            output.return_checks.append(
+                lambda: graphs.delivered_items.check_records(output, bool(graphs.logs))
+            )
         return graphs
 
 
