@@ -123,7 +123,11 @@ public final class ShardState {
     return dataLoss;
   }
 
+  /** A new loss also restarts the feed. Progress in the sweep of the latest one does not. */
   public void setDataLoss(DataLoss loss) {
+    if (loss.lastSkippedIncarnation() != dataLoss.lastSkippedIncarnation()) {
+      feedHistory = feedHistory.restartAt(nextFeedSequence);
+    }
     dataLoss = loss;
     lastIncarnation = Math.max(lastIncarnation, loss.lastSkippedIncarnation());
   }

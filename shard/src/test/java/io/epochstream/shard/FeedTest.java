@@ -88,6 +88,28 @@ class FeedTest {
     assertThat(readEntries(restored, 1000).get(0).entry().stream()).isEqualTo("stream-0");
   }
 
+  @Test
+  void restoreMovesTheEarliestPositionAndItsOlderRowsStillExpire() {
+    createStreams(10);
+    for (int index = 0; index < 10; index++) {
+      shard.execute(new Command.Close("stream-" + index, 0, "completed"));
+    }
+
+    shard.declareRestore();
+    shard.runFor(5_000);
+    assertThat(describeFeed().retainedSequence()).isEqualTo(20);
+
+    shard.writeCheckpoints();
+    for (int index = 0; index < shard.nodes.size(); index++) {
+      shard.crashNode(index);
+    }
+    shard.electLeader(1);
+    assertThat(describeFeed().retainedSequence()).isEqualTo(20);
+    assertThat(shard.nodes).allMatch(node -> FeedRows.findSequence(node.store, 0, 0, 20) == 0);
+    shard.runFor(2 * RETENTION_MS);
+    assertThat(shard.nodes).allMatch(node -> FeedRows.findSequence(node.store, 0, 0, 20) == 20);
+  }
+
   private void createStreams(int count) {
     for (int index = 0; index < count; index++) {
       shard.execute(

@@ -13,7 +13,7 @@ import java.util.List;
  * Where a shard's feed entries are stored; see {@link io.epochstream.protocol.FeedSegment}.
  *
  * @param hash the hash of the shard's own log
- * @param firstSequence the first sequence of that log
+ * @param firstSequence the first sequence of that log, or the first since the latest data loss
  * @param ancestors the logs that have the earlier sequences, oldest first
  */
 public record FeedHistory(long hash, long firstSequence, List<Ancestor> ancestors) {
@@ -38,6 +38,14 @@ public record FeedHistory(long hash, long firstSequence, List<Ancestor> ancestor
       logs.add(new Ancestor(hash, lossId, firstSequence, nextSequence));
     }
     return new FeedHistory(newHash, nextSequence, logs.build());
+  }
+
+  /**
+   * Returns the history after a data loss, which starts at {@code nextSequence}. Earlier entries
+   * may be in a log that has lost them, and may name incarnations that the loss replaces.
+   */
+  public FeedHistory restartAt(long nextSequence) {
+    return new FeedHistory(hash, nextSequence, List.of());
   }
 
   public void writeTo(ByteBuf output) {

@@ -1,6 +1,7 @@
 package io.epochstream.shard.feed;
 
 import com.google.common.math.LongMath;
+import io.epochstream.core.DataLoss;
 import io.epochstream.core.ShardState;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.shard.store.FeedRows;
@@ -30,7 +31,9 @@ public final class FeedTrimmer {
     this.shard = shard;
     maxAgeMs = LongMath.saturatedAdd(retentionMs, retentionMs / 4);
     stepMs = retentionMs / STEPS_PER_RETENTION;
-    trimmedSequence = shard.getFeedHistory().firstSequence();
+    // The rows from before a data loss precede the history's first sequence.
+    trimmedSequence =
+        shard.getDataLoss().equals(DataLoss.NONE) ? shard.getFeedHistory().firstSequence() : 0;
   }
 
   /**

@@ -58,10 +58,11 @@ final class FeedQueryHandler {
     List<FeedSegment> segments = listSegments();
     long minTimeMs = state.clock.getTimeMs() - state.context.settings.feedRetentionMs();
     long writtenSequence = state.writer.getWrittenFeedSequence();
+    long firstSequence = state.shard.getFeedHistory().firstSequence();
     queueRead(
         () -> FeedRows.findSequence(store, state.route.startHash(), minTimeMs, writtenSequence),
         sequence ->
-            callback.accept(new Response.FeedDescribed(state.route.endHash(), segments, sequence)));
+            callback.accept(new Response.FeedDescribed(state.route.endHash(), segments, Math.max(firstSequence, sequence))));
   }
 
   private void readEntries(Query.ReadFeed query, Consumer<Response> callback) {
