@@ -42,6 +42,10 @@ Rows hold no records. `records=true` reads the streams, so a delete takes effect
 - **A salvage without a store replays a founding shard as if it had all hashes,** so its entries went to the log at hash 0. After a lossless rebuild, a lagging cursor read another shard's log, and silently missed them.
   A simulation seed found it after the first 100 runs had passed. The replay now starts at the shard's own hash (`FeedRebuildTest`).
 - **A page that ends 250 ms after its start.** On a cluster slower than that, only the fastest shard would have advanced. The time now runs from the page's first entries.
+- **A new cursor that starts before a restore.** An independent test got 85 of 150 commits with `upToDate`, because the upper halves no longer recognized the lower halves' history ids.
+  And 22 of 22 earlier commits of streams with a prepared attempt were `removed`, because the restore had replaced their incarnation. All earlier entries cannot be promised: each shard's backup ends at its own time,
+  so a lower half may end before its split. A data loss now restarts `FeedHistory`, which removes both cases without a new format or query (`FeedRestoreTest`). A page whose record reads span
+  the loss can still say `removed`, and its cursor then gets 410.
 
 ## Measurements
 

@@ -62,7 +62,9 @@ final class FeedQueryHandler {
     queueRead(
         () -> FeedRows.findSequence(store, state.route.startHash(), minTimeMs, writtenSequence),
         sequence ->
-            callback.accept(new Response.FeedDescribed(state.route.endHash(), segments, Math.max(firstSequence, sequence))));
+            callback.accept(
+                new Response.FeedDescribed(
+                    state.route.endHash(), segments, Math.max(firstSequence, sequence))));
   }
 
   private void readEntries(Query.ReadFeed query, Consumer<Response> callback) {

@@ -74,7 +74,8 @@ class FeedRestoreTest {
 
     List<FeedEntry> entries = readFeed().stream().map(FeedItem::entry).toList();
     assertThat(entries).extracting(FeedEntry::stream).containsExactlyInAnyOrderElementsOf(STREAMS);
-    assertThat(entries).allMatch(entry -> entry.reason().equals("data-lost") && entry.offset() == 2);
+    assertThat(entries)
+        .allMatch(entry -> entry.reason().equals("data-lost") && entry.offset() == 2);
   }
 
   @Test
