@@ -8,6 +8,9 @@ answer it: it carries half the load at most, has no network, and has too few nod
 The rehearsal showed that every worker pings all its connections. A second run on the same machines therefore asked whether a client that keeps
 16 connections, and reconnects instead of relaying, saves more packets and time than its connects cost on a real network.
 
+The last two runs ask whether 64 servers hold 500 ms twice in a row once the generators keep up. Since run C, leaders have an admission queue and a send thread, shedding has changed, and a worker has
+at most 16 connections. One host has neither the bursts of steal nor the 64 leaders that these changes address. The only valid runs at this size had 128 generators, so fewer cannot answer it.
+
 ## The first table
 
 Run A is `76d6eb91` with the new measurements. Run B followed on the same VMs with new data, and has the first version of the [connection pool](worker-connections.md#replace-the-least-recently-used-connection).
