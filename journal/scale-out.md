@@ -240,6 +240,9 @@ The simulation also reports the highest figures of any node, 70 s after the load
 | Frames sent per second | 142 | 134 | 155 |
 | Payload bytes sent per second | 3,458 | 3,446 | 3,999 |
 
+The manual's columns for 10 and 100 machines were measured again at `7e3e369c`, and every promise held. The last phase on 100 printed -2 log entries and records, for an unknown reason.
+A run on 1,000 at `01001fbf` was stopped after 26 minutes on a busy host, still in the growth phase: its old generation was 99% full, and full collections had taken 448 s. The command measures no latency.
+
 `ControllerProcessesTest` checks repair, splits for size and rate, and service without the controller on real processes.
 It needs `-Depochstream.largeTests=true`. On one 32-vCPU host, 100 node processes with 96 MB heaps settled in 31 s.
 
@@ -251,7 +254,7 @@ It needs `-Depochstream.largeTests=true`. On one 32-vCPU host, 100 node processe
 | One slow node | See [slow-nodes.md](slow-nodes.md#measurements) |
 | Growth, shrinking and a rolling restart | `07f67ff`; the splits at `ff5fe6a` |
 | Many small machines | 100 machines at `447c118`, with their start at `8fdd98f`; 1,000 machines at `f41c25d` |
-| The controller's work | `22d5ac1` |
+| The controller's work | `7e3e369c`; 1,000 machines at `22d5ac1` |
 | An idle node | `c67eed5c` and `3aa4b4d0` |
 
 ## Open

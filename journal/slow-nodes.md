@@ -83,7 +83,7 @@ Twelve simulated nodes with 24 shards ran six times for 400 s. 80 or 100% of the
 | Before | 681 | 2,311 |
 | Now | 454 | 1,292 |
 
-Most of those moves are in the first bursts of each node. `IntermittentSlownessTest` shows that they end. A backoff that also started without a shed had 327 elections, but would punish the catch-up of a restarted node. None of this has run on the 64 VMs.
+Most of those moves are in the first bursts of each node. `IntermittentSlownessTest` shows that they end. A backoff that also started without a shed had 327 elections, but would punish the catch-up of a restarted node. [On 64 VMs](where-the-time-goes.md#the-third-table), with less steal than before, 224 and 151 shards still moved.
 
 Three two-CPU nodes then ran Saltgrove at scale 0.08 once, beside busy processes. The run is invalid, because they also slowed the generator.
 

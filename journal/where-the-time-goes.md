@@ -8,8 +8,8 @@ answer it: it carries half the load at most, has no network, and has too few nod
 The rehearsal showed that every worker pings all its connections. A second run on the same machines therefore asked whether a client that keeps
 16 connections, and reconnects instead of relaying, saves more packets and time than its connects cost on a real network.
 
-The last two runs ask whether 64 servers hold 500 ms twice in a row once the generators keep up. Since run C, leaders have an admission queue and a send thread, shedding has changed, and a worker has
-at most 16 connections. One host has neither the bursts of steal nor the 64 leaders that these changes address. The only valid runs at this size had 128 generators, so fewer cannot answer it.
+The last two runs ask whether 64 servers hold 500 ms twice in a row once the generators keep up. Since run C, leaders have an admission queue and a send thread, shedding has changed, and a client
+closes its surplus connections sooner. One host has neither the bursts of steal nor the 64 leaders that these changes address. The only valid runs of this load had had 125 and 128 generators.
 
 ## The first table
 
@@ -119,12 +119,81 @@ The slow servers now lost their load: the one with the most steal led no shard, 
 - **Shedding still moves too much.** 51 of the 64 nodes were slow at some time, 512 times in all, and handed over 258 shards. Readers connected 813,000 times, against 449,000 in B.
   A machine whose steal comes in bursts looks healthy as soon as it has shed its load.
 
+## The third table
+
+Runs D and E are `7e3e369c`, consecutively on the same 64 servers, each with new processes and data and no server left out. No other run of this version was started. **Both are valid, and both missed 500 ms.**
+Each carried 388,000 appends/s, committed every scheduled record and read 3.05 million streams back without a violation. The servers lost 9 to 10% to steal, against 13% in C, and the generators were better,
+so the difference from C is not the code's gain alone. D and E have the same code, and their steady p99 differs by a factor of two.
+
+| | Limit | D | E |
+| --- | --- | --- | --- |
+| Generators; their lag p99, ms; those over 5 ms | ; 5 | 136; 4.7; 34 | 122; 3.7; 28 |
+| **Commit visibility, ms** | | | |
+| Median; steady p99 | 11 | 38; 301 | 38; 146 |
+| Worst window; windows over 500 ms, of 66 | 500; 0 | **958**; 6 | **926**; 4 |
+| Worst window of the retry storm; the workers' pause | 500 | 958; 268 | 926; 251 |
+| Of the power loss; the server's pause; the partition | 500 | 175; 303; 831 | 281; 147; 659 |
+| Shards that those three servers led | | 3; **0**; 4 | 1; 2; 2 |
+| **One request in steady time: median / p99, ms** | | | |
+| `open` | 5.6 | 25 / 211 | 23 / 113 |
+| Append | 5.6 | 55 / 281 | 51 / 238 |
+| `prepare`; `commit`; delivery | 5.6 each | 19 / 171; 18 / 116; 20 / 138 | 18 / 82; 17 / 64; 19 / 73 |
+| **Inside the leader: median / p99, ms** | | | |
+| A commit, from its arrival until it is readable | 3.6 | 9.8 / 67 | 9.7 / 47 |
+| Queue; replication | 0; 3.6 | 3.5 / 9.9; 7.9 / 43 | 3.5 / 9.9; 7.9 / 37 |
+| The log's sync within replication; apply | 1.6; 0 | 1.5 / 9.9; under 0.25 / 0.4 | 1.5 / 10; under 0.25 / 0.4 |
+| **Phases: half / 90% / all machines, s** | | | |
+| Start | Not counted | 15 / 15 / 16 | 15 / 16 / 18 |
+| Preload | 5.6 and 7.2 | 16 / 17 / 24 | 22 / 23 / 25 |
+| Warm-up | 0 | 46 / 47 / 58 | 55 / 60 / 60 |
+| Recovery from the loss of workers; their pause | 0 | 18 / 35 / 40; 23 / 51 / 56 | 20 / 21 / 27; 36 / 39 / 60 |
+| From the power loss; the server's pause | 0 | 0 / 0 / 46; 0 / 16 / 40 | 0 / 2 / 12; 0 / 0 / 22 |
+| From the partition | 0 | 33 / 38 / 43 | 13 / 24 / 42 |
+| Readers' failover: power loss; pause | 2.75 | 2.8 / 2.9 / 3.0; 2.8 / 2.9 / 3.4 | 2.8 / 2.9 / 3.0; 2.8 / 2.9 / 2.9 |
+| After the partition, which was complete 1.8 and 2.1 s late | 2.2 | 3.7 / 3.9 / 4.0 | 4.0 / 4.2 / 4.9 |
+| Drain and read-back | 4.0 and 3.4 | 19 / 19 / 20 | 15 / 15 / 15 |
+| **The servers' cores: preload / load / read-back, %** | | | |
+| Computing | 4 under load | 30 / 9 / 11 | 23 / 9 / 13 |
+| Sending: the event loops and the send thread; the tunnel | | 4 / 5 / 4; 23 / 36 / 25 | 4 / 5 / 5; 23 / 36 / 28 |
+| Disk | | 4 / 5 / 6 | 4 / 6 / 7 |
+| Waiting: steal; idle | | 10 / 9 / 9; 27 / 37 / 45 | 10 / 10 / 5; 37 / 37 / 42 |
+| **Under load** | | | |
+| Data packets per append to workers, readers, nodes | 0.33, 0.58, 0 | 0.96, 0.62, 0.22 | 0.96, 0.64, 0.22 |
+| All packets per append; connections per worker | ; 16 | 5.3; 17.8 | 5.2; 17.6 |
+| Verdicts that a node is slow, with the warm-up. By the same count C had 497 | | 283, on 53 nodes | 224, on 45 nodes |
+| Shards that slow nodes handed over; all new leaders. C had 251 and 383 | | 224; 358 | 151; 241 |
+| Readers' connects | | 765,000 | 662,000 |
+
+### What stands in the way now
+
+The evidence is the clients' late request lines, which start at 1 s, and the machines' samples, which average over 5 s. No window was traced.
+
+1. **Shedding concentrates the load.** On average 15 of the 64 servers led no shard, and about a sixth led four or more. In seven of the ten missed windows, the server that the late lines named most led three to six,
+   and in eight it lost at most 0.7 cores to steal. In the storm of D, one went from two shards to six, retransmitted 208 packets/s, and then shed four. That is the second finding of run A again.
+   A successor is chosen by its loop's utilization, which hardly shows this load. A bound on its packets or its congestion level was not tried.
+
+   | Shards led, in E: the median sample | 0 | 2 | 3 | 4 | 5 or more |
+   | --- | --- | --- | --- | --- | --- |
+   | Packets/s, in and out | 7,000 | 36,000 | 45,000 | 50,000 | 55,000 |
+   | Loop utilization | 0.16 | 0.24 | 0.29 | 0.28 | 0.30 |
+   | Congestion level | 0 | 0 | 0.2 | 0.6 | 0.8 |
+
+2. **Most verdicts are right, but short.** In 78 and 88% of them the machine lost over a core to steal. The median one lasted 1 s, so a shard often moves as the burst ends. Verdicts fell by 43 and 55% since C,
+   but moves fell by only 11 and 40%, with less steal. Whether fewer moves would lower the p99 is unknown: no run had shedding off.
+3. **The retry storm and the partition leave no margin.** They had the two worst windows of both runs. In the worst of E, 75% of the late lines named one server, which lost 1.6 cores and shed its shards in the window's last 1.4 s.
+4. **Packets cost what they did.** The tunnel still takes 36% of the cores, and a round trip between nodes 19 ms instead of 2.
+5. **The mean of connections did not fall.** Closing the surplus sooner was the wrong guess for the 17 of run C. Each generator has its own group of resolvers, whose lease holders exceed the limit,
+   and the mean follows the number of generators: 17.1 with 96, 17.6 with 122 and 17.8 with 136. The samples do not count by worker, so that cause is not shown.
+
 ## Method
 
 The VMs had AMD EPYC processors, Temurin 25, 16 GiB and a tunnelled network, whose processes use the VM's own cores. 64 ran one node each, with tokens and
 `JAVA_OPTS="-Xms4g -Xmx4g -XX:+AlwaysPreTouch"`, founded with `cluster init --nodes 64`. 96 ran one generator thread each, with `GENERATOR_JAVA_OPTS="-Xms1g -XX:SoftMaxHeapSize=1g"`. 15 s into the
 warm-up, `chrt -f -p 10` gave that thread real-time priority. [Workloads](../docs/workloads.md#several-generator-machines) has the commands, with `--steer-readers --threads 1`.
 `--start-at` needs 90 s from the launch. A run holds the machines for 11 minutes.
+
+D and E had 160 VMs for generators. 24 were left out after 12 s of timing 1 ms sleeps, and for E also the 14 whose lag p99 had exceeded 12 ms in D. The generator's thread was also pinned to the two CPUs
+without the tunnel's interrupts. The separate gains of the number, the selection and the pinning are unknown. The two runs held 224 VMs for 25 minutes.
 
 The faults hit three servers that were chosen beforehand, not the busiest. A timer on the machine sent SIGSTOP, within 50 ms of the schedule. The power loss then dropped the unsynced writes and
 restarted the node after 20 s. The partition cut one server off from the other 63.
