@@ -31,4 +31,14 @@ An independent test of about 320 graph scenarios in both languages found three m
 - LangGraph saves `__error__` for a node that returns a command for its parent graph, so every handoff lost that node's records. Such a try now counts as finished.
 - A token that was restored within one attempt found its model call's savepoint, which the restore had just rolled back. It now belongs to the restored output.
 - In both languages, a loop's batch of items shared the outcome of its last item. It lost a finished node's text or committed a failed try's. A batch of whole items from both now fails the attempt.
-  A resume still restores such a loop's records instead of its items, so it loses what was buffered. Replaying only the tokens would repeat the text of a loop that also writes its buffer at each update.
+  A resume restored such a loop's records instead of its items, and lost what was buffered. Replaying only the tokens would repeat the text of a loop that also writes its buffer at each update.
+
+## Buffered items at a resume
+
+In both languages, a task's entry keeps the items that no record of its own follows. The entry that has the next record lists their ids, and a resume skips them only if it keeps that entry.
+Deleting them at the write was not built: the record can belong to a try that fails, or to a step's updates, which a resume emits again.
+A batch with a failed try's text cannot be repaired, so an entry also has the error, and the tasks whose text it repeats. A resume that runs one of those again fails without retries.
+
+Random graphs with batches of 2 to 5 items found three faults in the first version. A third attempt forgot that the second had run such a task again (1 of 300 in Python).
+A subgraph's entry claimed items although its parent's older entry was restored instead (4 of 700 in TypeScript), and a parent's entry omitted the ids of its restored subgraph (1 of 1,000).
+A loop that writes part of its buffer still loses the rest: it looks like a loop that filters text.

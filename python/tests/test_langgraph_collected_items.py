@@ -234,7 +234,6 @@ async def test_batch_with_a_failed_try_is_not_retried_because_a_resume_would_res
     assert raised.value.non_retryable
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
 async def test_resume_yields_the_items_that_a_loop_has_buffered_after_its_first_write():
     graph = build_resumed_graph()
 
@@ -247,6 +246,109 @@ async def test_resume_yields_the_items_that_a_loop_has_buffered_after_its_first_
                 batch = ""
 
     assert "".join(await run_attempts(write_batches)) == "Plan. Canberra"
+
+
+@pytest.mark.parametrize("batch_size", [2, 3, 4, 5, 7])
+@pytest.mark.parametrize("failed_text", ["Two ", "Three ", "Four."])
+async def test_resume_writes_each_item_of_a_batching_loop_once(failed_text, batch_size):
+    create_node, texts = Scenario("astream").create_node, ("One ", "Two ", "Three ", "Four.")
+    steps = [{text: create_node(text, text == failed_text)} for text in texts]
+    graph = build_graph(*steps, checkpointer=InMemorySaver())
+
+    async def write_batches():
+        batch = []
+        async for text in graph.astream(get_input(graph), CONFIG, stream_mode="custom"):
+            batch.append(text)
+            if len(batch) == batch_size:
+                await write("".join(batch))
+                batch.clear()
+        await write("".join(batch))
+
+    assert "".join(await run_attempts(write_batches)) == "".join(texts)
+
+
+async def test_resume_does_not_repeat_a_batch_that_a_loop_has_written_at_an_update():
+    graph = build_resumed_graph()
+
+    async def write_batches():
+        batch, modes = "", ["custom", "updates"]
+        async for mode, item in graph.astream(get_input(graph), CONFIG, stream_mode=modes):
+            if mode == "custom":
+                batch += item
+            elif batch:
+                await write(batch)
+                batch = ""
+
+    assert await run_attempts(write_batches) == ["Plan. ", "Canberra"]
+
+
+async def test_resume_that_restores_a_batch_with_a_failed_try_is_refused():
+    graph = build_answer_graph(checkpointer=InMemorySaver())
+
+    async def write_batch():
+        batch = ""
+        async for text in graph.astream(get_input(graph), CONFIG, stream_mode="custom"):
+            batch += text
+            if batch.endswith("anberra"):
+                await write(batch)
+        if batch:
+            raise ConnectionError
+
+    with pytest.raises(ApplicationError, match=REFUSAL) as raised:
+        await run_attempts(write_batch)
+    assert raised.value.non_retryable
+
+
+async def test_resume_that_restores_a_batch_with_a_parallel_failed_try_is_refused():
+    has_emitted, has_written, has_saved = asyncio.Event(), asyncio.Event(), asyncio.Event()
+    errors = [ConnectionError()]
+
+    async def plan(_state):
+        await has_emitted.wait()
+        get_stream_writer()("Plan.")
+        await has_written.wait()
+        return {"text": "Plan."}
+
+    async def answer(_state):
+        get_stream_writer()("Sydney" if errors else "Canberra")
+        has_emitted.set()
+        await has_saved.wait()
+        if errors:
+            raise errors.pop()
+
+    async def write_batch():
+        batch = ""
+        async for text in graph.astream(get_input(graph), CONFIG, stream_mode="custom"):
+            batch += text
+            if text == "Plan.":
+                await write(batch)
+                has_written.set()
+
+    class WatchedSaver(InMemorySaver):
+        async def aput_writes(self, config, writes, *arguments, **options):
+            await super().aput_writes(config, writes, *arguments, **options)
+            if ("text", "Plan.") in writes:
+                has_saved.set()
+
+    graph = build_graph({"plan": plan, "answer": answer}, checkpointer=WatchedSaver())
+    with pytest.raises(ApplicationError, match=REFUSAL) as raised:
+        await run_attempts(write_batch)
+    assert raised.value.non_retryable
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+async def test_resume_keeps_the_rest_of_a_partly_written_buffer():
+    graph = build_resumed_graph()
+
+    async def write_sentences():
+        buffer = ""
+        async for text in graph.astream(get_input(graph), CONFIG, stream_mode="custom"):
+            sentence, period, buffer = (buffer + text).rpartition(".")
+            if period:
+                await write(sentence + period)
+        await write(buffer)
+
+    assert "".join(await run_attempts(write_sentences)) == "Plan. Canberra"
 
 
 async def test_finished_activity_retains_no_output():

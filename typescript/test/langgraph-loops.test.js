@@ -302,8 +302,102 @@ test("a resume emits the items that a loop has buffered after its first write", 
       }
     }
   });
-  await expectFailure("A resumed LangGraph graph omits text that its loop had buffered", /PCanberra/, () =>
-    expect(records.join("")).toBe("Plan. Canberra"),
+  expect(records.join("")).toBe("Plan. Canberra");
+});
+
+test.each([1, 2, 3].flatMap((failedIndex) => [2, 3, 4, 5, 7].map((batchSize) => [failedIndex, batchSize])))(
+  "a resume at node %d writes each item once, in batches of %d",
+  async (failedIndex, batchSize) => {
+    const texts = ["One ", "Two ", "Three ", "Four."];
+    const steps = texts.map((text, index) => ({ [`n${index}`]: createNode(text, +(index === failedIndex)) }));
+    const graph = buildGraph(steps, {}, { checkpointer: new MemorySaver() });
+    const records = await runAttempts(async (attempt) => {
+      const batch = [];
+      for await (const text of await graph.stream(getInput(attempt), CUSTOM)) {
+        if (batch.push(text) === batchSize) await write(batch.splice(0).join(""));
+      }
+      await write(batch.join(""));
+    });
+    expect(records.join("")).toBe(texts.join(""));
+  },
+);
+
+test("a resume does not repeat a batch that a loop has written at an update", async () => {
+  const graph = buildResumedGraph();
+  const config = { ...CONFIG, streamMode: ["custom", "updates"] };
+  const records = await runAttempts(async (attempt) => {
+    const batch = [];
+    for await (const [mode, item] of await graph.stream(getInput(attempt), config)) {
+      if (mode === "custom") batch.push(item);
+      else if (batch.length > 0) await write(batch.splice(0).join(""));
+    }
+  });
+  expect(records).toEqual(["Plan. ", "Canberra"]);
+});
+
+test("a resume that restores a batch with a failed try's text is refused", async () => {
+  const graph = buildGraph([{ answer: createNode("Canberra", 1) }], RETRY, {
+    checkpointer: new MemorySaver(),
+  });
+  const result = runAttempts(async (attempt) => {
+    let batch = "";
+    for await (const text of await graph.stream(getInput(attempt), CUSTOM)) {
+      if ((batch += text).endsWith("anberra")) await write(batch);
+    }
+    if (attempt === 1) throw new ModelError();
+  });
+  await expect(result).rejects.toMatchObject({
+    nonRetryable: true,
+    message: expect.stringContaining("text of a failed try"),
+  });
+});
+
+test("a resume that restores a batch with the text of a parallel failed try is refused", async () => {
+  let [batch, hasWritten, hasFailed] = ["", false, false];
+  const plan = async (_state, { writer }) => {
+    await vi.waitUntil(() => batch !== "", 60_000);
+    writer("Plan.");
+    await vi.waitUntil(() => hasWritten, 60_000);
+    return { text: "Plan." };
+  };
+  const answer = async (_state, { writer }) => {
+    writer(hasFailed ? "Canberra" : "Sydney");
+    if (hasFailed) return;
+    await vi.waitUntil(async () => (await graph.getState(CONFIG)).values.text, 60_000);
+    hasFailed = true;
+    throw new ModelError();
+  };
+  const graph = buildGraph([{ plan, answer }], {}, { checkpointer: new MemorySaver() });
+  const result = runAttempts(async (attempt) => {
+    for await (const text of await graph.stream(getInput(attempt), CUSTOM)) {
+      batch += text;
+      if (text === "Plan.") {
+        await write(batch);
+        hasWritten = true;
+      }
+    }
+  });
+  await expect(result).rejects.toMatchObject({
+    nonRetryable: true,
+    message: expect.stringContaining("text of a failed try"),
+  });
+});
+
+test("a resume keeps the rest of a partly written buffer", async () => {
+  const graph = buildResumedGraph();
+  const records = await runAttempts(async (attempt) => {
+    let buffer = "";
+    for await (const text of await graph.stream(getInput(attempt), CUSTOM)) {
+      const endIndex = (buffer += text).lastIndexOf(".") + 1;
+      if (endIndex > 0) await write(buffer.slice(0, endIndex));
+      buffer = buffer.slice(endIndex);
+    }
+    await write(buffer);
+  });
+  await expectFailure(
+    "A resumed LangGraph graph omits the rest of a partly written buffer",
+    /Plan\.Canberra/,
+    () => expect(records.join("")).toBe("Plan. Canberra"),
   );
 });
 

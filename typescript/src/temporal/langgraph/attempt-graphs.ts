@@ -1,12 +1,13 @@
 import { AsyncLocalStorage } from "node:async_hooks";
+import { randomUUID } from "node:crypto";
 import type { Savepoint } from "../../savepoint.js";
 import { type ActivityOutput, createUsageFailure, type Framework } from "../activity-output.js";
 import type { GraphOutputs } from "./graph-outputs.js";
 import type { CallbackHandler, Checkpointer, Chunk, LoopParameters, StreamEvent } from "./internals.js";
 import { wrapMethod } from "./internals.js";
 import { ItemQueue, type StreamItem } from "./item-queue.js";
-import { findMixedText, haveCommonText, listTextsByField } from "./item-text.js";
-import { TaskLog } from "./task-log.js";
+import { findMixedText, haveCommonText, listJoinedItems, listTextsByField } from "./item-text.js";
+import { type StoredOutput, TaskLog } from "./task-log.js";
 
 export interface RunState {
   /** Holds all of the graph's records. */
@@ -26,6 +27,9 @@ export const taskStorage: AsyncLocalStorage<{ run: RunState; taskId: string }> =
 /** What the graphs of one activity attempt share. */
 export class AttemptGraphs implements Framework {
   readonly runs: RunState[] = [];
+  /** By the savepoint that holds each in this attempt. */
+  readonly restoredOutputs: Map<Savepoint, StoredOutput> = new Map();
+  readonly startedTaskIds: Set<string> = new Set();
   readonly #output: ActivityOutput;
   readonly #logs = new Map<Checkpointer, Map<unknown, TaskLog>>();
   readonly #eventQueues = new Map<CallbackHandler, ItemQueue>();
@@ -128,7 +132,7 @@ export class AttemptGraphs implements Framework {
   #addItem(queue: ItemQueue, item: Pick<StreamItem, "value" | "identity" | "payload">, modelKey: unknown) {
     const modelSavepoint = this.#isRestoringItem ? undefined : this.#modelSavepoints.get(modelKey);
     const savepoint = this.#output.createLenientSavepoint(modelSavepoint);
-    queue.addItem({ ...item, taskId: taskStorage.getStore()?.taskId, savepoint });
+    queue.addItem({ ...item, id: randomUUID(), taskId: taskStorage.getStore()?.taskId, savepoint });
   }
 
   /** Returns the items that an ended loop has not handled. A failed graph discards those that it has queued. */
@@ -186,10 +190,47 @@ export class AttemptGraphs implements Framework {
       );
   }
 
+  /** Returns the tasks outside `savepoint` whose text a batch within it repeats. */
+  listBatchedTaskIds(savepoint: Savepoint): string[] {
+    return this.#batches
+      .filter(({ items }) => items.at(-1)!.savepoint.hasWrites && items.at(-1)!.savepoint.isWithin(savepoint))
+      .flatMap(({ texts, items }) => listJoinedItems(texts, items))
+      .flatMap((item) => (item.savepoint.isWithin(savepoint) ? [] : (item.taskId ?? [])));
+  }
+
+  /** Returns the error message for a restored batch with the text of a failed try. */
+  describeRestoredBatch(): string | undefined {
+    for (const { refusal, batchedTaskIds } of this.restoredOutputs.values()) {
+      if (refusal !== undefined || batchedTaskIds.some((taskId) => this.startedTaskIds.has(taskId))) {
+        return (
+          refusal ??
+          "a restored record that combines a graph's items has the text of a failed try; write each item by itself in the loop, or write the graph's result"
+        );
+      }
+    }
+    return undefined;
+  }
+
+  /** Returns the error message for a loop's batch with the text of a failed and a kept try. */
+  describeMixedBatch(): string | undefined {
+    // A resume repairs a withdrawn batch, unless it restores the output of a later item.
+    const hasKeptSuccessor = (item: StreamItem) =>
+      this.#outermostQueues.some(
+        ({ payloadItems }) =>
+          payloadItems.includes(item) && payloadItems.slice(payloadItems.indexOf(item)).some(isKept),
+      );
+    return this.#batches
+      .filter(({ items, isInLoop }) => isInLoop && !items.every(isKept) && hasKeptSuccessor(items.at(-1)!))
+      .map(({ texts, items }) => describeMixedText(texts, items))
+      .find((message) => message !== undefined);
+  }
+
   /** A record that combines items cannot be split, so one that repeats the text of a failed try fails the attempt. */
   checkRecords(): void {
-    const isKept = ({ savepoint }: StreamItem) => !savepoint.isRolledBack;
-    const getPayload = ({ payload }: StreamItem) => payload;
+    const refusal = this.describeRestoredBatch();
+    if (refusal !== undefined) {
+      throw createUsageFailure(refusal);
+    }
     const items = this.#outermostQueues.flatMap(({ payloadItems }) => payloadItems);
     if (items.every(isKept)) {
       return;
@@ -200,9 +241,8 @@ export class AttemptGraphs implements Framework {
       .map((json) => JSON.parse(json) as unknown);
     const taskIds = new Set(items.filter((item) => !isKept(item)).map(({ taskId }) => taskId));
     const checkTexts = (texts: unknown[], group: StreamItem[], isRestorable = false) => {
-      const text = findMixedText(texts, group.map(getPayload), group.filter(isKept).map(getPayload));
-      if (text !== undefined) {
-        const message = `a record that combines a graph's items has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item by itself in the loop, or write the graph's result`;
+      const message = describeMixedText(texts, group);
+      if (message !== undefined) {
         throw isRestorable ? createUsageFailure(message) : new Error(message);
       }
     };
@@ -218,6 +258,18 @@ export class AttemptGraphs implements Framework {
       ),
     );
   }
+}
+
+function isKept({ savepoint }: StreamItem): boolean {
+  return !savepoint.isRolledBack;
+}
+
+function describeMixedText(texts: unknown[], items: StreamItem[]): string | undefined {
+  const getPayload = ({ payload }: StreamItem) => payload;
+  const text = findMixedText(texts, items.map(getPayload), items.filter(isKept).map(getPayload));
+  return text === undefined
+    ? undefined
+    : `a record that combines a graph's items has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item by itself in the loop, or write the graph's result`;
 }
 
 export function getGraphs(output: ActivityOutput): AttemptGraphs {

@@ -1,7 +1,7 @@
 import { setImmediate } from "node:timers/promises";
 import type { Savepoint } from "../../savepoint.js";
 import type { ActivityOutput } from "../activity-output.js";
-import type { RunState } from "./attempt-graphs.js";
+import { getGraphs, type RunState } from "./attempt-graphs.js";
 import type { StreamItem } from "./item-queue.js";
 import type { StoredOutput, TaskLog } from "./task-log.js";
 
@@ -18,9 +18,10 @@ export class GraphOutputs {
   readonly #log: TaskLog;
   readonly #graphId: string;
   readonly #unsavedOutputs = new Set<Output>();
-  /** The stored outputs with items, which become obsolete if a loop writes what it has buffered. */
-  readonly #outputsWithItems = new Set<Output>();
-  #writingLoopCount = 0;
+  /** The stored outputs with items that the loop had yet to handle. */
+  readonly #outputsWithUnreadItems = new Set<Output>();
+  /** The items that this call does not emit again, because the records that follow them are restored. */
+  #writtenItemIds = new Set<string>();
 
   constructor(activityOutput: ActivityOutput, run: RunState, log: TaskLog, graphId: string) {
     this.#activityOutput = activityOutput;
@@ -55,17 +56,18 @@ export class GraphOutputs {
   async saveOutputs(): Promise<void> {
     // Most loops handle the last items meanwhile, and records are smaller than items.
     await setImmediate();
-    const writingLoopCount = this.#run.queues.filter(({ hasLoopWrites }) => hasLoopWrites).length;
-    if (writingLoopCount > this.#writingLoopCount) {
-      this.#writingLoopCount = writingLoopCount;
-      this.#outputsWithItems.forEach((output) => this.finishOutput(output));
+    for (const { outputs } of getGraphs(this.#activityOutput).runs) {
+      if (outputs !== undefined && outputs.#log === this.#log) {
+        outputs.#storeHandledOutputs();
+      }
     }
     this.storeOutputs();
     await this.#log.saveChanges();
   }
 
   /** Restores the steps before `step`, unless this attempt has their output, and none of `lostItems` is part of it. */
-  async restoreSteps(step: number, lostItems: StreamItem[]): Promise<void> {
+  async restoreSteps(step: number, lostItems: StreamItem[], skippedTaskIds: string[]): Promise<void> {
+    this.#writtenItemIds = this.#collectWrittenItemIds(step, skippedTaskIds);
     for (const [key, output] of this.#listOutputs()) {
       const savepoint = this.#log.savepoints.get(key);
       if (typeof savepoint === "object" && lostItems.some((item) => item.savepoint.isWithin(savepoint))) {
@@ -101,26 +103,84 @@ export class GraphOutputs {
     }
   }
 
+  /** Returns the `writtenItemIds` of the outputs that a resume at `step` keeps. */
+  #collectWrittenItemIds(step: number, skippedTaskIds: string[]): Set<string> {
+    const skippedKeys = new Set(skippedTaskIds.map((taskId) => this.#getKey(taskId)));
+    const keptOutputs = [...this.#log.outputs].filter(
+      ([key, output]) => output.graphId !== this.#graphId || output.step < step || skippedKeys.has(key),
+    );
+    // A restored task replaces the outputs of its subgraphs, whose `graphId` has the task's id.
+    const restoredNames = keptOutputs
+      .filter(([key, { graphId }]) => graphId === this.#graphId || this.#log.isVisible(key))
+      .map(([key, { graphId }]) => key.slice(graphId.length + 1));
+    const isReplaced = ({ graphId }: StoredOutput) =>
+      graphId !== this.#graphId && restoredNames.some((name) => graphId.includes(name));
+    return new Set(keptOutputs.flatMap(([, output]) => (isReplaced(output) ? [] : output.writtenItemIds)));
+  }
+
+  /** Stores those outputs again whose items the loop has handled meanwhile, because later batches build on that. */
+  #storeHandledOutputs(): void {
+    for (const output of this.#outputsWithUnreadItems) {
+      if (!output.savepoint.isRolledBack && !this.#hasUnreadItems(output.savepoint)) {
+        this.#storeOutput(output);
+      }
+    }
+  }
+
+  #hasUnreadItems(savepoint: Savepoint): boolean {
+    return this.#run.queues.some(
+      ({ hasLoop, hasLoopStarted, unreadItems }) =>
+        (hasLoop || hasLoopStarted) && unreadItems.some((item) => item.savepoint.isWithin(savepoint)),
+    );
+  }
+
   #storeOutput(output: Output): void {
     const { name, savepoint, ...fields } = output;
+    const graphs = getGraphs(this.#activityOutput);
+    const isContained = (inner: Savepoint | undefined) =>
+      inner !== undefined && !inner.isRolledBack && inner.isWithin(savepoint);
+    const restoredOutputs = [...graphs.restoredOutputs].flatMap(([inner, stored]) =>
+      isContained(inner) ? [stored] : [],
+    );
     const queuedItems = this.#run.queues.flatMap((queue, index) =>
-      queue
-        .listPendingItems()
-        .filter((item) => !item.savepoint.isRolledBack && item.savepoint.isWithin(savepoint))
+      [...queue.bufferedItems, ...queue.listPendingItems()]
+        .filter((item) => isContained(item.savepoint) && !isContained(item.batchSavepoint))
         .map((item) => ({ index, ...item })),
     );
+    const writtenItemIds = this.#run.queues
+      .flatMap(({ bufferedItems }) => bufferedItems)
+      .filter((item) => isContained(item.batchSavepoint) && !isContained(item.savepoint))
+      .map(({ id }) => id)
+      .concat(restoredOutputs.flatMap((stored) => stored.writtenItemIds));
+    const batchedTaskIds = [
+      ...new Set([
+        ...graphs.listBatchedTaskIds(savepoint),
+        ...restoredOutputs.flatMap((stored) => stored.batchedTaskIds),
+      ]),
+    ];
+    const refusal = graphs.describeRestoredBatch() ?? graphs.describeMixedBatch();
     // The replay of an item repeats what the loop has written or emitted for it.
     const itemSavepoints = new Set(queuedItems.map((item) => item.savepoint));
     const items = queuedItems
       .filter((item) => !itemSavepoints.has(item.savepoint.parent!))
-      .map(({ index, value }): [number, unknown] => [index, value]);
+      .map(({ index, value, id }): [number, unknown, string] => [index, value, id]);
     const records = this.#activityOutput.listRecords(savepoint, [...itemSavepoints]);
-    const isEmpty = records.length === 0 && items.length === 0;
+    const isEmpty = records.length === 0 && items.length === 0 && refusal === undefined;
     this.#log.setOutput(
       this.#getKey(name),
-      isEmpty ? undefined : { graphId: this.#graphId, ...fields, records, items },
+      isEmpty
+        ? undefined
+        : {
+            graphId: this.#graphId,
+            ...fields,
+            records,
+            items,
+            writtenItemIds,
+            batchedTaskIds,
+            ...(refusal && { refusal }),
+          },
     );
-    this.#outputsWithItems[items.length > 0 ? "add" : "delete"](output);
+    this.#outputsWithUnreadItems[this.#hasUnreadItems(savepoint) ? "add" : "delete"](output);
   }
 
   /** Returns whether there was anything to restore. */
@@ -133,14 +193,16 @@ export class GraphOutputs {
       stored.isCall ? undefined : this.#run.savepoint,
     );
     this.#log.savepoints.set(key, savepoint);
+    getGraphs(this.#activityOutput).restoredOutputs.set(savepoint, stored);
+    const items = stored.items.filter(([, , id]) => !this.#writtenItemIds.has(id));
     // A refused write fails the attempt.
     stored.records.forEach((json) => void savepoint.appendJson(json).catch(() => {}));
     this.#activityOutput.runInSavepoint(savepoint, () => {
-      stored.items.forEach(([index, value]) => this.#run.queues[index]?.emitValue(value as never));
+      items.forEach(([index, value]) => this.#run.queues[index]?.emitValue(value as never));
     });
-    if (stored.items.length > 0) {
+    if (items.length > 0) {
       const { step, position, isCall } = stored;
-      this.#outputsWithItems.add({
+      this.#outputsWithUnreadItems.add({
         name: key.slice(this.#getKey("").length),
         savepoint,
         step,

@@ -169,7 +169,10 @@ export class GraphRun {
       }
       hasStarted = true;
       if (loop.isResuming) {
-        await outputs.restoreSteps(loop.step, getGraphs(this.#output).listLostItems());
+        const skippedTaskIds = loop.checkpointPendingWrites
+          .filter(([, channel, value]) => hasResult([[channel, value]]))
+          .map(([taskId]) => taskId);
+        await outputs.restoreSteps(loop.step, getGraphs(this.#output).listLostItems(), skippedTaskIds);
       } else {
         outputs.deleteHiddenOutputs();
       }
@@ -198,6 +201,7 @@ export class GraphRun {
       // A try that has timed out may still run.
       this.#output.rollBackSavepoint(this.#tries.get(task.writes)?.savepoint);
       const thisTry = this.#startOutput(task.id, step, isCall);
+      getGraphs(this.#output).startedTaskIds.add(task.id);
       this.#tries.set(task.writes, thisTry);
       this.#discardedTries.delete(task.id);
       this.#unfinishedTries.add(thisTry);

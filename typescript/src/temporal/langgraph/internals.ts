@@ -44,6 +44,7 @@ export interface LoopParameters {
 
 /** One call of a graph. */
 export interface PregelLoop {
+  readonly checkpointPendingWrites: [taskId: string, channel: string, value: unknown][];
   readonly isResuming: boolean;
   step: number;
   config: { configurable?: { thread_id?: unknown; checkpoint_ns?: string } };

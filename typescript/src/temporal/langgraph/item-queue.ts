@@ -2,6 +2,7 @@ import type { Savepoint } from "../../savepoint.js";
 import type { ActivityOutput, WriteScope } from "../activity-output.js";
 
 export interface StreamItem {
+  id: string;
   /** A chunk in LangGraph's own form, or an event. */
   value: unknown;
   /** What the loop gets, by itself or as the last element of an array. */
@@ -12,6 +13,8 @@ export interface StreamItem {
   taskId: string | undefined;
   /** Holds what the loop writes for it. It is nested in the savepoint that emitted it. */
   savepoint: Savepoint;
+  /** If the loop wrote nothing for it, the savepoint of the next item for which it did. */
+  batchSavepoint?: Savepoint;
 }
 
 /** The stream that `stream` and `streamEvents` return. */
@@ -27,12 +30,16 @@ export class ItemQueue {
   readonly payloadItems: StreamItem[] = [];
   /** Those of `payloadItems` that the loop has received since the activity's own code last wrote. */
   readonly batchItems: StreamItem[] = [];
+  /** The items with a `batchSavepoint` that has another source, and can thus fail alone. */
+  readonly bufferedItems: StreamItem[] = [];
   currentItem: StreamItem | undefined;
   hasLoopWrites = false;
   /** Whether a loop reads the items, or may yet do so. */
   hasLoop = false;
   hasLoopStarted = false;
   readonly #output: ActivityOutput;
+  /** Those of `payloadItems` that the loop has handled since its body last wrote. */
+  readonly #unwrittenItems: StreamItem[] = [];
   #scope: WriteScope | undefined;
   #drainListeners: (() => void)[] = [];
 
@@ -50,10 +57,11 @@ export class ItemQueue {
     }
   }
 
-  /** Returns the items that may yet become records. A loop that has never written may collect its items. */
+  /** Returns the items that may yet become records. A loop may collect those for which it writes nothing. */
   listPendingItems(): StreamItem[] {
     const unreadItems = this.hasLoop || this.hasLoopStarted ? this.unreadItems : [];
-    return [...new Set([...(this.hasLoopWrites ? [] : this.payloadItems), ...unreadItems])];
+    const unwrittenItems = this.hasLoopWrites ? this.#unwrittenItems : this.payloadItems;
+    return [...new Set([...unwrittenItems, ...unreadItems])];
   }
 
   /** Resolves once the loop has handled all items, or has ended. */
@@ -121,10 +129,25 @@ export class ItemQueue {
   #endItem(): void {
     if (this.currentItem !== undefined) {
       this.unreadItems.shift();
+      this.#trackBatch(this.currentItem);
       this.#leaveItem();
     }
     if (this.unreadItems.length === 0) {
       this.#notifyListeners();
+    }
+  }
+
+  /** A record may hold earlier items too. A resume emits them again only if it does not restore that record. */
+  #trackBatch(item: StreamItem): void {
+    if (item.savepoint.hasWrites) {
+      for (const unwrittenItem of this.#unwrittenItems.splice(0)) {
+        unwrittenItem.batchSavepoint = item.savepoint;
+        if (unwrittenItem.savepoint.parent !== item.savepoint.parent) {
+          this.bufferedItems.push(unwrittenItem);
+        }
+      }
+    } else if (this.isOutermost && item.payload !== undefined) {
+      this.#unwrittenItems.push(item);
     }
   }
 

@@ -27,18 +27,34 @@ export function haveCommonText(left: unknown, right: unknown): boolean {
   return leftTexts!.some((text) => text !== "" && rightTexts!.includes(text));
 }
 
+/** Ignores case, and the separators of a join. */
+function normalizeTexts(texts: string[]): string {
+  return texts
+    .join("")
+    .replace(/[\s,;|]+/g, "")
+    .toLowerCase();
+}
+
+/** Returns the `items` that have text in a field whose joined text `writtenTexts` repeat. */
+export function listJoinedItems<Item extends { payload: unknown }>(
+  writtenTexts: string[],
+  items: Item[],
+): Item[] {
+  const writtenText = normalizeTexts(writtenTexts);
+  const paths = [...listTextsByField(items.map(({ payload }) => payload))]
+    .filter(([, texts]) => writtenText.includes(normalizeTexts(texts)))
+    .map(([path]) => path);
+  return items.filter(({ payload }) =>
+    paths.some((path) => normalizeTexts(listTextsByField([payload]).get(path) ?? []) !== ""),
+  );
+}
+
 /** Returns the text of `payloads` if `records` repeat it, and it differs from that of `keptPayloads`. */
 export function findMixedText(
   records: unknown[],
   payloads: unknown[],
   keptPayloads: unknown[],
 ): string | undefined {
-  // Ignores case, and the separators of a join.
-  const normalizeTexts = (texts: string[]) =>
-    texts
-      .join("")
-      .replace(/[\s,;|]+/g, "")
-      .toLowerCase();
   const writtenTexts = [...listTextsByField(records).values()].map(normalizeTexts);
   const textsByField = listTextsByField(payloads);
   for (const [path, keptTexts] of listTextsByField(keptPayloads)) {

@@ -16,7 +16,13 @@ export interface StoredOutput {
   isCall: boolean;
   records: string[];
   /** The stream items that had not become records, each with the index of its queue. */
-  items: [queueIndex: number, value: unknown][];
+  items: [queueIndex: number, value: unknown, id: string][];
+  /** The other outputs' items that a loop may have buffered, and then written in `records`. */
+  writtenItemIds: string[];
+  /** The other tasks whose text `records` repeat. They must not run again after its restore. */
+  batchedTaskIds: string[];
+  /** The error message for a resume that restores this output. */
+  refusal?: string;
 }
 
 interface Change {

@@ -9,6 +9,7 @@ import json
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from itertools import takewhile
 from typing import Any
 
 from langchain_core.messages import BaseMessage
@@ -18,7 +19,7 @@ from .._activity_output import ActivityOutput, create_usage_error
 
 FieldPath = tuple[object, ...]
 Delivery = tuple[object, str, SavepointNode]
-"""An item's payload, the name of its task, and its savepoint."""
+"""An item's payload, the id of its task, and its savepoint."""
 
 
 class _ItemText(str):
@@ -46,8 +47,8 @@ class DeliveredItems:
         """The texts of each record that followed several items, which it may combine."""
         self._batch_start_index = 0
 
-    def add_item(self, payload: object, task_name: str, savepoint: SavepointNode) -> None:
-        self._deliveries.append((payload, task_name, savepoint))
+    def add_item(self, payload: object, task_id: str, savepoint: SavepointNode) -> None:
+        self._deliveries.append((payload, task_id, savepoint))
         if type(payload) in (_ItemText, dict, list):
             self._savepoints_by_id[id(payload)] = savepoint
 
@@ -66,6 +67,36 @@ class DeliveredItems:
         if savepoint and (savepoint.is_rolled_back or savepoint.is_within(caller_savepoint)):
             return savepoint
         return caller_savepoint
+
+    def collect_batched_task_ids(self, savepoint: SavepointNode) -> set[str]:
+        """Returns the tasks outside `savepoint` whose text a batch within it repeats."""
+        task_ids: set[str] = set()
+        for batch_texts, items in self._batches:
+            last_savepoint = items[-1][2]
+            if last_savepoint.has_writes and last_savepoint.is_within(savepoint):
+                for path, text in _join_fields(payload for payload, _, _ in items).items():
+                    if any(_contains_text(written, text) for written in batch_texts.values()):
+                        task_ids.update(
+                            task_id
+                            for payload, task_id, node in items
+                            if not node.is_within(savepoint)
+                            and _normalize_text(_join_fields([payload]).get(path, ""))
+                        )
+        return task_ids
+
+    def describe_mixed_batch(self) -> str | None:
+        """Returns the error message for a batch with the text of a failed and a kept try."""
+        # A resume repairs a withdrawn batch, unless it restores the output of a later item.
+        trailing_items = takewhile(lambda item: item[2].is_rolled_back, reversed(self._deliveries))
+        trailing_savepoints = {savepoint for _, _, savepoint in trailing_items}
+        try:
+            for batch_texts, items in self._batches:
+                has_failed_item = any(savepoint.is_rolled_back for _, _, savepoint in items)
+                if has_failed_item and items[-1][2] not in trailing_savepoints:
+                    _check_texts(batch_texts, items, RuntimeError)
+        except RuntimeError as error:
+            return str(error)
+        return None
 
     def check_records(self, output: ActivityOutput[Any], has_checkpointer: bool) -> None:
         """Raises an error if records that combine items have failed and kept items' text."""

@@ -98,16 +98,23 @@ class GraphRun:
                 if key[-1].startswith("values ") and self.log.outputs[key].step < self._step
             ]
             changes += self.log.drop_outputs(value_keys[-1:])
+            restored_keys = []
             for key in self._list_hidden_keys(self._key):
                 output = self.log.outputs[key]
                 is_skipped = output.task_id in skipped_task_ids
                 if is_skipped or (output.step < self._step and not output.has_failed):
-                    changes += self._create_task(key, None).restore(self._output)
+                    restored_keys.append(key)
+                    # A task's restore depends on which later outputs have written its items.
+                    changes += self.log.store_output(
+                        key, output, output.records, output.unread_items, False
+                    )
                 elif output.step == self._step:
                     # The task runs again, but the graphs that it calls may resume.
                     changes += self.log.drop_outputs([key])
                 else:
                     changes += self._drop_trees([key])
+            for key in restored_keys:
+                changes += self._create_task(key, None).restore(self._output)
             return changes
 
     def _list_hidden_keys(self, parent_key: Key) -> list[Key]:

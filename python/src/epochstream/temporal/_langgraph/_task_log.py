@@ -37,6 +37,12 @@ class TaskOutput:
     records: list[bytes] = field(default_factory=list)
     unread_items: list[list[Any]] = field(default_factory=list)
     """The stream items that the graph's caller had yet to handle, which may become records."""
+    written_item_ids: list[str] = field(default_factory=list)
+    """The other tasks' items that a loop may have buffered, and then written in `records`."""
+    batched_task_ids: list[str] = field(default_factory=list)
+    """The other tasks whose text `records` repeat. They must not run again after its restore."""
+    refusal: str | None = None
+    """The error message for a resume that restores this output."""
 
     @property
     def is_visible(self) -> bool:
@@ -71,6 +77,10 @@ class TaskLog:
         """Returns the keys that are longer than `prefix` and start with it."""
         return [key for key in self.outputs if key[: len(prefix)] == prefix and key != prefix]
 
+    def collect_written_item_ids(self) -> set[str]:
+        outputs = (output for output in self.outputs.values() if not output.has_failed)
+        return {item_id for output in outputs for item_id in output.written_item_ids}
+
     def store_output(
         self,
         key: Key,
@@ -78,10 +88,13 @@ class TaskLog:
         records: list[bytes],
         unread_items: list[list[Any]],
         has_failed: bool,
+        refusal: str | None = None,
     ) -> list[Change]:
         if records and output.savepoint is not None:
             self._checkpoint_tags[self._format_tag(key)] = output.savepoint
         is_unchanged = (records, unread_items) == (output.records, output.unread_items)
+        if refusal is not None and output.refusal is None:
+            output.refusal, is_unchanged = refusal, False
         if is_unchanged and (not output.is_stored or has_failed == output.has_failed):
             return []
         self.outputs.setdefault(key, output)
@@ -94,6 +107,9 @@ class TaskLog:
             "start_id": output.start_id,
             "has_failed": has_failed,
             "has_items": output.has_items,
+            "written_item_ids": output.written_item_ids,
+            "batched_task_ids": output.batched_task_ids,
+            "refusal": output.refusal,
         }
         content = {"kept_count": kept_count, "records": records[kept_count:], "items": unread_items}
         return [_create_change(key, **fields, **content)]
@@ -140,6 +156,8 @@ class TaskLog:
             output = self.outputs.setdefault(key, new_output)
             output.records[change["kept_count"] :] = change["records"]
             output.has_items = change["has_items"]
+            output.written_item_ids, output.refusal = change["written_item_ids"], change["refusal"]
+            output.batched_task_ids = change["batched_task_ids"]
             output.unread_items, output.has_failed = change["items"], change["has_failed"]
             # This attempt may have written it through another instance of the checkpointer.
             is_own = change["id"].startswith(_format_attempt()) and not output.has_failed

@@ -7,11 +7,12 @@ from collections.abc import Callable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
+from uuid import uuid4
 
 from langgraph.checkpoint.base import BaseCheckpointSaver
 
 from ..._savepoint_tree import SavepointNode
-from .._activity_output import ActivityOutput, current_savepoint
+from .._activity_output import ActivityOutput, create_usage_error, current_savepoint
 from ._delivered_items import DeliveredItems
 from ._task_log import Change, Key, TaskLog, TaskOutput
 
@@ -36,6 +37,25 @@ class AttemptGraphs:
     abandoned_savepoints: set[SavepointNode] = field(default_factory=set)
     """Of the items at which a loop was left."""
     delivered_items: DeliveredItems = field(default_factory=DeliveredItems)
+    restored_outputs: list[TaskOutput] = field(default_factory=list)
+
+    def describe_restored_batch(self) -> str | None:
+        """Returns the error message for a restored batch with the text of a failed try."""
+        tasks = self.tasks_by_run_id.values()
+        for output in self.restored_outputs:
+            if output.refusal is not None:
+                return output.refusal
+            if any(task.output.task_id in output.batched_task_ids for task in tasks):
+                return (
+                    "a restored record that combines a graph's items has the text of a failed "
+                    "try; write each item by itself, or write the graph's result"
+                )
+        return None
+
+    def check_restored_outputs(self) -> None:
+        """Runs at the activity's return, because a node could catch or retry an earlier error."""
+        if (message := self.describe_restored_batch()) is not None:
+            raise create_usage_error(message)
 
     def select_savepoint(
         self, record: object, caller_savepoint: SavepointNode | None
@@ -53,6 +73,7 @@ def get_graphs(output: ActivityOutput[Any]) -> AttemptGraphs:
         if not isinstance(graphs := output.framework_state, AttemptGraphs):
             graphs = output.framework_state = AttemptGraphs()
             output.select_savepoint = graphs.select_savepoint
+            output.return_checks.append(graphs.check_restored_outputs)
             output.return_checks.append(
                 lambda: graphs.delivered_items.check_records(output, bool(graphs.logs))
             )
@@ -79,19 +100,30 @@ class Task:
         if saver is None or self.savepoint.is_rolled_back:
             return []
         unread_items, partial_savepoints = [], []
+        written_item_ids = dict.fromkeys(self.output.written_item_ids)
         for index, queue in enumerate(self.queues):
-            for item in (*queue.unwritten_items, *queue.items):
-                source = item.source
-                if source and source.is_within(self.savepoint) and not source.is_rolled_back:
+            for item in (*queue.buffered_items, *queue.unwritten_items, *queue.items):
+                if self._contains_savepoint(item.batch_savepoint):
+                    if not self._contains_savepoint(item.source):
+                        written_item_ids[item.id] = None
+                elif self._contains_savepoint(item.source):
                     type_name, data = _serialize_item(saver, item.value)
                     # A loop that never writes may well receive objects that have no serialization.
                     if type_name is not None or not item.is_handled:
                         partial_savepoints += [item.savepoint] if item.savepoint else []
-                        unread_items.append([index, type_name, data])
+                        unread_items.append([index, type_name, data, item.id])
         records = activity_output.list_records(self.savepoint, partial_savepoints)
+        self.output.written_item_ids = list(written_item_ids)
+        graphs = get_graphs(activity_output)
+        batched_task_ids = graphs.delivered_items.collect_batched_task_ids(self.savepoint)
+        self.output.batched_task_ids = sorted(batched_task_ids.union(self.output.batched_task_ids))
+        refusal = graphs.describe_restored_batch() or graphs.delivered_items.describe_mixed_batch()
         return self.log.store_output(
-            self.key, self.output, records, unread_items, not self.has_result
+            self.key, self.output, records, unread_items, not self.has_result, refusal
         )
+
+    def _contains_savepoint(self, node: SavepointNode | None) -> bool:
+        return node is not None and node.is_within(self.savepoint) and not node.is_rolled_back
 
     def has_unread_items(self) -> bool:
         sources = (item.source for queue in self.queues for item in queue.items)
@@ -99,9 +131,13 @@ class Task:
 
     def restore(self, activity_output: ActivityOutput[Any]) -> list[Change]:
         self.has_result = True
+        get_graphs(activity_output).restored_outputs.append(self.output)
         for record in self.output.records:
             activity_output.append_record(record, self.savepoint)
-        for index, type_name, data in self.output.unread_items:
+        written_item_ids = self.log.collect_written_item_ids() if self.output.unread_items else ()
+        for index, type_name, data, item_id in self.output.unread_items:
+            if item_id in written_item_ids:
+                continue
             if type_name is None or self.log.saver is None:
                 raise RuntimeError(f"cannot restore the graph's output: {data}")
             self.queues[index].put_item(self.log.saver.serde.loads_typed((type_name, data)), self)
@@ -120,6 +156,9 @@ class StreamItem:
     is_handled: bool = False
     savepoint: SavepointNode | None = None
     """Holds what the caller writes for it."""
+    batch_savepoint: SavepointNode | None = None
+    """If the loop wrote nothing for it, the savepoint of the next item for which it did."""
+    id: str = field(default_factory=lambda: uuid4().hex)
     deferred_actions: list[Callable[[], object]] = field(default_factory=list)
 
 
@@ -129,14 +168,15 @@ class ItemQueue:
     def __init__(self, output: ActivityOutput[Any]) -> None:
         self.items: deque[StreamItem] = deque()
         self.unwritten_items: list[StreamItem] = []
-        """The handled items, until the loop's body writes. Its caller may have collected them."""
+        """The items handled since the loop's body last wrote. It may have collected them."""
+        self.buffered_items: list[StreamItem] = []
+        """Earlier such items, whose `batch_savepoint` has another source and can fail alone."""
         self.put_item: Callable[[Any, Task], object] = self.add_item
         """Hands a restored item to the caller."""
         self.call_after_puts: Callable[[Callable[[], object]], object] = lambda action: action()
         self.lock = get_graphs(output).lock
         self._output = output
         self._is_outermost = current_task.get() is None
-        self._has_loop_writes = False
         self._unended_savepoint: SavepointNode | None = None
         self._runner: object = None
         output.return_checks.append(self._check_last_item)
@@ -183,7 +223,7 @@ class ItemQueue:
         current_savepoint.set(item.savepoint)
         if self._is_outermost and item.task is not None and item.payload is not None:
             delivered_items = get_graphs(self._output).delivered_items
-            delivered_items.add_item(item.payload, item.task.key[-1], item.savepoint)
+            delivered_items.add_item(item.payload, item.task.output.task_id, item.savepoint)
         self._unended_savepoint, self._runner = item.savepoint, _get_runner()
         return item.value
 
@@ -215,21 +255,21 @@ class ItemQueue:
             self._unended_savepoint = None
             assert item.savepoint is not None
             item.savepoint.has_expired = item.is_handled = True
-            tasks = [item.task]
-            if item.savepoint.has_writes and not self._has_loop_writes:
-                # That record may hold earlier items too, so a resume must not yield them again.
-                self._has_loop_writes = True
-                tasks += (unwritten.task for unwritten in self.unwritten_items)
+            if item.savepoint.has_writes:
+                # That record may hold earlier items too. A resume yields them only if it is lost.
+                for unwritten in self.unwritten_items:
+                    unwritten.batch_savepoint = item.savepoint
+                    if unwritten.source is not item.source:
+                        self.buffered_items.append(unwritten)
                 self.unwritten_items.clear()
-            elif self._is_outermost and not self._has_loop_writes and item.payload is not None:
+            elif self._is_outermost and item.payload is not None:
                 self.unwritten_items.append(item)
-            saves = []
-            for task in dict.fromkeys(tasks):
-                if task is None or not task.has_result or any(it.task is task for it in self.items):
-                    continue
-                while task is not None and task.has_result:
-                    saves.append((task.log, task.store(self._output)))
-                    task = task.parent
+            task, saves = item.task, []
+            if task is None or not task.has_result or any(it.task is task for it in self.items):
+                return []
+            while task is not None and task.has_result:
+                saves.append((task.log, task.store(self._output)))
+                task = task.parent
             return saves
 
 
