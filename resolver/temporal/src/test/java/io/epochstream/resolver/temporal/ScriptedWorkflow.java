@@ -7,8 +7,10 @@ import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
+import io.epochstream.client.EpochStreamException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.temporal.format.CompletionStamp;
 import io.epochstream.resolver.temporal.format.RunScope;
@@ -156,9 +158,22 @@ final class ScriptedWorkflow {
     Point point = null;
     for (String text : texts) {
       point = scheduleActivity(/* hasHeaders= */ true);
-      new Activity().write(text).prepare().complete().commit();
+      prepareActivity(text).complete().commit();
     }
     return point;
+  }
+
+  /** A fork between a child's open and its prepare fails the attempt, which Temporal retries. */
+  private Activity prepareActivity(String text) {
+    Activity activity = new Activity();
+    try {
+      return activity.write(text).prepare();
+    } catch (EpochStreamException e) {
+      if (e.getCode() != ErrorCode.SUPERSEDED) {
+        throw e;
+      }
+      return activity.retry().write(text).prepare();
+    }
   }
 
   Activity startActivity() {
