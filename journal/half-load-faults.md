@@ -103,3 +103,44 @@ Run 2 probably ran out of disk space too. Neither its log nor its free space was
 
 Run 7 carried 193,000 appends/s on 9.3 cores, with one unexplained election. The failed machines' readers needed 3.5 s at p99, and 3.3 s in run 2.
 Seven of its 66 windows exceeded 250 ms, and two exceeded 500. Five of the seven came after a node's return, and were not traced. The generator's lag p99 exceeded 5 ms in three windows, with 54 ms in the retry storm.
+
+## Three runs at `47ddc131`
+
+This commit has the [send thread](send-thread.md) and the changes for a [returning node](returning-node.md). It alternated with release 0.3.0 on one 32-core AMD EPYC VM, with default settings, and the release ran first.
+The release had `--duration 235`, so that all six runs fit in an hour. A script touched 64 GiB of memory once. Before each run it deleted the earlier data, synced and waited 6 s, which left 80 GiB free.
+These were the only runs, and none reported a violation or a failed server. [Performance](../docs/performance.md#faults) has the phases.
+
+| Run | Version | The VM's wait for its host, s | Worst window, ms | Its start, s | Worst in the first 235 s | Steady acknowledgement; provisional p99 | Unexplained elections |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, invalid | 0.3.0 | 6 | Infinite | 210 to the end | Infinite | 305; 375 | 1 |
+| 2 | `47ddc131` | 15 | 709 | 200 | 709 | 365; 434 | 1 |
+| 3 | 0.3.0 | 2 | 1,376 | 210 | 1,376 | 243; 350 | 1 |
+| 4 | `47ddc131` | 9 | 1,851 | 300 | 162 | 145; 194 | 0 |
+| 5 | 0.3.0 | 2 | 3,146 | 65 | 3,146 | 246; 350 | 2 |
+| 6 | `47ddc131` | 84 | 459 | 280 | 317 | 145; 206 | 1 |
+
+The release ran twelve nodes, which is its benchmark's default, and the new commit six. This is the new commit's commit p99 in ms, for each 5 s window:
+
+```text
+Start  0 s: retry storm at 30, workers' pause at 80
+Run 2  34 28 27 27 30 28 42 62 214 27 28 25 27 29 28 28 30 23 26 28 28 25 31 23 25 24 29 29
+Run 4  36 26 35 29 41 28 36 30 130 23 24 24 24 22 22 23 31 20 23 22 23 20 31 20 22 24 23 25
+Run 6  32 31 31 34 65 35 32 86 317 32 32 26 29 24 28 24 31 22 29 29 21 22 23 20 20 21 20 21
+Start  140 s: power loss until 160
+Run 2  171 35 33 29 62 110 71 33 36 69 46 168 709 483
+Run 4  138 31 34 30 51 162 106 31 39 101 39 42 45 34
+Run 6  101 119 29 26 32 32 38 270 42 72 38 30 31 109
+Start  210 s: pause until 220
+Run 2  311 45 40 48 73 143 54 26 28 26
+Run 4  119 29 69 64 130 66 26 23 25 24
+Run 6  187 26 55 58 25 24 138 148 22 20
+Start  260 s: partition until 275
+Run 2  330 47 336 57 41 32 28 34 96 74 28 23 25 29
+Run 4  109 100 163 53 42 42 38 285 1851 256 25 24 27 30
+Run 6  213 34 24 379 459 118 23 21 23 20 20 79 74 33
+```
+
+**No run held 250 ms, and one held 500.** A single shortened run had shown 189 ms, which did not predict these. The first window of a machine's failure had at most 213 ms in seven of nine cases.
+Each run's worst window came after a return, in an episode of 15 to 20 s in which acknowledgements were slow too, and the generator's lag p99 was 1 ms.
+The runs were not traced. The shared disk's slow periods and a handover to the returned node are both possible causes.
+The generator's lag p99 exceeded 5 ms only in the storm's worst window, with 20 to 55 ms, and at 110 s, with up to 12 ms.
