@@ -144,3 +144,18 @@ Run 6  213 34 24 379 459 118 23 21 23 20 20 79 74 33
 Each run's worst window came after a return, in an episode of 15 to 20 s in which acknowledgements were slow too, and the generator's lag p99 was 1 ms.
 The runs were not traced. The shared disk's slow periods and a handover to the returned node are both possible causes.
 The generator's lag p99 exceeded 5 ms only in the storm's worst window, with 20 to 55 ms, and at 110 s, with up to 12 ms.
+
+## A quarter of the load at `76177d6b`
+
+`saltgrove.toml --scale 0.25 --duration 45` ran beside release 0.3.0, on 16 CPUs each. [Performance](../docs/performance.md#saltgrove) has these three pairs, which were the only ones.
+The series of `c4ff9fe9` had the same method on another VM, without touching the memory first. Latencies are p99 values in ms.
+
+| Series | The VM's wait for its host, s | CPU per append, µs | Commit visibility | Acknowledgement | Provisional record | Runs that passed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c4ff9fe9` | 73, 2, 1 | 44.8, 42.4, 40.2 | 31, 22, 21 | 76, 47, 46 | 118, 53, 50 | 2 |
+| 0.3.0 beside it | | 48.7, 45.8, 42.8 | 348, 26, 23 | 274, 55, 49 | 446, 97, 94 | 0 |
+| `76177d6b` | 120, 5, 10 | 48.8, 45.3, 46.1 | 36, 25, 25 | 81, 73, 51 | 116, 111, 81 | 0 |
+| 0.3.0 beside it | | 50.2, 46.9, 48.2 | 45, 26, 29 | 81, 77, 84 | 177, 177, 190 | 0 |
+
+The release was slower on the second VM too, which may explain the missed limits. But the ratio of CPU per append rose from between 0.92 and 0.94 to between 0.96 and 0.97, so **a regression of about 3% is not excluded**.
+The two commits were not compared directly. The last run missed the acknowledgement limit by 1.2 ms, and the commit limit in three of five reader groups, with 25.3 to 30.6 ms.
