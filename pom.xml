@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.epochstream</groupId>
   <artifactId>epochstream-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A replicated stream service for workflow output, with attempt-epoch fencing</description>
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.epochstream</groupId>
     <artifactId>epochstream-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochstream-bench</artifactId>
   <description>Load generator</description>

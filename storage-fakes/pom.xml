@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.epochstream</groupId>
     <artifactId>epochstream-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochstream-storage-fakes</artifactId>
   <description>A disk and a key-value store on the heap that model crashes, for tests and the simulation</description>

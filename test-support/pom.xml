@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.epochstream</groupId>
     <artifactId>epochstream-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochstream-test-support</artifactId>
   <description>A manual event loop, and the simulated clock, processes and network</description>

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.epochstream</groupId>
   <artifactId>epochstream-bench-kafka</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>The jars of a Kafka broker, for the install script. Not a module of the build.</description>
 

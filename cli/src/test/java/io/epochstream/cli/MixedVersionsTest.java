@@ -68,7 +68,7 @@ class MixedVersionsTest {
     assertThat(warnings)
         .singleElement()
         .asString()
-        .contains("node 2 can run at feature level 1, but this node at 2");
+        .contains("node 2 can run at feature level 1, but this node at 3");
   }
 
   @Test

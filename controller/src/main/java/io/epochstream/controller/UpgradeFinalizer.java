@@ -13,7 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Raises the cluster's feature level by one, for one request to any node. Owned by the shard loop.
+ * Raises the cluster's feature level to the highest that its members support, for one request to
+ * any node. Owned by the shard loop.
  *
  * <p>The controller commits the next level first as a target, and as the level only once every
  * member has stored that target. So no directory can hold a new format unless an older release
@@ -45,27 +46,40 @@ public final class UpgradeFinalizer {
 
   private void selectLevel(Map<Integer, ControlMessage> replies) {
     int level = context.map().getFeatureLevel().level();
-    Predicate<ControlMessage> supportsNextLevel =
-        reply -> reply instanceof Pong pong && pong.featureLevels().contains(level + 1);
+    int highestLevel =
+        replies.values().stream()
+            .mapToInt(reply -> reply instanceof Pong pong ? pong.featureLevels().highest() : level)
+            .reduce(level, Math::max);
     String downNodes = describeNodes(replies, reply -> !(reply instanceof Pong));
-    String oldNodes = describeNodes(replies, supportsNextLevel.negate());
-    Runnable completion = () -> callback.accept(new Accepted());
+    String oldNodes =
+        describeNodes(
+            replies,
+            reply -> reply instanceof Pong pong && !pong.featureLevels().contains(highestLevel));
     if (!downNodes.isEmpty()) {
       callback.accept(
           new ControlMessage.Refused(
               "every member must run, but these do not answer: %s. Start or remove them"
                   .formatted(downNodes)));
-    } else if (replies.values().stream().noneMatch(supportsNextLevel)) {
-      publishLevel(FeatureLevelRecord.of(level), completion);
     } else if (!oldNodes.isEmpty()) {
       callback.accept(
           new ControlMessage.Refused(
               "these members do not support feature level %d: %s. Restart them with the new release, and without --max-feature-level"
-                  .formatted(level + 1, oldNodes)));
+                  .formatted(highestLevel, oldNodes)));
+    } else {
+      raiseLevel(level, highestLevel);
+    }
+  }
+
+  /**
+   * Publishes each level from {@code level} to {@code highestLevel}, with its successor as the
+   * target.
+   */
+  private void raiseLevel(int level, int highestLevel) {
+    if (level == highestLevel) {
+      publishLevel(FeatureLevelRecord.of(level), () -> callback.accept(new Accepted()));
     } else {
       publishLevel(
-          new FeatureLevelRecord(level, level + 1),
-          () -> publishLevel(FeatureLevelRecord.of(level + 1), completion));
+          new FeatureLevelRecord(level, level + 1), () -> raiseLevel(level + 1, highestLevel));
     }
   }
 

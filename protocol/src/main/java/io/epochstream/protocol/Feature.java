@@ -23,8 +23,8 @@ public enum Feature {
   /** The rows of the feed of commits, and its fields in the shard row. */
   COMMIT_FEED(2);
 
-  /** The levels at which this release can run: its own, and the previous one. */
-  public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 2);
+  /** The levels at which this release can run: its own, and those of all earlier releases. */
+  public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 3);
 
   private final int level;
 

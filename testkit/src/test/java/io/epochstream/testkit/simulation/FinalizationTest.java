@@ -24,9 +24,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Raises the feature level of a simulated cluster. */
 class FinalizationTest {
-  private static final int OLD_LEVEL = Feature.SUPPORTED_LEVELS.lowest();
+  private static final int LOWEST_LEVEL = Feature.SUPPORTED_LEVELS.lowest();
   private static final int NEW_LEVEL = Feature.SUPPORTED_LEVELS.highest();
-  private static final VersionRange OLD_RELEASE = new VersionRange(OLD_LEVEL, OLD_LEVEL);
+  private static final int OLD_LEVEL = NEW_LEVEL - 1;
+  private static final VersionRange OLD_RELEASE = new VersionRange(LOWEST_LEVEL, OLD_LEVEL);
   private static final int NODE_COUNT = 5;
 
   static LongStream listSeeds() {
@@ -37,6 +38,18 @@ class FinalizationTest {
   void shardsChangeTheirFormatOnlyAfterTheFinalization() {
     try (SimulatedCluster cluster = startUpgradedCluster(1)) {
       assertThat(readShardLevels(cluster)).isNotEmpty().containsOnly(OLD_LEVEL);
+
+      assertThat(finalizeUpgrade(cluster)).isInstanceOf(ControlMessage.Accepted.class);
+
+      assertThat(readShardLevels(cluster)).isNotEmpty().containsOnly(NEW_LEVEL);
+    }
+  }
+
+  @Test
+  void oneFinalizationRaisesTheLowestLevelToTheHighest() {
+    try (SimulatedCluster cluster =
+        startUpgradedCluster(1, new VersionRange(LOWEST_LEVEL, LOWEST_LEVEL))) {
+      assertThat(readShardLevels(cluster)).isNotEmpty().containsOnly(LOWEST_LEVEL);
 
       assertThat(finalizeUpgrade(cluster)).isInstanceOf(ControlMessage.Accepted.class);
 
@@ -109,20 +122,24 @@ class FinalizationTest {
     }
   }
 
-  /** Founds a cluster with the old release, and restarts its nodes with the new one. */
   private static SimulatedCluster startUpgradedCluster(long seed) {
+    return startUpgradedCluster(seed, OLD_RELEASE);
+  }
+
+  /** Founds a cluster with {@code foundingLevels}, and restarts its nodes with the new release. */
+  private static SimulatedCluster startUpgradedCluster(long seed, VersionRange foundingLevels) {
     NodeSettings node =
         new NodeSettings(
                 ReplicaSettings.DEFAULT,
                 ReplicationSettings.DEFAULTS,
                 ControllerSettings.DEFAULTS,
                 64 << 10)
-            .withFeatureLevels(OLD_RELEASE);
+            .withFeatureLevels(foundingLevels);
     SimulatedCluster cluster =
         ClusterFixture.startCluster(
             seed,
             new SimulationSettings(NODE_COUNT, 1, 3, 2 * NODE_COUNT, 250_000, 2_000_000, node));
-    restartNodes(cluster, List.of(), OLD_RELEASE);
+    restartNodes(cluster, List.of(), foundingLevels);
     restartNodes(cluster, cluster.nodes, Feature.SUPPORTED_LEVELS);
     return cluster;
   }
