@@ -21,7 +21,19 @@ public enum Feature {
   TIERING(2),
 
   /** The rows of the feed of commits, and its fields in the shard row. */
-  COMMIT_FEED(2);
+  COMMIT_FEED(2),
+
+  /** The incarnation in the position of a plain producer, which then ends with that incarnation. */
+  SCOPED_PRODUCER_POSITIONS(3),
+
+  /** The row field that distinguishes a requested close from an expiry or a fork. */
+  REQUESTED_CLOSES(3),
+
+  /** The time of a supersede in the stream's row. */
+  SUPERSEDE_TIMES(3),
+
+  /** The rule that a seed ends with {@code data-lost} instead of skipping records. */
+  GAPLESS_SEEDS(3);
 
   /** The levels at which this release can run: its own, and those of all earlier releases. */
   public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 3);
