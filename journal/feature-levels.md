@@ -34,3 +34,11 @@ The test still failed on a very busy host. We blamed a timeout of that resignati
 a plain append on a deposed leader gets 500 ms for its response, and kept that shortened deadline when it was resent to the successor.
 
 We also let a stopping leader wait for its commits instead of aborting a late transfer. Without that, 30 seeds with a disk latency of 800 ms failed no request either, so it was removed.
+
+## Testing against the released binary
+
+`--max-feature-level` stood in for the old release while none had levels. It cannot find a format change that nobody gated, because both sides
+have that change. `RollingUpgradeTest` now lets the real 0.4.0 found the cluster, with a backup and tiering, and after each restart writes savepoints, a fork, a conversation,
+a plain producer, a trim and a delete, and reads all earlier ones through every node. The jar is built from the git history in 54 s, and cached.
+
+Level 3 keeps level 1 supported, because a cluster that 0.4.0 founded with `--max-feature-level 1` must still open. One finalization passes through each level.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.epochstream.cli.Main;
 import io.epochstream.server.node.CommandLines;
 import io.epochstream.testkit.cluster.LocalCluster;
@@ -18,96 +19,104 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Upgrades and rolls back node processes under load. The old release is this one with {@link
- * #OLD_RELEASE_OPTION}, with which a node halts at a log entry or a shard row of the new level.
- */
+/** Upgrades node processes of the previous release under load, and rolls them back. */
 class RollingUpgradeTest {
-  private static final String OLD_RELEASE_OPTION = "--max-feature-level=1";
-  private static final String STREAM = "savepoint";
+  private PreviousRelease previousRelease;
 
-  /** Withdraws the second of two records, with a command and rows that level 1 lacks. */
-  private static final Map<String, Object> ROLLBACK_FIELDS =
-      Map.of("sequence", 2, "sequences", List.of(1, 2));
+  @BeforeEach
+  void buildPreviousRelease() throws Exception {
+    previousRelease = PreviousRelease.build();
+  }
 
   @Test
   void upgradesRollsBackAndFinalizesWithoutAFailedRequest(@TempDir Path directory)
       throws Exception {
-    try (AuditCluster cluster = new AuditCluster(directory, 3, OLD_RELEASE_OPTION);
+    try (AuditCluster cluster = startPreviousRelease(directory);
         UnretriedLoad load = new UnretriedLoad(cluster.getUrls(), ClientSecurity.NONE)) {
       CheckedLoad checkedLoad = new CheckedLoad(cluster);
+      FeatureSamples samples = new FeatureSamples(cluster);
+      Runnable check =
+          () -> {
+            load.awaitProgress();
+            samples.writeAndVerify();
+          };
       List<NodeProcess> nodes = cluster.getNodes();
-      load.awaitProgress();
+      check.run();
 
-      nodes.forEach(node -> upgradeNode(node, load));
+      nodes.forEach(node -> restartNode(node, node.getCommand(), check));
       assertThat(runCommand(cluster, 0, "status"))
-          .contains("Feature level: 1; once all nodes are upgraded")
-          .containsPattern("(?m)^3 .* 1-2$");
+          .contains("Feature level: 2; once all nodes are upgraded")
+          .containsPattern("(?m)^3 .* 1-3$");
 
-      AttemptClient attempt = cluster.createAttempt(STREAM, 1, 1).stageRecords("kept", "withdrawn");
-      assertThat(attempt.send("rollback", ROLLBACK_FIELDS).body())
-          .contains("SAVEPOINTS requires feature level 2, but the cluster is at level 1");
-
-      for (NodeProcess node : nodes) {
-        restartNode(node, node.getCommand(), load);
-      }
-      upgradeNode(nodes.get(0), load);
-      upgradeNode(nodes.get(1), load);
-      assertThat(runCommand(cluster, 1, "upgrade", "finalize"))
-          .contains("do not support feature level 2: node 3 at");
-
+      nodes.forEach(node -> restartNode(node, previousRelease.createNodeCommand(node), check));
+      nodes.subList(0, 2).forEach(node -> restartNode(node, node.getCommand(), check));
       NodeProcess lastNode = nodes.get(2);
+      String lastNodePattern = "node \\d at " + lastNode.getInfo().address() + "\\.";
+      assertThat(runCommand(cluster, 1, "upgrade", "finalize"))
+          .containsPattern("do not support feature level 3: " + lastNodePattern);
+
       lastNode.stop();
       assertThat(runCommand(cluster, 1, "upgrade", "finalize"))
-          .contains("do not answer: node 3 at");
-      upgradeNode(lastNode, load);
+          .containsPattern("do not answer: " + lastNodePattern);
+      restartNode(lastNode, lastNode.getCommand(), check);
       for (int count = 0; count < 2; count++) {
-        assertThat(runCommand(cluster, 0, "upgrade", "finalize")).contains("at feature level 2");
+        assertThat(runCommand(cluster, 0, "upgrade", "finalize")).contains("at feature level 3");
       }
-      attempt.send("rollback", ROLLBACK_FIELDS).requireSuccess();
-      attempt.prepare(3).requireSuccess();
-      attempt.commit().requireSuccess();
-      assertThat(runCommand(cluster, 0, "status")).containsPattern("(?m)^Feature level: 2$");
-      load.awaitProgress();
+      assertThat(runCommand(cluster, 0, "status")).containsPattern("(?m)^Feature level: 3$");
+      check.run();
 
       lastNode.stop();
       Map<Path, String> files = describeFiles(lastNode);
-      assertOldReleaseIsRefused(lastNode);
+      assertPreviousReleaseIsRefused(lastNode);
       assertThat(describeFiles(lastNode)).isEqualTo(files);
       AuditCluster.eraseDisk(lastNode);
-      assertOldReleaseIsRefused(lastNode);
-      upgradeNode(lastNode, load);
+      assertPreviousReleaseIsRefused(lastNode);
+      restartNode(lastNode, lastNode.getCommand(), check);
 
-      assertThat(cluster.getApi().readRecords(STREAM)).containsExactly("kept");
       load.stopAndVerify();
       checkedLoad.stopAndVerify();
     }
   }
 
-  private static void upgradeNode(NodeProcess node, UnretriedLoad load) {
-    List<String> command = new ArrayList<>(node.getCommand());
-    assertThat(command.remove(OLD_RELEASE_OPTION)).isTrue();
-    restartNode(node, command, load);
+  /** Returns a cluster with a backup and tiering, all of whose files the previous release wrote. */
+  private AuditCluster startPreviousRelease(Path directory) throws Exception {
+    Path objectDirectory = Files.createDirectory(directory.resolve("objects"));
+    AuditCluster cluster =
+        new AuditCluster(
+            directory,
+            3,
+            AuditCluster.COMPRESSION_OPTION,
+            "--object-store=" + objectDirectory.toUri(),
+            "--offload-after-ms=10000");
+    for (NodeProcess node : cluster.getNodes()) {
+      AuditCluster.eraseDisk(node);
+    }
+    MoreFiles.deleteDirectoryContents(objectDirectory, RecursiveDeleteOption.ALLOW_INSECURE);
+    previousRelease.initializeCluster(cluster.getNodes().get(0));
+    cluster.getNodes().forEach(node -> node.startWith(previousRelease.createNodeCommand(node)));
+    cluster.getNodes().forEach(LocalCluster::waitUntilReady);
+    return cluster;
   }
 
-  private static void restartNode(NodeProcess node, List<String> command, UnretriedLoad load) {
+  private static void restartNode(NodeProcess node, List<String> command, Runnable check) {
     node.stop();
     node.startWith(command);
     LocalCluster.waitUntilReady(node);
-    load.awaitProgress();
+    check.run();
   }
 
-  private static void assertOldReleaseIsRefused(NodeProcess node) throws Exception {
-    node.start();
+  private void assertPreviousReleaseIsRefused(NodeProcess node) throws Exception {
+    node.startWith(previousRelease.createNodeCommand(node));
     assertThat(node.getProcess().waitFor(HttpApi.TIMEOUT.toSeconds(), TimeUnit.SECONDS)).isTrue();
     assertThat(node.getProcess().exitValue()).isEqualTo(1);
     assertThat(Files.readAllLines(node.getLogFile()))
         .last()
         .asString()
-        .contains("the cluster requires feature level 2, but this node supports only 1");
+        .contains("the cluster requires feature level 3, but this node supports only 1");
   }
 
   /** Returns the modification time of each path in the data directory, and each file's hash. */
