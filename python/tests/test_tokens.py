@@ -34,6 +34,14 @@ async def test_token_allows_only_its_grants(urls, stream):
             await client.read_records(stream + "/other")
 
 
+@pytest.mark.parametrize("is_function", [False, True])
+async def test_token_may_end_with_line_break(urls, stream, is_function):
+    token = sign_token(grants=[Grant("write", stream=stream)]) + "\r\n"
+    async with Client(urls, token=(lambda: token) if is_function else token) as client:
+        await commit_records(client, stream, [1])
+        assert (await client.read_records(stream)).records == [1]
+
+
 @pytest.mark.parametrize("token", [None, "invalid", lambda: "invalid"])
 async def test_invalid_token_fails_at_once(urls, stream, token):
     async with Client(urls, token=token) as client:

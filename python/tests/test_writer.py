@@ -112,3 +112,72 @@ async def test_prepare_waits_for_outcome_of_predecessor(cluster, client, stream)
     await client.deliver_outcome(prepared_attempt, "completed")
     await successor
     assert (await client.read_records(stream)).records == [1, 2]
+
+
+@pytest.mark.parametrize("is_started", [False, True])
+@pytest.mark.parametrize("is_finished", [False, True])
+async def test_canceled_send_loses_no_record_silently(client, stream, is_started, is_finished):
+    writer = await open_attempt(client, stream)
+    earlier_tasks = asyncio.all_tasks()
+    await writer.append("first")
+    send_tasks = asyncio.all_tasks() - earlier_tasks
+    if is_started:
+        await asyncio.sleep(0)
+    for task in send_tasks:
+        assert task.cancel()
+    if is_finished:
+        await asyncio.wait(send_tasks)
+    await writer.append("second")
+    for operation in (writer.flush, writer.prepare):
+        with pytest.raises(EpochStreamError, match=r"UNAVAILABLE.* was canceled"):
+            await operation()
+
+
+async def test_canceled_flush_keeps_records(client, stream):
+    writer = await open_attempt(client, stream)
+    await writer.append("first")
+    flush = asyncio.create_task(writer.flush())
+    await asyncio.sleep(0)
+    flush.cancel()
+    await writer.append("second")
+    await writer.prepare()
+    await writer.commit()
+    assert (await client.read_records(stream)).records == ["first", "second"]
+
+
+async def test_flush_fails_after_abort_has_discarded_records(client, stream):
+    writer = await open_attempt(client, stream)
+    await writer.append("discarded")
+    await writer.abort()
+    with pytest.raises(EpochStreamError, match="FENCED"):
+        await writer.flush()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [b"1,2", b"", b" ", b'1],"records":[2', b"NaN", b'"a\nb"', b'"\xff"', b"\xef\xbb\xbf1", "1"],
+    ids=ascii,
+)
+async def test_refuses_encoded_record_that_is_not_one_json_value(client, stream, text):
+    writer = await open_attempt(client, stream)
+    with pytest.raises((TypeError, ValueError), match="encoded_record"):
+        await writer.append_encoded(text)
+    for record in (b'"a"', bytearray(b'"b"')):
+        await writer.append_encoded(record)
+        await writer.flush()
+    await writer.prepare()
+    await writer.commit()
+    assert (await client.read_records(stream)).records == ["a", "b"]
+
+
+async def test_line_feed_in_encoded_record_shifts_no_result(client, stream):
+    writer = await open_attempt(client, stream)
+    fenced_writer = await open_attempt(client, f"{stream}/other")
+    successor = await open_attempt(client, f"{stream}/other", attempt=2)
+    await writer.append_encoded(b'{\n  "key": 1\n}\n')
+    results = await asyncio.gather(
+        writer.prepare(), fenced_writer.prepare(), successor.prepare(), return_exceptions=True
+    )
+    assert [getattr(result, "code", result) for result in results] == [None, "FENCED", None]
+    await writer.commit()
+    assert (await client.read_records(stream)).records == [{"key": 1}]

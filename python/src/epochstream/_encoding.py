@@ -6,7 +6,7 @@ import json
 import math
 import re
 from collections.abc import Mapping
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import orjson
 
@@ -16,6 +16,14 @@ JSON_CONTENT_TYPE = "application/json"
 
 _SCALAR_TYPES = frozenset([str, int, bool, type(None)])
 _ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+
+
+def _refuse_constant(text: str) -> NoReturn:
+    raise ValueError(f"{text} is not a JSON number")
+
+
+# An integer stays text, because `int` limits its digits.
+_VALIDATING_DECODER = json.JSONDecoder(parse_int=str, parse_constant=_refuse_constant)
 
 
 def encode_json(value: object) -> bytes:
@@ -53,6 +61,16 @@ def encode_record(record: object, record_type: type = object) -> bytes:
     except (ValueError, RecursionError) as error:
         raise ValueError(f"record must be a JSON value: {error}") from None
     return encoded_record
+
+
+def check_encoded_record(encoded_record: bytes) -> None:
+    """A request joins its records as text, so any other bytes would change their count."""
+    try:
+        _VALIDATING_DECODER.decode(str(encoded_record, "utf-8"))
+    except TypeError as error:
+        raise TypeError(f"encoded_record must be bytes: {error}") from None
+    except (ValueError, RecursionError) as error:
+        raise ValueError(f"encoded_record must be one JSON value in UTF-8: {error}") from None
 
 
 def _has_only_json_types(value: Any) -> bool:

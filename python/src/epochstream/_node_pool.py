@@ -97,11 +97,11 @@ class NodePool:
 
     async def get_target(self) -> Target:
         if not callable(self._token_source):
-            return Target(self._urls[0], self._token_source, is_token_new=False)
+            return Target(self._urls[0], _strip_token(self._token_source), is_token_new=False)
         is_token_new = self._cached_token is None
         if is_token_new:
             token = self._token_source()
-            self._cached_token = await token if inspect.isawaitable(token) else token
+            self._cached_token = _strip_token(await token if inspect.isawaitable(token) else token)
         return Target(self._urls[0], self._cached_token, is_token_new)
 
     def resolve_move(self, url: str | None) -> str | None:
@@ -304,6 +304,11 @@ def create_stream_path(stream: str) -> str:
     # Some proxies refuse %2F, and most merge or remove an empty or a dot segment.
     has_special_segment = any(segment in ("", ".", "..") for segment in stream.split("/"))
     return "/v1/stream/" + quote(stream, safe="" if has_special_segment else "/")
+
+
+def _strip_token(token: str | None) -> str | None:
+    """A token from a file or a command ends with a line break."""
+    return token and token.strip()
 
 
 def _parse_base_url(text: str) -> str:

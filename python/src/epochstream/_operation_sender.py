@@ -48,7 +48,8 @@ class OperationSender:
 
         async def send_copy(target: Target, timeout_seconds: float) -> Any:
             nonlocal unavailable_socket
-            fits_message = len(body) <= MAX_MESSAGE_BYTES
+            # A line feed separates the operations of a message.
+            fits_message = len(body) <= MAX_MESSAGE_BYTES and b"\n" not in body
             socket = self._get_socket(target, timeout_seconds) if fits_message else None
             if socket is None:
                 path = f"/v1/attempts/{operation}"

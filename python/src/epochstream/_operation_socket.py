@@ -130,7 +130,7 @@ class OperationSocket:
     async def _send_messages(self, socket: aiohttp.ClientWebSocketResponse) -> None:
         try:
             token = self.target.token
-            await socket.send_bytes(encode_json({"token": token.strip()} if token else {}))
+            await socket.send_bytes(encode_json({"token": token} if token else {}))
             while True:
                 await self._has_lines.wait()
                 while self._lines:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import sys
 import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
 from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
@@ -20,14 +21,17 @@ Delegate = TypeVar("Delegate")
 
 
 class _LoopThread:
+    """Starts at its first call, so that a process can fork until then."""
+
     def __init__(self) -> None:
-        self._loop = asyncio.new_event_loop()
         self._lock = threading.RLock()
         self._is_stopped = False
-        self._thread = threading.Thread(
-            target=self._loop.run_forever, name="epochstream", daemon=True
-        )
-        self._thread.start()
+        self._loop: asyncio.AbstractEventLoop | None = None
+        self._thread: threading.Thread | None = None
+
+    def _has_lost_thread(self) -> bool:
+        """A fork copies no other thread, and an exiting interpreter no longer runs this one."""
+        return self._thread is not None and (sys.is_finalizing() or not self._thread.is_alive())
 
     def run_function(self, function: Callable[[], Awaitable[T]]) -> T:
         async def await_result() -> T:
@@ -35,9 +39,21 @@ class _LoopThread:
 
         if threading.current_thread() is self._thread:
             raise RuntimeError("a callback of a SyncClient cannot call that client")
+        if not self._is_stopped and self._has_lost_thread():
+            raise RuntimeError(
+                "the SyncClient was used before a fork, or its process is exiting; "
+                "create another client in the child process"
+            )
         with self._lock:
             if self._is_stopped:
                 raise RuntimeError("the epochstream client is closed")
+            if self._loop is None:
+                self._loop = asyncio.new_event_loop()
+                thread = threading.Thread(
+                    target=self._loop.run_forever, name="epochstream", daemon=True
+                )
+                thread.start()
+                self._thread = thread
             future = asyncio.run_coroutine_threadsafe(await_result(), self._loop)
         try:
             return future.result()
@@ -51,13 +67,15 @@ class _LoopThread:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
-            await self._loop.shutdown_asyncgens()
+            await asyncio.get_running_loop().shutdown_asyncgens()
             await release_resources()
 
+        if self._has_lost_thread():
+            return
         with self._lock:
-            if self._is_stopped:
-                return
-            self._is_stopped = True
+            was_stopped, self._is_stopped = self._is_stopped, True
+        if was_stopped or self._loop is None or self._thread is None:
+            return
         asyncio.run_coroutine_threadsafe(cancel_tasks(), self._loop).result()
         self._loop.call_soon_threadsafe(self._loop.stop)
         self._thread.join()
@@ -141,7 +159,7 @@ def _wrap_writer_factory(
 
 
 class SyncClient(_Wrapper[Client]):
-    """The blocking form of `Client`. Threads can share it. Create it after any `fork`."""
+    """The blocking form of `Client`. Threads can share it, and processes until its first call."""
 
     def __init__(self, urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> None:
         super().__init__(Client(urls, **options), _LoopThread())

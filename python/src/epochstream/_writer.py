@@ -7,13 +7,14 @@ from collections.abc import Iterable, Mapping
 from typing import Any
 
 from ._encoding import (
+    check_encoded_record,
     create_fields,
     decode_dataclass,
     encode_json,
     encode_record,
     get_record_type,
 )
-from ._errors import EpochStreamError
+from ._errors import EpochStreamError, create_unavailable_error
 from ._operation_sender import OperationSender
 from ._savepoint_tree import SavepointNode, encode_ranges
 from ._types import CommitResult, Epoch, WriterId
@@ -78,10 +79,14 @@ class AttemptWriter:
 
     async def append(self, record: object) -> None:
         """Queues a copy of `record`, and waits only if the queue is full."""
-        await self.append_encoded(encode_record(record, self._record_type))
+        await self._append_valid_json(encode_record(record, self._record_type))
 
     async def append_encoded(self, encoded_record: bytes) -> None:
-        """Like `append`, for a record that is already JSON text in UTF-8."""
+        """Like `append`, for a record that is already the text of one JSON value in UTF-8."""
+        check_encoded_record(encoded_record)
+        await self._append_valid_json(bytes(encoded_record))
+
+    async def _append_valid_json(self, encoded_record: bytes) -> None:
         self._queue_write("append to", encoded_record)
         self._unacknowledged_bytes += len(encoded_record)
         if self._unacknowledged_bytes > 2 * _MAX_BATCH_BYTES:
@@ -133,13 +138,25 @@ class AttemptWriter:
 
     async def flush(self) -> None:
         """Waits until the cluster has acknowledged all appended records."""
+        end_sequence = self._next_sequence
         self._start_send()
         if self._send_task is not None:
-            self._urgent_end_sequence = self._next_sequence
+            self._urgent_end_sequence = end_sequence
             self._sender.end_interval()
-            await asyncio.shield(self._send_task)
+            await asyncio.wait([self._send_task])
+        if self._error is None and self._acknowledged_count < end_sequence:
+            self._error = self._create_unsent_error()
         if self._error is not None:
             raise self._error
+
+    def _create_unsent_error(self) -> EpochStreamError:
+        attempt = f"attempt {list(self.id.epoch)} of {self.id.stream!r}"
+        if self._state is _State.ABORTED:
+            detail = f"{attempt} was aborted by its writer"
+            return EpochStreamError({"status": 409, "code": "FENCED", "detail": detail})
+        return create_unavailable_error(
+            f"the task that sends the records of {attempt} was canceled"
+        )
 
     async def prepare(self, *, close: bool = False) -> None:
         """Seals the attempt. Report its completion to the engine only after this returns.
@@ -151,7 +168,7 @@ class AttemptWriter:
             raise RuntimeError(f"prepare of {self.id.stream!r} after abort")
         self._state = _State.SEALED
         await self.flush()
-        fields = create_fields(record_count=self._acknowledged_count, close=close, ordered=True)
+        fields = create_fields(record_count=self._next_sequence, close=close, ordered=True)
         body = _encode_operation("prepare", self.id, fields)
         await _send_until_resolved(self._sender, "prepare", body)
 
@@ -171,7 +188,10 @@ class AttemptWriter:
         return await self._sender.send_operation(operation, body, _AMBIGUOUS_OUTCOME_CODES)
 
     async def _send_queue(self) -> None:
-        """Sends one operation, and the further ones that skip the interval."""
+        """Sends one operation, and the further ones that skip the interval.
+
+        A canceled task stays in `_send_task`, so that no later record takes the sequences of its own.
+        """
         try:
             while self._unsent_records:
                 write = self._unsent_records.popleft()
@@ -184,8 +204,7 @@ class AttemptWriter:
         except Exception as error:  # noqa: BLE001 - The next call raises it.
             self._error = error
             self._unsent_records.clear()
-        finally:
-            self._send_task = None
+        self._send_task = None
         self._schedule_send()
 
     def _take_records(self, first_record: bytes) -> list[bytes]:
@@ -238,7 +257,7 @@ class Savepoint:
         writer._check_writable("append to")
         self._node.check_writable()
         self._node.add_sequence(writer._next_sequence)
-        await writer.append_encoded(encoded_record)
+        await writer._append_valid_json(encoded_record)
 
     def create_savepoint(self) -> "Savepoint":
         """Returns a nested savepoint, whose records a rollback of this one also withdraws."""

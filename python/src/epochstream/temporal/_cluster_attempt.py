@@ -85,7 +85,7 @@ class ClusterAttempt:
             while records := await self._queue.take_records():
                 for record in records:
                     if isinstance(record, bytes):
-                        await writer.append_encoded(record)
+                        await writer._append_valid_json(record)
                     else:
                         await writer.roll_back_ranges(record)
         except Exception as error:  # noqa: BLE001 - The next write or the completion raises it.
