@@ -143,7 +143,7 @@ public final class AsyncAttemptWriter {
   }
 
   private void sendAppend(long sequence, RecordBatch records) {
-    if (failure == null && !aborted) {
+    if (failure == null) {
       client.send(new Command.Append(id, sequence, records), appendCallback);
     }
   }
@@ -160,7 +160,7 @@ public final class AsyncAttemptWriter {
     long sequence = nextSequence++;
     Runnable send =
         () -> {
-          if (failure == null && !aborted) {
+          if (failure == null) {
             client.send(new Command.Rollback(id, sequence, sequences), appendCallback);
           }
         };
@@ -229,7 +229,8 @@ public final class AsyncAttemptWriter {
    */
   public CompletableFuture<Void> abort() {
     aborted = true;
-    if (preparation != null) {
+    boolean hasDeferredWrites = deferredCommands != null && nextSequence > 0;
+    if (preparation != null || hasDeferredWrites) {
       failAttempt(new Response.Refused(ErrorCode.FENCED, id + " was aborted by its writer"));
     }
     if (deferredCommands == null) {

@@ -206,8 +206,11 @@ public final class AttemptWriter {
 
   /** Like {@link #abort}, without waiting. */
   public CompletableFuture<Void> abortAsync() {
-    return CompletableFuture.completedFuture(this)
-        .thenComposeAsync(AttemptWriter::startAbort, thread);
+    CompletableFuture<AttemptWriter> start = new CompletableFuture<>();
+    CompletableFuture<Void> result = start.thenComposeAsync(AttemptWriter::startAbort, thread);
+    thread.failAtClose(result);
+    start.complete(this);
+    return result;
   }
 
   private CompletableFuture<Void> startAbort() {

@@ -46,6 +46,13 @@ final class ClientThread implements Executor {
         CompletableFuture.supplyAsync(operation, this).thenCompose(result -> result));
   }
 
+  /** Makes {@link #close} fail {@code future}, whose completion may depend on a timer. */
+  @SuppressWarnings("CollectionUndefinedEquality") // The set compares by identity.
+  void failAtClose(CompletableFuture<?> future) {
+    awaitedFutures.add(future);
+    var unused = future.whenComplete((result, error) -> awaitedFutures.remove(future));
+  }
+
   /** Waits for {@code future}. A refusal is thrown with the caller's stack trace. */
   @SuppressWarnings("CollectionUndefinedEquality") // The set compares by identity.
   <T> T awaitResult(CompletableFuture<T> future) {
@@ -76,7 +83,8 @@ final class ClientThread implements Executor {
     }
     loop.execute(lastTask);
     loop.close();
-    awaitedFutures.forEach(
-        future -> future.completeExceptionally(new UnavailableException(RoutingChannel.CLOSED)));
+    for (CompletableFuture<?> future : awaitedFutures.toArray(new CompletableFuture<?>[0])) {
+      future.completeExceptionally(new UnavailableException(RoutingChannel.CLOSED));
+    }
   }
 }

@@ -77,7 +77,7 @@ public final class EpochStreamClient implements AutoCloseable {
     delegate =
         new AsyncClient(
             loop, channel, builder.outcomeSource, outcomeExecutor, limiter, builder.maxBufferBytes);
-    admin = new StreamAdmin(thread, loop, channel);
+    admin = new StreamAdmin(thread, loop, channel, thread::failAtClose);
   }
 
   public static Builder builder() {

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -52,9 +53,23 @@ public final class StreamAdmin {
   private final Executor loop;
   private final EventLoop timers;
   private final ClusterChannel channel;
+  private final Consumer<CompletableFuture<?>> timedFutureListener;
 
   @InternalApi
   public StreamAdmin(Executor loop, EventLoop timers, ClusterChannel channel) {
+    this(loop, timers, channel, future -> {});
+  }
+
+  /**
+   * @param timedFutureListener gets each future that can wait for {@code timers} alone, and so
+   *     would never complete after their shutdown
+   */
+  StreamAdmin(
+      Executor loop,
+      EventLoop timers,
+      ClusterChannel channel,
+      Consumer<CompletableFuture<?>> timedFutureListener) {
+    this.timedFutureListener = timedFutureListener;
     this.timers = timers;
     this.loop = loop;
     this.channel = channel;
@@ -252,7 +267,11 @@ public final class StreamAdmin {
   public CompletableFuture<String> locateStream(
       String generation, SeedPolicy seed, String reference) {
     CompletableFuture<String> result = new CompletableFuture<>();
-    return runOnLoop(() -> runLocator(generation, seed, reference, timers.nanoTime(), result))
+    return runOnLoop(
+            () -> {
+              timedFutureListener.accept(result);
+              runLocator(generation, seed, reference, timers.nanoTime(), result);
+            })
         .thenCompose(started -> result);
   }
 

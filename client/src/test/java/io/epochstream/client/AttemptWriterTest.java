@@ -14,6 +14,7 @@ import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +34,7 @@ class AttemptWriterTest implements ClusterChannel {
   private final List<RecordBatch> sentBatches = new ArrayList<>();
   private final List<Runnable> heldAcknowledgements = new ArrayList<>();
   private boolean holdsAcknowledgements;
+  private boolean ignoresOpens;
 
   @AfterEach
   void closeThread() {
@@ -73,12 +75,47 @@ class AttemptWriterTest implements ClusterChannel {
     assertThatThrownBy(writer::flush).isInstanceOf(FencedException.class);
   }
 
+  @Test
+  void abortBeforeTheAnswerToItsOpenReleasesTheBuffer() {
+    AsyncClient client = createClient(/* maxBufferBytes= */ 1);
+    CompletableFuture<Void> loopReleased = new CompletableFuture<>();
+    thread.execute(loopReleased::join);
+    AttemptWriter writer = createRedirectableWriter(client);
+    writer.append("deferred");
+    CompletableFuture<Void> abort = writer.abortAsync();
+    loopReleased.complete(null);
+    abort.join();
+
+    assertThat(
+            CompletableFuture.supplyAsync(() -> client.getBudget().tryAcquireBytes(1), thread)
+                .join())
+        .isTrue();
+    assertThatThrownBy(writer::flush).isInstanceOf(FencedException.class);
+  }
+
+  @Test
+  void closeFailsAnAbortWhoseOpenIsUnanswered() {
+    ignoresOpens = true;
+    CompletableFuture<Void> abort = createRedirectableWriter(createClient(1)).abortAsync();
+    thread.close(() -> {});
+
+    assertThatThrownBy(() -> abort.getNow(null)).hasCauseInstanceOf(UnavailableException.class);
+  }
+
+  private AttemptWriter createRedirectableWriter(AsyncClient client) {
+    AttemptSpec spec =
+        AttemptSpec.builder("s\u001fg", OPEN.attempt().epoch(), 1).chainStartedAtMs(1).build();
+    return new AttemptWriter(thread, client, spec.createOpenCommand(new Random(1)), spec);
+  }
+
+  private AsyncClient createClient(long maxBufferBytes) {
+    return new AsyncClient(thread.getLoop(), this, OutcomeSource.NONE, thread, maxBufferBytes);
+  }
+
   private AttemptWriter createWriter(long maxBufferBytes) {
-    AsyncClient client =
-        new AsyncClient(thread.getLoop(), this, OutcomeSource.NONE, thread, maxBufferBytes);
     return new AttemptWriter(
         thread,
-        client,
+        createClient(maxBufferBytes),
         OPEN,
         AttemptSpec.builder("s", OPEN.attempt().epoch(), 1).singleProducer(true).build());
   }
@@ -94,7 +131,7 @@ class AttemptWriterTest implements ClusterChannel {
       } else {
         thread.execute(acknowledgement);
       }
-    } else {
+    } else if (!(ignoresOpens && request instanceof Command.Open)) {
       thread.execute(
           () ->
               callback.accept(

@@ -47,6 +47,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
@@ -313,6 +314,26 @@ class SecuredClusterTest {
       assertThat(reader.getAdmin().sendRequest(describe, Response.Absent.class).join().reference())
           .isEmpty();
     }
+  }
+
+  @Test
+  void closeFailsALookupThatWaitsForAResolver() {
+    String token = createToken(600, Grant.forStream(WRITE, "unseeded"));
+    List<CompletableFuture<String>> lookups = new ArrayList<>();
+    try (EpochStreamClient client = createClient(() -> token)) {
+      for (int index = 0; index < 20; index++) {
+        lookups.add(
+            client
+                .getAdmin()
+                .locateStream("unseeded\u001f" + index, SeedPolicy.REQUIRED, "reference"));
+        assertThat(client.getAdmin().findStream("unseeded").join()).isEmpty();
+      }
+    }
+    assertThat(lookups)
+        .allSatisfy(
+            lookup ->
+                assertThatThrownBy(() -> lookup.getNow(""))
+                    .hasCauseInstanceOf(UnavailableException.class));
   }
 
   @Test
