@@ -54,14 +54,17 @@ export interface FeedPage<T = unknown> {
   upToDate: boolean;
 }
 
-export async function readFeed<T>(pool: NodePool, options: FeedOptions): Promise<FeedPage<T>> {
+export async function readFeed<T>(
+  pool: NodePool,
+  options: FeedOptions & { signal?: AbortSignal },
+): Promise<FeedPage<T>> {
   const query = createQuery(options, ["prefix", "records", "limit"]);
   if (options.partition !== undefined) {
     query.set("partition", `${options.partition.index}/${options.partition.count}`);
   }
   // The cursor of a large cluster exceeds the limits on a URL.
   const body = JSON.stringify({ cursor: options.cursor });
-  const { text } = await pool.sendRequest("POST", `/v1/commits?${query}`, body);
+  const { text } = await pool.sendQuery("POST", `/v1/commits?${query}`, body, options.signal);
   return parseJson(text, options.parseNumber) as FeedPage<T>;
 }
 
@@ -72,7 +75,6 @@ export async function* followFeed<T>(
   let { cursor } = options;
   let pollMs = MIN_POLL_MS;
   while (true) {
-    options.signal?.throwIfAborted();
     const page = await readFeed<T>(pool, { ...options, cursor });
     options.signal?.throwIfAborted();
     pollMs = page.commits.length > 0 ? MIN_POLL_MS : Math.min(MAX_POLL_MS, 2 * pollMs);

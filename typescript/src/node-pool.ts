@@ -33,6 +33,7 @@ export interface RequestCopy {
   deadlineMs: number;
   /** Set by a copy that has failed before it was sent. */
   hasNoEffect?: boolean;
+  signal?: AbortSignal;
 }
 
 /**
@@ -163,8 +164,13 @@ export class NodePool {
   }
 
   /** Sends a query, with the same resends as `postJson`. */
-  async getJson<Reply>(path: string): Promise<Reply> {
-    return JSON.parse((await this.sendRequest("GET", path)).text) as Reply;
+  async getJson<Reply>(path: string, signal?: AbortSignal): Promise<Reply> {
+    return JSON.parse((await this.sendQuery("GET", path, undefined, signal)).text) as Reply;
+  }
+
+  /** Like `sendRequest`, for a request without an effect. Rejects with the reason of `signal` once that aborts. */
+  sendQuery(method: string, path: string, body?: string, signal?: AbortSignal): Promise<{ text: string }> {
+    return this.sendWithResends((copy) => this.fetchCopy(copy, method, path, body), false, [], signal);
   }
 
   /** Sends an idempotent request, with the same resends as `postJson`, and returns a node's successful response. */
@@ -181,14 +187,16 @@ export class NodePool {
 
   /** `onText` gets the body so far after each chunk of a successful response. */
   async fetchCopy(
-    { target, timeoutMs, deadlineMs }: RequestCopy,
+    { target, timeoutMs, deadlineMs, signal }: RequestCopy,
     method: string,
     path: string,
     body?: string,
     extraHeaders: Record<string, string> = {},
     onText?: (headers: Headers, text: string) => void,
   ): Promise<{ headers: Headers; text: string }> {
+    signal?.throwIfAborted();
     const timer = new RequestTimer();
+    signal?.addEventListener("abort", timer.cancelRequest);
     try {
       const headers = createHeaders(target, { "Content-Type": "application/json", ...extraHeaders });
       const uploadMs = getUtf8Length(body ?? "") / MIN_UPLOAD_BYTES_PER_MS;
@@ -224,6 +232,7 @@ export class NodePool {
       return { headers: response.headers, text };
     } finally {
       timer.stop();
+      signal?.removeEventListener("abort", timer.cancelRequest);
     }
   }
 
@@ -232,6 +241,7 @@ export class NodePool {
     sendCopy: (copy: RequestCopy) => Promise<Reply>,
     isWrite: boolean,
     ambiguousCodes: string[],
+    signal?: AbortSignal,
   ): Promise<Reply> {
     const deadlineMs = performance.now() + this.writeTimeoutMs;
     const firstTimeoutMs = Math.max(MIN_REQUEST_TIMEOUT_MS, LATENCIES_PER_TIMEOUT * this.#lastLatencyMs);
@@ -241,9 +251,11 @@ export class NodePool {
       const timeoutMs = Math.min(firstTimeoutMs * TIMEOUT_GROWTH ** failureCount, MAX_REQUEST_TIMEOUT_MS);
       let copy: RequestCopy | undefined;
       try {
-        copy = { target: await this.getTarget(), timeoutMs, deadlineMs };
+        signal?.throwIfAborted();
+        copy = { target: await this.getTarget(signal), timeoutMs, deadlineMs, signal };
         return await sendCopy(copy);
       } catch (cause) {
+        signal?.throwIfAborted();
         try {
           error = this.handleFailure(copy?.target, cause, error);
         } catch (refusal) {
@@ -256,7 +268,7 @@ export class NodePool {
       if (failureCount > 0 && performance.now() >= deadlineMs) {
         throw maybeApplied && isDefiniteRefusal(error) ? createUnknownResultError(error) : error;
       }
-      await waitForBackoff(failureCount);
+      await waitForBackoff(failureCount, signal);
     }
   }
 }

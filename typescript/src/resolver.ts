@@ -145,7 +145,7 @@ export async function runResolver(
 
   await Promise.all([
     repeatScan<AttemptDescription>(
-      (onShardSkipped) => admin.listAttempts({ prefix, minIdleMs: idleThresholdMs, onShardSkipped }),
+      (onShardSkipped) => admin.listAttempts({ prefix, minIdleMs: idleThresholdMs, onShardSkipped, signal }),
       describeAttempt,
       resolveAttempt,
       pollIntervalMs,
@@ -153,7 +153,7 @@ export async function runResolver(
     source.getEndReason &&
       repeatScan<StreamDescription>(
         (onShardSkipped) =>
-          admin.listOpenStreams({ prefix, minIdleMs: sweepIdleThresholdMs, onShardSkipped }),
+          admin.listOpenStreams({ prefix, minIdleMs: sweepIdleThresholdMs, onShardSkipped, signal }),
         ({ stream }) => `stream ${JSON.stringify(stream)}`,
         closeIfEnded,
         sweepIdleThresholdMs,

@@ -58,6 +58,8 @@ export interface ListingOptions<Item> {
    * items. `shardKey` identifies the shard across listings.
    */
   onShardSkipped?: (shardKey: string, items: AsyncIterable<Item>) => unknown;
+  /** @internal */
+  signal?: AbortSignal;
 }
 
 /** The refusals of a request whose stream has been deleted. */
@@ -127,18 +129,21 @@ export class StreamAdmin {
     prefix = "",
     minIdleMs = 0,
     onShardSkipped,
+    signal,
   }: ListingOptions<AttemptDescription> = {}): AsyncGenerator<AttemptDescription, void> {
-    return this.#listItems("attempts", { prefix, minIdleMs: String(minIdleMs) }, onShardSkipped);
+    return this.#listItems("attempts", { prefix, minIdleMs: String(minIdleMs) }, signal, onShardSkipped);
   }
 
   listOpenStreams({
     prefix = "",
     minIdleMs = 0,
     onShardSkipped,
+    signal,
   }: ListingOptions<StreamDescription> = {}): AsyncGenerator<StreamDescription, void> {
     return this.#listItems(
       "streams",
       { prefix, minIdleMs: String(minIdleMs), state: "open" },
+      signal,
       onShardSkipped,
     );
   }
@@ -146,16 +151,17 @@ export class StreamAdmin {
   async *#listItems<Item>(
     kind: "attempts" | "streams",
     filter: Record<string, string>,
+    signal: AbortSignal | undefined,
     onShardSkipped?: ListingOptions<Item>["onShardSkipped"],
   ): AsyncGenerator<Item, void> {
     type Page = Record<typeof kind, Item[]> & { nextCursor: string | null; skippedCursor?: string };
     const query = new URLSearchParams(onShardSkipped ? { ...filter, shards: "available" } : filter);
     for (;;) {
-      const page = await this.#pool.getJson<Page>(`/v1/${kind}?${query.toString()}`);
+      const page = await this.#pool.getJson<Page>(`/v1/${kind}?${query.toString()}`, signal);
       yield* page[kind];
       if (page.skippedCursor !== undefined) {
         const shardFilter = { ...filter, shards: "one", cursor: page.skippedCursor };
-        await onShardSkipped?.(page.nextCursor ?? "", this.#listItems<Item>(kind, shardFilter));
+        await onShardSkipped?.(page.nextCursor ?? "", this.#listItems<Item>(kind, shardFilter, signal));
       }
       if (page.nextCursor === null) {
         return;

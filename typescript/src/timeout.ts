@@ -29,6 +29,8 @@ export class RequestTimer {
   readonly signal = this.#controller.signal;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
+  readonly cancelRequest = (): void => this.#controller.abort();
+
   restart(timeoutMs: number): void {
     this.stop();
     const abortRequest = () =>

@@ -1,5 +1,7 @@
 import { randomBytes, randomUUID } from "node:crypto";
-import { expect, inject, test } from "vitest";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { expect, inject, onTestFinished, test } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
 
 const urls = inject("nodeUrls");
@@ -155,6 +157,37 @@ test("followFeed yields new commits until its signal aborts", async () => {
 
   expect(page.commits).toMatchObject([{ stream: `${prefix}a`, offset: 0, recordCount: 2 }]);
   await expect(pages.next()).rejects.toMatchObject({ name: "AbortError" });
+});
+
+test.each([
+  ["followFeed", (client, signal) => client.followFeed({ signal }).next(), "rejected"],
+  [
+    "runResolver",
+    (client, signal) => client.runResolver({ getOutcome: () => "unknown" }, { signal }),
+    "fulfilled",
+  ],
+])("the signal of %s ends a request that no node answers", async (_, startCall, expectedStatus) => {
+  const controller = new AbortController();
+  const reason = new Error("shutdown");
+  let requestCount = 0;
+  const server = createServer(() => {
+    requestCount++;
+    controller.abort(reason);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  onTestFinished(() => server.close().closeAllConnections());
+  const silentClient = new EpochStreamClient({
+    urls: `http://127.0.0.1:${server.address().port}`,
+    writeTimeoutMs: 1,
+  });
+
+  const [result] = await Promise.allSettled([startCall(silentClient, controller.signal)]);
+
+  expect(result).toEqual({
+    status: expectedStatus,
+    reason: expectedStatus === "rejected" ? reason : undefined,
+  });
+  expect(requestCount).toBe(1);
 });
 
 test.each([
