@@ -17,7 +17,7 @@ It runs in the client module, so a gateway and the Java client share it, and eac
 
 Two cases were wrong in the first sketch, which counted rows:
 
-- A fork copies a large attempt as several commits. Adjacent commits with one producer, epoch and time therefore count once. A plain append has no producer, so one that a fork has divided counts more than once.
+- A fork copies a large attempt as several commits. Adjacent commits with one producer, epoch and time therefore count once. A plain append has no producer, so a fork copies it whole.
 - A conversation's rows are segments of generations. It now answers `ListCommits` by listing each segment's generation, and marks notices and omitted ranges, which count as no attempt.
 
 A fork's notice discards earlier offsets, and a reader that scrolls up gets the notice first. `StreamState` therefore keeps the discarded ranges, and applies them to each earlier page.

@@ -47,15 +47,13 @@ public record AliasHistory(
    * Returns the history after {@code target} has competed for the alias, which it gets unless it
    * started earlier.
    */
-  AliasHistory withCandidate(Target target, Lineage lineage, boolean isContinuation) {
+  AliasHistory withCandidate(Target target, Lineage lineage, boolean succeedsAlias) {
     if (lineage.startedAtMs() < startedAtMs) {
       return this;
     }
     Target alias = findAlias();
     boolean continuesExecution =
-        lineage.origin() == Lineage.Origin.SEED
-            || isContinuation
-            || (alias != null && alias.generation().equals(target.generation()));
+        succeedsAlias || (alias != null && alias.generation().equals(target.generation()));
     int dropCount = targets.size() < MAX_TARGET_COUNT ? 0 : 1;
     return new AliasHistory(
         Stream.concat(targets.stream().skip(dropCount), Stream.of(target)).toList(),

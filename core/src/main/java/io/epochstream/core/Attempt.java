@@ -21,7 +21,7 @@ public final class Attempt {
    *
    * @param withdrawn the sequences of the withdrawn records, and of the rollbacks themselves
    */
-  record Rollbacks(int count, SequenceRanges withdrawn) {}
+  record Rollbacks(int count, WithdrawnSequences withdrawn) {}
 
   private final String producer;
   private final Epoch epoch;
@@ -122,7 +122,7 @@ public final class Attempt {
 
   /** Returns the sequences that readers skip: the withdrawn records and the rollbacks. */
   public SequenceRanges getWithdrawnSequences() {
-    return rollbacks == null ? SequenceRanges.EMPTY : rollbacks.withdrawn();
+    return rollbacks == null ? SequenceRanges.EMPTY : rollbacks.withdrawn().toRanges();
   }
 
   public StreamChange.StagedAttempt describeStagedRecords() {

@@ -194,6 +194,13 @@ final class AttemptWrites {
     }
     long storedCount = nextSequence - command.sequence();
     int batchCount = command.records().getRecordCount();
+    // The highest withdrawn sequence is that of the latest rollback.
+    long rollbackSequence =
+        attempt.rollbacks == null ? -1 : attempt.rollbacks.withdrawn().getEndSequence() - 1;
+    if (rollbackSequence >= command.sequence()
+        && rollbackSequence - command.sequence() < batchCount) {
+      return refuseUsedSequence(id, attempt, rollbackSequence);
+    }
     if (storedCount >= batchCount) {
       return new Response.Appended(nextSequence);
     }
@@ -238,12 +245,12 @@ final class AttemptWrites {
       return refuseWrite(id, stream, producer);
     }
     long sequence = command.sequence();
-    SequenceRanges withdrawn =
-        command
-            .sequences()
-            .computeUnion(SequenceRanges.of(sequence, sequence + 1))
-            .computeUnion(attempt.getWithdrawnSequences());
-    if (withdrawn.equals(attempt.getWithdrawnSequences())) {
+    WithdrawnSequences previous =
+        attempt.rollbacks == null ? WithdrawnSequences.EMPTY : attempt.rollbacks.withdrawn();
+    WithdrawnSequences withdrawn =
+        previous.computeUnion(
+            command.sequences().computeUnion(SequenceRanges.of(sequence, sequence + 1)));
+    if (withdrawn.getSequenceCount() == previous.getSequenceCount()) {
       return new Response.Appended(attempt.nextSequence);
     }
     if (attempt.isPrepared()) {
@@ -253,11 +260,7 @@ final class AttemptWrites {
       return refuseGap(id, attempt, sequence);
     }
     if (sequence < attempt.nextSequence) {
-      return Refusals.refuseAttempt(
-          ErrorCode.INVALID_REQUEST,
-          id,
-          "has used sequence %d for another write; the next is %d"
-              .formatted(sequence, attempt.nextSequence));
+      return refuseUsedSequence(id, attempt, sequence);
     }
     if (withdrawn.getRangeCount() > SequenceRanges.MAX_RANGE_COUNT) {
       return Refusals.refuseLimit(
@@ -342,6 +345,14 @@ final class AttemptWrites {
     return producer.getFences().isAboveFence(id.epoch())
         ? Refusals.refuseNotOpen(id)
         : Refusals.refuseFenced(id, producer);
+  }
+
+  private static Refused refuseUsedSequence(AttemptId id, Attempt attempt, long sequence) {
+    return Refusals.refuseAttempt(
+        ErrorCode.INVALID_REQUEST,
+        id,
+        "has used sequence %d for another write; the next is %d"
+            .formatted(sequence, attempt.nextSequence));
   }
 
   private static Refused refuseGap(AttemptId id, Attempt attempt, long sequence) {

@@ -14,6 +14,7 @@ final class DirectoryEdit {
   private final StreamState stream;
   private final StreamState conversation;
   private final StreamLookup streams;
+  private final boolean succeedsAlias;
 
   // The generation before the command.
   private final long previousIncarnation;
@@ -30,7 +31,10 @@ final class DirectoryEdit {
   private long closedRecordCount;
   private @Nullable ForkNotice notice;
 
-  DirectoryEdit(StreamState stream, StreamState conversation, StreamLookup streams) {
+  /** {@code succeedsAlias} is whether {@code stream} is a fork or a continuation of the alias. */
+  DirectoryEdit(
+      StreamState stream, StreamState conversation, StreamLookup streams, boolean succeedsAlias) {
+    this.succeedsAlias = succeedsAlias;
     this.stream = stream;
     this.conversation = conversation;
     this.streams = streams;
@@ -96,7 +100,7 @@ final class DirectoryEdit {
           aliases.withCandidate(
               new AliasHistory.Target(getGeneration(), stream.getStorageIncarnation()),
               stream.header.lineage,
-              stream.isContinuation());
+              succeedsAlias);
     }
   }
 

@@ -2,10 +2,11 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,12 @@ import org.jspecify.annotations.Nullable;
  * before its successor. Writers and resolvers follow the {@code next} of a tombstone, so that is
  * purged only once no workflow can need it. See journal/bugs/retention-before-second-reset.md.
  */
-final class ForkRetention {
+public final class ForkRetention {
   /** Bounds the log entries of a stream whose successor is itself overdue. */
   private static final long MIN_RECHECK_INTERVAL_MS = TimeUnit.SECONDS.toMillis(1);
 
   /** Bounds how long a stream outlives a successor that a request has deleted. */
   private static final long MAX_RECHECK_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);
-
-  /** Bounds the loads of one maintenance. */
-  private static final int MAX_DELETED_SUCCESSORS = 16;
 
   private final ShardState shard;
 
@@ -37,7 +35,7 @@ final class ForkRetention {
    * Otherwise a load has started.
    */
   static boolean loadStreams(StreamState stream, StreamLookup streams) {
-    return !hasRelatedSuccessor(stream) || findSuccessor(stream, streams) != null;
+    return findChain(stream, streams) != null;
   }
 
   /**
@@ -55,11 +53,17 @@ final class ForkRetention {
           ? new StreamUpdate.Postpone(stream.getName(), LongMath.saturatedAdd(nowMs, graceMs))
           : null;
     }
-    if (!hasRelatedSuccessor(stream)) {
+    if (!SuccessorChain.hasSuccessor(stream)) {
       return null;
     }
-    StreamState successor = requireNonNull(findSuccessor(stream, streams));
-    if (!successor.exists() && !(successor.isUnused() && mayAwaitSeed(stream))) {
+    List<StreamState> chain = requireNonNull(findChain(stream, streams));
+    StreamState successor = Iterables.getLast(chain);
+    if (!successor.exists()
+        && !awaitsSeed(
+            chain.get(chain.size() - 2),
+            successor,
+            nowMs,
+            shard.getSettings().tombstoneGraceMs())) {
       return null;
     }
     // A successor that ends now is deleted after the retention.
@@ -72,19 +76,26 @@ final class ForkRetention {
         stream.getName(), nowMs + Math.max(intervalMs, MIN_RECHECK_INTERVAL_MS));
   }
 
-  /** Within the grace period, an unused successor cannot be a purged one. */
-  private boolean mayAwaitSeed(StreamState stream) {
-    StreamHeader.Closure closure = stream.header.closure;
-    return closure != null
-        && closure.reason().equals(StreamInfo.REASON_SUPERSEDED)
-        && shard.getTimeMs() - closure.closedAtMs() < shard.getSettings().tombstoneGraceMs();
+  /**
+   * Returns whether a seed may be about to create {@code successor}. Within {@code graceMs} of the
+   * supersede, an unused successor cannot be a purged one.
+   */
+  public static boolean awaitsSeed(
+      StreamState predecessor, StreamState successor, long nowMs, long graceMs) {
+    // A placeholder and a row of an earlier release have only the time of their last write.
+    long supersededAtMs =
+        Math.max(predecessor.header.lineage.supersededAtMs(), predecessor.lastWriteMs);
+    return successor.isUnused()
+        && !predecessor.hasContinuation()
+        && !predecessor.isRedirected()
+        && nowMs - supersededAtMs < graceMs;
   }
 
   private static boolean isTombstoneNeeded(StreamState tombstone, StreamLookup streams) {
     // A redirect's target under another name may be on another shard.
     if (tombstone.isRedirected()
-        && (!hasRelatedSuccessor(tombstone)
-            || !requireNonNull(findSuccessor(tombstone, streams)).isUnused())) {
+        && (!SuccessorChain.hasSuccessor(tombstone)
+            || !Iterables.getLast(requireNonNull(findChain(tombstone, streams))).isUnused())) {
       return true;
     }
     // The surviving children of a running fork still name a superseded generation.
@@ -99,21 +110,8 @@ final class ForkRetention {
                     || alias.isContinuation())));
   }
 
-  private static boolean hasRelatedSuccessor(StreamState stream) {
-    String next = stream.getNext();
-    return next != null
-        && StreamNames.getPlainName(next).equals(StreamNames.getPlainName(stream.getName()));
-  }
-
-  /** Returns the first existing successor, or else the last one. It is null while one loads. */
-  private static @Nullable StreamState findSuccessor(StreamState stream, StreamLookup streams) {
-    StreamState successor = stream;
-    for (int deletedCount = 0; deletedCount <= MAX_DELETED_SUCCESSORS; deletedCount++) {
-      successor = streams.findStream(requireNonNull(successor.getNext()));
-      if (successor == null || successor.exists() || !hasRelatedSuccessor(successor)) {
-        break;
-      }
-    }
-    return successor;
+  /** The chain ends with the first existing successor. It is null while one loads. */
+  private static @Nullable List<StreamState> findChain(StreamState stream, StreamLookup streams) {
+    return SuccessorChain.findChain(stream, streams, StreamState::exists);
   }
 }

@@ -1,7 +1,10 @@
 package io.epochstream.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
@@ -51,7 +54,8 @@ public final class GenerationCoordinator {
    * #execute}.
    */
   public static boolean isInvolved(@Nullable Command command, StreamState stream) {
-    if (ContinuationFences.isInvolved(command, stream)) {
+    if (ContinuationFences.isInvolved(command, stream)
+        || SeedSources.removesRecords(command, stream)) {
       return true;
     }
     if (command instanceof Command.Open open) {
@@ -90,7 +94,8 @@ public final class GenerationCoordinator {
    */
   public static boolean loadStreams(
       @Nullable Command command, StreamState stream, StreamLookup streams) {
-    if (!ContinuationFences.loadStreams(command, stream, streams)) {
+    if (!ContinuationFences.loadStreams(command, stream, streams)
+        || !SeedSources.loadStreams(command, stream, streams)) {
       return false;
     }
     if (command instanceof Command.Open open && stream.getNext() != null) {
@@ -113,7 +118,30 @@ public final class GenerationCoordinator {
             || StreamNames.isPlain(stream.getName())
             || streams.findStream(StreamNames.pinGeneration(plainName, segment.generation()))
                 != null;
-    return (alias == null || streams.findStream(alias) != null) && hasSegment && hasPlain;
+    boolean hasAliasChain =
+        !mayContinueExecution(command, stream) || findAliasChain(conversation, streams) != null;
+    return (alias == null || streams.findStream(alias) != null)
+        && hasSegment
+        && hasPlain
+        && hasAliasChain;
+  }
+
+  /** Returns whether {@code command} may make a fork or a continuation compete for the alias. */
+  private static boolean mayContinueExecution(@Nullable Command command, StreamState stream) {
+    return command instanceof StreamUpdate.BeginSeed
+        || stream.header.seedPlan != null
+        || stream.isContinuation();
+  }
+
+  /** Returns the alias and its successors, which are one execution, or null while one loads. */
+  private static @Nullable List<StreamState> findAliasChain(
+      StreamState conversation, StreamLookup streams) {
+    String name = conversation.findAliasName();
+    if (name == null) {
+      return List.of();
+    }
+    StreamState alias = streams.findStream(name);
+    return alias == null ? null : SuccessorChain.findChain(alias, streams, successor -> false);
   }
 
   private static boolean mayBecomeAlias(@Nullable Command command, StreamState stream) {
@@ -180,6 +208,7 @@ public final class GenerationCoordinator {
   private Result executeOnStream(
       @Nullable Command command, StreamState stream, StreamLookup streams) {
     if (!stream.isGeneration()
+        || command instanceof Command.Trim
         || (command == null && !stream.exists())
         || (command instanceof Command.Open && stream.getNext() != null)) {
       return executeStep(command, stream);
@@ -248,6 +277,9 @@ public final class GenerationCoordinator {
           ? null
           : Refusals.refuseContentType(plain, open.contentType());
     }
+    if (command instanceof StreamUpdate.BeginSeed seed) {
+      return stream.isUnused() ? SeedSources.checkPlan(seed, streams) : null;
+    }
     if (command instanceof Command.Prepare prepare) {
       return continuationFences.checkPrepare(prepare.attempt(), stream, streams);
     }
@@ -313,7 +345,11 @@ public final class GenerationCoordinator {
       StreamState stream,
       StreamState conversation,
       StreamLookup streams) {
-    DirectoryEdit edit = new DirectoryEdit(stream, conversation, streams);
+    boolean succeedsAlias =
+        mayContinueExecution(command, stream)
+            && requireNonNull(findAliasChain(conversation, streams)).stream()
+                .anyMatch(member -> member.getName().equals(stream.getName()));
+    DirectoryEdit edit = new DirectoryEdit(stream, conversation, streams, succeedsAlias);
     StreamState adopted = null;
     StreamUpdate.Preset preset = null;
     if (mayBecomeAlias(command, stream)
@@ -363,18 +399,20 @@ public final class GenerationCoordinator {
   }
 
   /** Returns the conversation's notice for the step of a seed that is about to run, or null. */
-  private static @Nullable ForkNotice findSeedNotice(
-      @Nullable Command command, StreamState stream) {
+  private @Nullable ForkNotice findSeedNotice(@Nullable Command command, StreamState stream) {
     if (command instanceof StreamUpdate.BeginSeed seed) {
       return seed.notice();
     }
     SeedPlan plan = stream.header.seedPlan;
-    return command instanceof StreamUpdate.CopyCommit
-            && plan != null
-            && plan.getPart().isGap()
-            && !plan.getPart().isInConversation()
-        ? ForkNotice.DATA_LOST
-        : null;
+    if (!(command instanceof StreamUpdate.CopyCommit copy) || plan == null) {
+      return null;
+    }
+    boolean addsGap =
+        plan.getPart().isGap()
+            ? !plan.getPart().isInConversation()
+            : copy.records().getRecordCount() == 0
+                && Feature.GAPLESS_SEEDS.isEnabledAt(shard.getFeatureLevel());
+    return addsGap ? ForkNotice.DATA_LOST : null;
   }
 
   private StreamUpdate.@Nullable Preset createPreset(

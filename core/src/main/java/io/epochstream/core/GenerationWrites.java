@@ -8,6 +8,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
@@ -47,6 +48,9 @@ final class GenerationWrites {
       effects.onSuperseded(stream, command.next());
     } else if (stream.getNext() == null) {
       stream.header.lineage = stream.header.lineage.withNext(command.next());
+      if (Feature.SUPERSEDE_TIMES.isEnabledAt(shard.getFeatureLevel())) {
+        stream.header.lineage = stream.header.lineage.withSupersedeTime(shard.getTimeMs());
+      }
       stream.markChanged();
       if (stream.exists() && !stream.isClosed()) {
         transitions.recordWrite(stream);
@@ -129,7 +133,8 @@ final class GenerationWrites {
             seed.startedAtMs() == 0 ? Lineage.DISCARDED : seed.startedAtMs(),
             seed.producerPrefixes(),
             null,
-            null);
+            null,
+            /* supersededAtMs= */ 0);
     lifecycle.createStream(
         stream,
         StreamHeader.WriteMode.ATTEMPTS,
@@ -165,6 +170,18 @@ final class GenerationWrites {
                   ? source.conversationOffset()
                   : stream.getConversationOffset(offset)),
           copy.records());
+    } else if (Feature.GAPLESS_SEEDS.isEnabledAt(shard.getFeatureLevel())) {
+      endIncompleteSeed(stream, plan);
+    }
+  }
+
+  /** No record may follow those that a source no longer has. */
+  private void endIncompleteSeed(StreamState stream, SeedPlan plan) {
+    SeedPlan.Part last = plan.parts().get(plan.parts().size() - 1);
+    if (last.isGap()) {
+      lifecycle.closeWithContinuation(stream, last.range().stream());
+    } else {
+      lifecycle.closeStream(stream, StreamInfo.REASON_DATA_LOST, null);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.epochstream.core;
 
-import static io.epochstream.protocol.Fields.readVarInt;
 import static io.epochstream.protocol.Fields.readVarLong;
 import static io.epochstream.protocol.Fields.writeVarLong;
 import static io.epochstream.protocol.wire.ValueCodec.readList;
@@ -24,20 +23,26 @@ import org.jspecify.annotations.Nullable;
  * @param producerPrefixes the producers of its predecessors that continue in this generation
  * @param next the successor, or null
  * @param redirection set if attempts go to {@code next} without a seed
+ * @param supersededAtMs the shard time of the supersede that set {@code next}, or 0
  */
 record Lineage(
     Origin origin,
     long startedAtMs,
     List<String> producerPrefixes,
     @Nullable String next,
-    @Nullable Redirection redirection) {
+    @Nullable Redirection redirection,
+    long supersededAtMs) {
   /** The start time of a generation that is neither the alias nor part of the conversation. */
   static final long DISCARDED = -1;
 
-  static final Lineage NONE = new Lineage(Origin.WRITE, 0, List.of(), null, null);
+  static final Lineage NONE = new Lineage(Origin.WRITE, 0, List.of(), null, null, 0);
 
   private static final List<Origin> ORIGINS = List.of(Origin.values());
-  private static final int LINEAGE_BYTES = 40;
+
+  /** Set in the origin's byte if {@code supersededAtMs} follows the other fields. */
+  private static final int SUPERSEDE_TIME_FLAG = 0x80;
+
+  private static final int LINEAGE_BYTES = 48;
   private static final int STRING_BYTES = 48;
 
   /** What created the generation. The ordinals are part of the row format. */
@@ -50,15 +55,19 @@ record Lineage(
   }
 
   static Lineage ofPlaceholder(String next, @Nullable Redirection redirection) {
-    return new Lineage(Origin.PLACEHOLDER, DISCARDED, List.of(), next, redirection);
+    return new Lineage(Origin.PLACEHOLDER, DISCARDED, List.of(), next, redirection, 0);
   }
 
   Lineage withStartTime(long timeMs) {
-    return new Lineage(origin, timeMs, producerPrefixes, next, redirection);
+    return new Lineage(origin, timeMs, producerPrefixes, next, redirection, supersededAtMs);
   }
 
   Lineage withNext(String stream) {
-    return new Lineage(origin, startedAtMs, producerPrefixes, stream, redirection);
+    return new Lineage(origin, startedAtMs, producerPrefixes, stream, redirection, supersededAtMs);
+  }
+
+  Lineage withSupersedeTime(long timeMs) {
+    return new Lineage(origin, startedAtMs, producerPrefixes, next, redirection, timeMs);
   }
 
   boolean continuesProducer(String producer) {
@@ -74,19 +83,24 @@ record Lineage(
   }
 
   void writeTo(ByteBuf output) {
-    output.writeByte(ORIGINS.indexOf(origin));
+    output.writeByte(ORIGINS.indexOf(origin) | (supersededAtMs == 0 ? 0 : SUPERSEDE_TIME_FLAG));
     writeVarLong(output, startedAtMs - DISCARDED);
     writeList(output, producerPrefixes, Fields::writeString);
     writeOptional(output, next, Fields::writeString);
     writeOptional(output, redirection, ValueCodec::writeRedirection);
+    if (supersededAtMs != 0) {
+      writeVarLong(output, supersededAtMs);
+    }
   }
 
   static Lineage readFrom(ByteBuf input) {
+    int originAndFlag = input.readUnsignedByte();
     return new Lineage(
-        ORIGINS.get(readVarInt(input)),
+        ORIGINS.get(originAndFlag & ~SUPERSEDE_TIME_FLAG),
         readVarLong(input) + DISCARDED,
         readList(input, Fields::readString),
         readOptional(input, Fields::readString),
-        readOptional(input, ValueCodec::readRedirection));
+        readOptional(input, ValueCodec::readRedirection),
+        (originAndFlag & SUPERSEDE_TIME_FLAG) == 0 ? 0 : readVarLong(input));
   }
 }

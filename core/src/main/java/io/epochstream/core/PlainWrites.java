@@ -138,8 +138,9 @@ final class PlainWrites {
 
   /** Returns null if {@code position} is its producer's next one, and otherwise the reply. */
   private @Nullable Response checkPosition(StreamState stream, PlainProducer position) {
-    PlainProducer accepted = stream.producers.get(position.id()).plainPosition;
-    if (accepted == null) {
+    ProducerState producer = stream.producers.get(position.id());
+    PlainProducer accepted = producer.plainPosition;
+    if (accepted == null || producer.positionScope != stream.getPositionScope()) {
       accepted = new PlainProducer(position.id(), position.epoch(), -1);
     }
     if (position.epoch() < accepted.epoch()) {
@@ -190,6 +191,7 @@ final class PlainWrites {
     } else {
       ProducerState producer = stream.producers.get(position.id());
       producer.plainPosition = position;
+      producer.positionScope = stream.getPositionScope();
       transitions.recordWrite(stream, producer);
     }
     if (command.close()) {

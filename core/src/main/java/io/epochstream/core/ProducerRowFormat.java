@@ -23,6 +23,9 @@ final class ProducerRowFormat {
   /** Set in an attempt's phase byte if its rollbacks follow its other fields. */
   private static final int ROLLBACKS_FLAG = 0x80;
 
+  /** Precedes a producer's plain position, with its scope, unless that is 0. */
+  private static final int POSITION_SCOPE_TAG = 2;
+
   private ProducerRowFormat() {}
 
   static void writeProducer(ByteBuf output, ProducerState producer) {
@@ -33,6 +36,9 @@ final class ProducerRowFormat {
       writeAttempt(output, attempt);
     }
     Fields.writeBytes(output, producer.outcomeHistory);
+    if (producer.positionScope != 0) {
+      writeVarLong(output.writeByte(POSITION_SCOPE_TAG), producer.positionScope);
+    }
     writePlainPosition(output, producer.plainPosition);
   }
 
@@ -43,6 +49,9 @@ final class ProducerRowFormat {
     Arrays.setAll(attempts, index -> readAttempt(input, version, producer.getName()));
     producer.setAttempts(attempts);
     producer.outcomeHistory = Fields.readBytes(input);
+    if (input.getByte(input.readerIndex()) == POSITION_SCOPE_TAG) {
+      producer.positionScope = readVarLong(input.skipBytes(1));
+    }
     producer.plainPosition = readPlainPosition(input);
     producer.version = 1;
     producer.isCountedActive = producer.isActive();
@@ -65,7 +74,7 @@ final class ProducerRowFormat {
     writeVarLong(output, attempt.stagedBytes);
     if (rollbacks != null) {
       writeVarLong(output, rollbacks.count());
-      rollbacks.withdrawn().writeTo(output);
+      rollbacks.withdrawn().toRanges().writeTo(output);
     }
   }
 
@@ -87,7 +96,9 @@ final class ProducerRowFormat {
     attempt.stagedBytes = readVarLong(input);
     if ((phaseAndFlag & ROLLBACKS_FLAG) != 0) {
       attempt.rollbacks =
-          new Attempt.Rollbacks(Fields.readVarInt(input), SequenceRanges.readFrom(input));
+          new Attempt.Rollbacks(
+              Fields.readVarInt(input),
+              WithdrawnSequences.EMPTY.computeUnion(SequenceRanges.readFrom(input)));
     }
     if (version == RowCodec.TEXT_SUFFIX_VERSION) {
       long unusedTextSuffix = readVarLong(input);

@@ -37,6 +37,9 @@ public final class ProducerState {
   /** The highest accepted position, if the name is used for idempotent plain appends. */
   @Nullable PlainProducer plainPosition;
 
+  /** The value of {@link StreamState#getPositionScope} with which that position was accepted. */
+  long positionScope;
+
   /** Rises with each change, and is 0 only for a producer without a row. Not stored. */
   long version;
 
@@ -65,6 +68,7 @@ public final class ProducerState {
     }
     copy.outcomeHistory = outcomeHistory.clone();
     copy.plainPosition = plainPosition;
+    copy.positionScope = positionScope;
     copy.version = version;
     copy.isCountedActive = isCountedActive;
     copy.countedBytes = countedBytes;
@@ -82,7 +86,7 @@ public final class ProducerState {
   private static long estimateBytes(Attempt attempt) {
     return ATTEMPT_BYTES
         + 2L * attempt.characterCount
-        + attempt.getWithdrawnSequences().getSizeBytes();
+        + (attempt.rollbacks == null ? 0 : attempt.rollbacks.withdrawn().estimateBytes());
   }
 
   void setRollbacks(Attempt attempt, Attempt.Rollbacks rollbacks) {

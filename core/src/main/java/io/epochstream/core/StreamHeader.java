@@ -23,8 +23,15 @@ final class StreamHeader {
    * How a stream was closed.
    *
    * @param plainProducer the position of the plain append that closed it, whose resend must succeed
+   * @param isRequested whether a request chose the reason, which then implies no expiry or fork
    */
-  record Closure(String reason, long closedAtMs, @Nullable PlainProducer plainProducer) {
+  record Closure(
+      String reason, long closedAtMs, @Nullable PlainProducer plainProducer, boolean isRequested) {
+    /** Returns whether the cluster itself closed the stream, for {@code clusterReason}. */
+    boolean isCausedBy(String clusterReason) {
+      return !isRequested && reason.equals(clusterReason);
+    }
+
     int countCharacters() {
       return reason.length() + (plainProducer == null ? 0 : plainProducer.id().length());
     }
@@ -95,6 +102,9 @@ final class StreamHeader {
    */
   long keptProducersIncarnation;
 
+  /** Whether the producers' rows may have the plain positions of an earlier incarnation. */
+  boolean inheritsPlainPositions;
+
   /** What a seed has yet to copy, or null. */
   @Nullable SeedPlan seedPlan;
 
@@ -140,6 +150,7 @@ final class StreamHeader {
   StreamHeader copy() {
     StreamHeader copy = createSuccessor(incarnation, startThreshold);
     copy.keptProducersIncarnation = keptProducersIncarnation;
+    copy.inheritsPlainPositions = inheritsPlainPositions;
     copy.seedPlan = seedPlan;
     copy.stub = stub;
     copy.conversationDelta = conversationDelta;

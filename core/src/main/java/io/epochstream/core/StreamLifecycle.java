@@ -10,6 +10,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
@@ -209,6 +210,9 @@ final class StreamLifecycle {
       header.deletedIncarnation = absent.deletedIncarnation;
     }
     header.keptProducersIncarnation = absent.keptProducersIncarnation;
+    header.inheritsPlainPositions =
+        absent.keptProducersIncarnation != 0
+            && Feature.SCOPED_PRODUCER_POSITIONS.isEnabledAt(shard.getFeatureLevel());
     header.highestStartedAtMs = absent.highestStartedAtMs;
     header.conversationDelta = absent.conversationDelta;
     stream.header = header;
@@ -250,7 +254,14 @@ final class StreamLifecycle {
       transitions.recordWrite(stream);
       String reason =
           command.reason().isEmpty() ? StreamStateMachine.REASON_CLOSED : command.reason();
-      closeStream(stream, reason, null);
+      closeStream(
+          stream,
+          new StreamHeader.Closure(
+              reason,
+              shard.getTimeMs(),
+              null,
+              Feature.REQUESTED_CLOSES.isEnabledAt(shard.getFeatureLevel())),
+          null);
     }
     return new Response.Described(stream.getInfo(shard.getTimeMs()));
   }
@@ -259,10 +270,11 @@ final class StreamLifecycle {
   private static void replaceCloseReason(StreamState stream, String reason) {
     StreamHeader.Closure closure = requireNonNull(stream.header.closure);
     if (!closure.reason().equals(reason)
-        && !closure.reason().equals(StreamInfo.REASON_SUPERSEDED)
+        && !closure.isCausedBy(StreamInfo.REASON_SUPERSEDED)
         && !closure.reason().equals(StreamInfo.REASON_DATA_LOST)) {
       stream.header.closure =
-          new StreamHeader.Closure(reason, closure.closedAtMs(), closure.plainProducer());
+          new StreamHeader.Closure(
+              reason, closure.closedAtMs(), closure.plainProducer(), closure.isRequested());
       stream.markChanged();
     }
   }
@@ -278,13 +290,24 @@ final class StreamLifecycle {
       String reason,
       @Nullable PlainProducer plainProducer,
       @Nullable ImmutableList<AttemptDecision> legacyOutcomes) {
+    closeStream(
+        stream,
+        new StreamHeader.Closure(
+            reason, shard.getTimeMs(), plainProducer, /* isRequested= */ false),
+        legacyOutcomes);
+  }
+
+  private void closeStream(
+      StreamState stream,
+      StreamHeader.Closure closure,
+      @Nullable ImmutableList<AttemptDecision> legacyOutcomes) {
     // The close's own withdrawals must not displace the commits that clients may still repeat.
     ImmutableList<AttemptDecision> recentOutcomes =
         legacyOutcomes != null && shard.isLegacyEntry()
             ? legacyOutcomes
             : AttemptTransitions.listRecentOutcomes(stream);
     transitions.withdrawAttempts(stream, attempt -> !attempt.isPrepared());
-    stream.header.closure = new StreamHeader.Closure(reason, shard.getTimeMs(), plainProducer);
+    stream.header.closure = closure;
     stream.header.finalOutcomes = recentOutcomes;
     stream.header.seedPlan = null;
     endIfDecided(stream);

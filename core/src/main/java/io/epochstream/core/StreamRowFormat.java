@@ -1,5 +1,6 @@
 package io.epochstream.core;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.epochstream.protocol.Fields.readBoolean;
 import static io.epochstream.protocol.Fields.readString;
 import static io.epochstream.protocol.Fields.readVarInt;
@@ -32,6 +33,12 @@ final class StreamRowFormat {
   private static final int DIRECTORY_FLAG = 8;
   private static final int KEPT_PRODUCERS_FLAG = 16;
   private static final int REGISTERED_REFERENCE_FLAG = 32;
+  private static final int INHERITED_POSITIONS_FLAG = 64;
+
+  // The values of the byte that precedes a closure.
+  private static final int NOT_CLOSED = 0;
+  private static final int CLOSED = 1;
+  private static final int CLOSED_BY_REQUEST = 2;
 
   private StreamRowFormat() {}
 
@@ -47,7 +54,8 @@ final class StreamRowFormat {
             | (header.seedPlan != null ? SEED_PLAN_FLAG : 0)
             | (hasDirectory ? DIRECTORY_FLAG : 0)
             | (header.keptProducersIncarnation != 0 ? KEPT_PRODUCERS_FLAG : 0)
-            | (isRegistered ? REGISTERED_REFERENCE_FLAG : 0));
+            | (isRegistered ? REGISTERED_REFERENCE_FLAG : 0)
+            | (header.inheritsPlainPositions ? INHERITED_POSITIONS_FLAG : 0));
     if (isRegistered) {
       writeString(output, header.reference);
     }
@@ -82,6 +90,7 @@ final class StreamRowFormat {
     }
     StreamHeader header = stream.header;
     int flags = input.readByte();
+    header.inheritsPlainPositions = (flags & INHERITED_POSITIONS_FLAG) != 0;
     if ((flags & REGISTERED_REFERENCE_FLAG) != 0) {
       header.reference = readString(input);
     }
@@ -152,10 +161,7 @@ final class StreamRowFormat {
     writeVarLong(output, stream.ttlRenewedAtMs - stream.lastWriteMs);
     writeVarLong(output, header.undecidedAttemptCount);
     writeOptionalTime(output, header.attemptDeadlineMs, StreamState.NO_DEADLINE);
-    output.writeBoolean(header.closure != null);
-    if (header.closure != null) {
-      writeClosure(output, header.closure);
-    }
+    writeClosure(output, header.closure);
     writeFinalOutcomes(output, header.finalOutcomes);
     writeVarLong(output, stream.getProducerRowCount());
     writeVarLong(output, stream.getActiveProducerCount());
@@ -216,9 +222,7 @@ final class StreamRowFormat {
     stream.ttlRenewedAtMs = stream.lastWriteMs + readVarLong(input);
     header.undecidedAttemptCount = readVarInt(input);
     header.attemptDeadlineMs = readOptionalTime(input, StreamState.NO_DEADLINE);
-    if (readBoolean(input)) {
-      header.closure = readClosure(input);
-    }
+    header.closure = readClosure(input);
     if (header.closure != null || version >= RowCodec.OPEN_STREAM_OUTCOMES_VERSION) {
       header.finalOutcomes = readFinalOutcomes(input);
     }
@@ -274,15 +278,27 @@ final class StreamRowFormat {
     return ImmutableLongArray.copyOf(startsMs);
   }
 
-  private static void writeClosure(ByteBuf output, StreamHeader.Closure closure) {
+  private static void writeClosure(ByteBuf output, StreamHeader.@Nullable Closure closure) {
+    if (closure == null) {
+      output.writeByte(NOT_CLOSED);
+      return;
+    }
+    output.writeByte(closure.isRequested() ? CLOSED_BY_REQUEST : CLOSED);
     writeString(output, closure.reason());
     writeVarLong(output, closure.closedAtMs());
     ProducerRowFormat.writePlainPosition(output, closure.plainProducer());
   }
 
-  private static StreamHeader.Closure readClosure(ByteBuf input) {
-    return new StreamHeader.Closure(
-        readString(input), readVarLong(input), ProducerRowFormat.readPlainPosition(input));
+  private static StreamHeader.@Nullable Closure readClosure(ByteBuf input) {
+    int kind = input.readUnsignedByte();
+    checkArgument(kind <= CLOSED_BY_REQUEST, "unknown closure kind %s", kind);
+    return kind == NOT_CLOSED
+        ? null
+        : new StreamHeader.Closure(
+            readString(input),
+            readVarLong(input),
+            ProducerRowFormat.readPlainPosition(input),
+            kind == CLOSED_BY_REQUEST);
   }
 
   private static void writeFinalOutcomes(ByteBuf output, List<AttemptDecision> outcomes) {

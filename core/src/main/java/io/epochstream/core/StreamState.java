@@ -190,6 +190,11 @@ public final class StreamState {
         : header.incarnation;
   }
 
+  /** Returns the value that distinguishes this incarnation's plain positions from kept ones. */
+  long getPositionScope() {
+    return header.inheritsPlainPositions ? header.incarnation : 0;
+  }
+
   /** Returns the stub if this is the plain name of an archived name, and otherwise null. */
   public @Nullable NameStub getStub() {
     return header.stub;
@@ -252,8 +257,8 @@ public final class StreamState {
     return hasContinuation()
         || (isGeneration
             && (closure == null
-                || closure.reason().equals(StreamStateMachine.REASON_EXPIRED)
-                || closure.reason().equals(StreamInfo.REASON_SUPERSEDED)));
+                || closure.isCausedBy(StreamStateMachine.REASON_EXPIRED)
+                || closure.isCausedBy(StreamInfo.REASON_SUPERSEDED)));
   }
 
   /** Returns whether all attempts go to {@link #getNext}, because of a {@link DataLoss}. */
@@ -306,10 +311,20 @@ public final class StreamState {
    * conversation.
    */
   public boolean isInConversation() {
+    return exists() && wasInConversation();
+  }
+
+  /** Like {@link #isInConversation}, but also true for the tombstone of such a generation. */
+  public boolean wasInConversation() {
     return isGeneration
-        && exists()
+        && !isUnused()
         && header.lineage.startedAtMs() != Lineage.DISCARDED
         && !StreamNames.isSideGeneration(name);
+  }
+
+  /** Returns whether a seed created the generation, which may then have divided attempts. */
+  public boolean isSeeded() {
+    return header.lineage.origin() == Lineage.Origin.SEED;
   }
 
   /** Returns whether this generation has the conversation's open segment. */

@@ -75,7 +75,8 @@ public sealed interface StreamUpdate extends Command.Internal {
    * Copies the next records of a seed. It changes nothing unless {@code source} starts at the
    * position of the {@link SeedPlan}.
    *
-   * @param records empty if the source no longer has them, which skips them
+   * @param records empty if the source no longer has them, which ends the seed with {@code
+   *     data-lost}
    */
   record CopyCommit(String stream, int partIndex, CommitInfo source, RecordBatch records)
       implements StreamUpdate {}

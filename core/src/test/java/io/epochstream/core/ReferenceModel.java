@@ -208,6 +208,11 @@ final class ReferenceModel {
 
   private static String executeAppend(Command.Append append, Entry entry) {
     long sequence = append.sequence();
+    long rollbackSequence = entry.records.lastIndexOf("");
+    if (sequence <= rollbackSequence
+        && rollbackSequence < sequence + append.records().getRecordCount()) {
+      return "INVALID_REQUEST";
+    }
     for (String record : TestReplica.decodeRecords(append.records())) {
       if (sequence >= entry.records.size() && entry.status == Status.PREPARED) {
         return "ALREADY_PREPARED";

@@ -28,6 +28,18 @@ public record CommitInfo(
         conversationOffset == NO_OFFSET ? NO_OFFSET : conversationOffset + skippedCount);
   }
 
+  /**
+   * Returns whether this commit and the adjacent {@code other} of the same stream are parts of one
+   * attempt, which a fork has divided.
+   */
+  @InternalApi
+  public boolean isSameAttempt(CommitInfo other) {
+    return !producer.isEmpty()
+        && producer.equals(other.producer)
+        && epoch.equals(other.epoch)
+        && committedAtMs == other.committedAtMs;
+  }
+
   public long getEndOffset() {
     return offset + recordCount;
   }

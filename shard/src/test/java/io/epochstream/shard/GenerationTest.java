@@ -19,12 +19,15 @@ import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aliases, forks and conversations, through a shard's requests. */
 class GenerationTest {
@@ -80,6 +83,64 @@ class GenerationTest {
 
     assertThat(shard.listStreams(CONVERSATION, 10)).containsExactly(SECOND);
     assertThat(shard.readStream(NAME, 1024)).containsExactly("second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expired", "superseded"})
+  void requestedCloseRetiresAGenerationWhateverItsReason(String reason) {
+    write(FIRST, "workflow", 1, START_MS, "first");
+    shard.execute(new Command.Close(FIRST, 0, reason));
+    restartLeader();
+    shard.execute(new Command.Delete(FIRST, 0));
+
+    assertThat(shard.getErrorCode(new TestAttempt(FIRST, 2, 1).open(START_MS + 1, 0)))
+        .isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void incarnationFromARestoreSelectsItsGeneration() {
+    TestAttempt prepared = new TestAttempt(FIRST, 1, 1);
+    shard.execute(prepared.open(), prepared.append(0, "first"), prepared.prepare(1));
+    shard.declareRestore();
+    StreamInfo restored = shard.describeStream(NAME);
+    shard.execute(prepared.commit());
+    write(restored.next(), "workflow", 2, shard.nowMs, "second");
+
+    var page = (Response.Records) shard.call(new Query.Read(NAME, restored.incarnation(), 0, 1024));
+    shard.execute(new Command.Delete(NAME, restored.incarnation()));
+
+    assertThat(page.stream().name()).isEqualTo(FIRST);
+    assertThat(shard.listStreams(CONVERSATION, 10)).containsExactly(restored.next());
+  }
+
+  @Test
+  void conversationSeparatesEqualAttemptsOfTwoGenerations() {
+    write(FIRST, "workflow", 1, START_MS, "first");
+    write(SECOND, "workflow", 1, START_MS, "second");
+
+    List<CommitInfo> commits =
+        ((Response.CommitPage) shard.call(new Query.ListCommits(CONVERSATION, 0, 0))).commits();
+
+    assertThat(commits).extracting(CommitInfo::recordCount).containsExactly(1L, 0L, 1L);
+    assertThat(commits.get(0).isSameAttempt(commits.get(2))).isTrue();
+    assertThat(commits.get(1).isSameAttempt(commits.get(2))).isFalse();
+  }
+
+  @Test
+  void seedEndsWithDataLostIfASourceOutsideItsChainIsTrimmed() {
+    String[] records =
+        IntStream.range(0, 40)
+            .mapToObj(index -> index + "x".repeat(100_000))
+            .toArray(String[]::new);
+    write(FIRST, "workflow", 1, START_MS, records);
+    int entryCount = shard.log.size();
+    shard.submit(createSeed(SECOND, "", START_MS + 1, getRange(FIRST, 0, 40)));
+    shard.runUntil(() -> shard.log.size() > entryCount + 2);
+    shard.execute(new Command.Trim(FIRST, 0, 35));
+
+    List<String> copied = shard.readStream(SECOND, 1 << 20);
+    assertThat(copied.equals(List.of(records).subList(0, copied.size()))).isTrue();
+    assertThat(shard.describeStream(SECOND).endReason()).isEqualTo(StreamInfo.REASON_DATA_LOST);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.shard.leader.HeldPrepares;
 import io.epochstream.shard.state.ReplicaSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +27,8 @@ class HeldPrepareTest {
   void submitSecondPrepare() {
     shard.execute(first.open(), first.append(0, "first"), first.prepare(1));
     shard.execute(second.open(), second.append(0, "second"));
-    responses = shard.submit(new Command.Prepare(second.id(), 1, false, /* ordered= */ true));
+    responses =
+        shard.submitSequentially(new Command.Prepare(second.id(), 1, false, /* ordered= */ true));
     shard.runUntilIdle();
     assertThat(responses).isEmpty();
   }
@@ -53,6 +55,24 @@ class HeldPrepareTest {
         .extracting(response -> ((Response.Refused) response).code())
         .containsExactly(ErrorCode.IN_DOUBT);
     assertThat(readResolverRequests().requests()).hasSize(1);
+  }
+
+  @Test
+  void isNotHeldIfTheLaterCommandsOfItsCallerWouldPassIt() {
+    waitForLongestHold();
+    List<Response> pipelined = new ArrayList<>();
+
+    shard
+        .getLeader()
+        .replica
+        .submit(new Command.Prepare(second.id(), 1, false, /* ordered= */ true), pipelined::add);
+    shard.getLeader().replica.submit(second.commit(), pipelined::add);
+    shard.execute(first.commit());
+
+    assertThat(pipelined)
+        .extracting(
+            response -> response instanceof Response.Refused refusal ? refusal.code() : null)
+        .containsExactly(ErrorCode.IN_DOUBT, ErrorCode.NOT_PREPARED);
   }
 
   @Test

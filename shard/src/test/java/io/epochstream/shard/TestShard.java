@@ -15,7 +15,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.group.ReplicatedStateMachine;
-import io.epochstream.shard.leader.HeldPrepares;
+import io.epochstream.shard.request.RequestContext;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
@@ -31,6 +31,20 @@ import java.util.stream.Stream;
 final class TestShard {
   static final long START_MS = 1_800_000_000_000L;
   static final ShardRoute FULL_ROUTE = new ShardRoute(0, 0, StreamHash.END, List.of(1));
+
+  /** For a caller that sends nothing else for the stream before it has the response. */
+  private static final RequestContext SEQUENTIAL =
+      new RequestContext() {
+        @Override
+        public long getAgeNanos(long nowNanos) {
+          return 0;
+        }
+
+        @Override
+        public boolean tryDeferSuccessors() {
+          return true;
+        }
+      };
 
   final Random random;
   final List<byte[]> log = new ArrayList<>();
@@ -164,13 +178,24 @@ final class TestShard {
     return responses;
   }
 
+  /** Like {@link #submit}, for a request that the leader may hold. */
+  List<Response> submitSequentially(Request request) {
+    List<Response> responses = new ArrayList<>();
+    getLeader()
+        .replica
+        .submit(
+            request,
+            request.getRoutingHash(),
+            null,
+            /* isValidatedJson= */ false,
+            SEQUENTIAL,
+            responses::add);
+    return responses;
+  }
+
   Response call(Request request) {
     List<Response> responses = submit(request);
     runUntilIdle();
-    if (responses.isEmpty() && request instanceof Command.Prepare prepare && prepare.ordered()) {
-      advanceClocks(TimeUnit.NANOSECONDS.toMillis(HeldPrepares.MAX_HOLD_NANOS));
-      runUntilIdle();
-    }
     assertThat(responses).hasSize(1);
     return responses.get(0);
   }

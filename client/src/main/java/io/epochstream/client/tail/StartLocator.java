@@ -39,7 +39,7 @@ public final class StartLocator {
   private long firstOffset;
   private long windowRecordCount = 1;
 
-  /** The commit at {@link #endOffset}, if that is part of an attempt. */
+  /** The commit at {@link #endOffset}, or null before the first window. */
   private @Nullable CommitInfo laterCommit;
 
   /** Set once a page has not covered its window, which then grows no faster than it has shrunk. */
@@ -121,14 +121,14 @@ public final class StartLocator {
       boolean hasRecords =
           !StreamNames.isConversation(stream.name())
               || commit.conversationOffset() != CommitInfo.NO_OFFSET;
-      if (!continuesAttempt(commit)) {
+      if (laterCommit == null || !laterCommit.isSameAttempt(commit)) {
         if (remainingCount == 0) {
           onOffset.accept(endOffset);
           return;
         }
         remainingCount -= hasRecords ? 1 : 0;
       }
-      laterCommit = commit.producer().isEmpty() ? null : commit;
+      laterCommit = commit;
       endOffset = commit.offset();
     }
     long meanRecordCount = 1 + (previousEndOffset - endOffset - 1) / commits.size();
@@ -136,13 +136,5 @@ public final class StartLocator {
         Math.min(remainingCount + 1, limitsGrowth ? 2L * commits.size() : MAX_WINDOW_COMMITS);
     windowRecordCount = LongMath.saturatedMultiply(meanRecordCount, commitCount);
     listWindow();
-  }
-
-  /** A fork copies a large attempt as several commits. */
-  private boolean continuesAttempt(CommitInfo commit) {
-    return laterCommit != null
-        && laterCommit.producer().equals(commit.producer())
-        && laterCommit.epoch().equals(commit.epoch())
-        && laterCommit.committedAtMs() == commit.committedAtMs();
   }
 }

@@ -325,6 +325,10 @@ final class ConversationReader {
               break;
             }
             long commitOffset = commit.offset() + shift;
+            // Separates the attempts of two generations, whose epochs and times may be equal.
+            if (commitOffset == segment.offset() && commitOffset > info.firstOffset()) {
+              commits.add(createRangeWithoutRecords(commitOffset, 0));
+            }
             addCommit(
                 new CommitInfo(
                         commitOffset,
@@ -339,7 +343,11 @@ final class ConversationReader {
   }
 
   private void addRangeWithoutRecords(long offsetCount) {
-    addCommit(new CommitInfo(offset, offsetCount, "", new Epoch(0, 0, 0), 0, CommitInfo.NO_OFFSET));
+    addCommit(createRangeWithoutRecords(offset, offsetCount));
+  }
+
+  private static CommitInfo createRangeWithoutRecords(long offset, long offsetCount) {
+    return new CommitInfo(offset, offsetCount, "", new Epoch(0, 0, 0), 0, CommitInfo.NO_OFFSET);
   }
 
   private void addCommit(CommitInfo commit) {
@@ -365,10 +373,7 @@ final class ConversationReader {
           if (response instanceof Response.Records || response instanceof Response.CommitPage) {
             onPage.accept(response);
             readNextEntries(info);
-          } else if (!read.stream().equals(info.name())
-              && (SeedCopier.isDeleted(response)
-                  || (response instanceof Refused refusal
-                      && refusal.code() == ErrorCode.OFFSET_TRIMMED))) {
+          } else if (!read.stream().equals(info.name()) && SeedCopier.isRemoved(response)) {
             // The generation's applied state now shows what to omit.
             readNextEntries(info);
           } else {

@@ -9,8 +9,10 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamNames;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,10 @@ final class ForkChain {
   private long lastLossId;
   private long baseStartedAtMs;
   private boolean endsConversationWithGap;
+  private boolean hasRemovedRecords;
+
+  /** The storage incarnations of the streams that are more than placeholders. */
+  private final Map<String, Long> storageIncarnations = new HashMap<>();
 
   /** {@code incarnation} is 0 if the stream is deleted. */
   record Member(String name, long incarnation, boolean isInConversation) {
@@ -80,9 +86,11 @@ final class ForkChain {
     addLoss(stream);
     endsConversationWithGap |= stream.hasContinuation() && stream.isLinked();
     if (!stream.isUnused() && !stream.isPlaceholder()) {
+      hasRemovedRecords |= stream.getDeletedIncarnation() != 0 || stream.getFirstOffset() > 0;
+      storageIncarnations.put(name, stream.getStorageIncarnation());
       String original = StreamNames.getOriginal(name);
       replaced.removeIf(member -> !StreamNames.getOriginal(member.name()).equals(original));
-      replaced.add(new Member(name, stream.getIncarnation(), stream.isInConversation()));
+      replaced.add(new Member(name, stream.getIncarnation(), stream.wasInConversation()));
     }
   }
 
@@ -93,6 +101,20 @@ final class ForkChain {
 
   boolean containsStream(@Nullable String name) {
     return names.contains(name);
+  }
+
+  Set<String> getNames() {
+    return names;
+  }
+
+  /** Returns 0 unless the chain has the existing stream {@code name}. */
+  long getStorageIncarnation(String name) {
+    return storageIncarnations.getOrDefault(name, 0L);
+  }
+
+  /** Returns whether a stream of the chain was trimmed or deleted. */
+  boolean hasRemovedRecords() {
+    return hasRemovedRecords;
   }
 
   /** Returns the streams whose commits the fork keeps or discards, oldest first. */

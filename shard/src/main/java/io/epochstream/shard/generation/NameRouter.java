@@ -2,10 +2,12 @@ package io.epochstream.shard.generation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.core.AliasHistory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamStateMachine;
+import io.epochstream.core.SuccessorChain;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.ErrorCode;
@@ -18,6 +20,7 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.request.RequestSender;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.store.StreamId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -257,9 +260,22 @@ public final class NameRouter {
           }
           Runnable fallback = () -> callback.accept(plainResponse);
           if (alias != null && alias.exists()) {
+            List<StreamState> chain =
+                isCleanup(request)
+                    ? SuccessorChain.findChain(alias, streams, successor -> false)
+                    : List.of(alias);
+            if (chain == null) {
+              return false;
+            }
+            // An execution also runs while its next generation awaits a seed or a first write.
+            StreamState last = Iterables.getLast(chain);
             boolean isLaterExecution =
-                conversation.getDirectory().aliases().replacesExecution() && !alias.isClosed();
-            Runnable sendToAlias = () -> sendToAlias(request, alias.getName(), isLaterExecution);
+                conversation.getDirectory().aliases().replacesExecution()
+                    && (last.isUnused() || (last.exists() && !last.isClosed()));
+            List<String> names = chain.stream().map(StreamState::getName).toList();
+            long aliasIncarnation = alias.getIncarnation();
+            Runnable sendToAlias =
+                () -> sendToAlias(request, names, aliasIncarnation, isLaterExecution);
             if (incarnation == alias.getIncarnation()) {
               sendToAlias.run();
               return true;
@@ -280,7 +296,8 @@ public final class NameRouter {
         name ->
             name.filter(pinned -> StreamNames.getPlainName(pinned).equals(getStream(request)))
                 .ifPresentOrElse(
-                    pinned -> sender.send(withStream(request, pinned), callback), fallback);
+                    pinned -> sendToGeneration(request, List.of(pinned), incarnation),
+                    () -> routeByVisibleIncarnation(request, incarnation, fallback));
     String unwritten = state.writer.findUnwrittenGeneration(incarnation);
     if (unwritten != null) {
       onName.accept(Optional.of(unwritten));
@@ -290,19 +307,59 @@ public final class NameRouter {
     }
   }
 
+  /** The index lacks the incarnations that a data loss has given to existing generations. */
+  private void routeByVisibleIncarnation(Request request, long incarnation, Runnable fallback) {
+    if (state.shard.getDataLoss().lastSkippedIncarnation() == 0) {
+      fallback.run();
+      return;
+    }
+    List<String> matches = new ArrayList<>(1);
+    new GenerationScan(sender, getStream(request), callback)
+        .visitGenerations(
+            generation -> {
+              if (generation.incarnation() == incarnation) {
+                matches.add(generation.name());
+              }
+            },
+            () -> {
+              if (matches.isEmpty()) {
+                fallback.run();
+              } else {
+                sendToGeneration(request, matches, incarnation);
+              }
+            });
+  }
+
+  /** Sends {@code request} to the first stream of {@code chain}, which has {@code incarnation}. */
+  private void sendToGeneration(Request request, List<String> chain, long incarnation) {
+    if (request instanceof Command.Delete delete
+        && (delete.incarnation() == IncarnationCommand.ANY
+            || delete.incarnation() == incarnation)) {
+      new ExecutionDeleter(
+              state, sender, new Command.Delete(chain.get(0), incarnation), chain, callback)
+          .start();
+    } else {
+      sender.send(withStream(request, chain.get(0)), callback);
+    }
+  }
+
+  private static boolean isCleanup(Request request) {
+    return request instanceof Command
+        && !(request instanceof Command.PlainAppend append && !append.close());
+  }
+
   /** A cleanup that was meant for an earlier execution must not end a running one. */
-  private void sendToAlias(Request request, String alias, boolean isLaterExecution) {
-    boolean isCleanup =
-        request instanceof Command
-            && !(request instanceof Command.PlainAppend append && !append.close());
-    if (isCleanup && isLaterExecution) {
+  private void sendToAlias(
+      Request request, List<String> chain, long incarnation, boolean isLaterExecution) {
+    if (isCleanup(request) && isLaterExecution) {
       callback.accept(
           new Refused(
               ErrorCode.STREAM_CONFLICT,
               "stream \"%s\" is an alias of the open generation \"%s\", which has replaced an earlier execution's; name the generation to close, trim or delete it"
-                  .formatted(getStream(request), StreamNames.getGeneration(alias))));
+                  .formatted(
+                      getStream(request), StreamNames.getGeneration(Iterables.getLast(chain)))));
     } else {
-      sender.send(withStream(request, alias), callback);
+      sendToGeneration(request, chain, incarnation);
     }
   }
 

@@ -3,6 +3,7 @@ package io.epochstream.shard.generation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.core.SeedPlan;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamUpdate;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * one generation are harmless. A copy shares no row with its source, so each can be trimmed and
  * deleted alone. See journal/generations.md.
  */
-final class SeedCopier {
+public final class SeedCopier {
   private static final int PAGE_BYTES = 512 << 10;
 
   private final AppliedState state;
@@ -47,10 +48,16 @@ final class SeedCopier {
   }
 
   /** Returns whether {@code response} says that the incarnation of a read no longer exists. */
-  static boolean isDeleted(Response response) {
+  public static boolean isDeleted(Response response) {
     return response instanceof Refused refusal
         && (refusal.code() == ErrorCode.STREAM_NOT_FOUND
             || refusal.code() == ErrorCode.STREAM_REPLACED);
+  }
+
+  /** Returns whether {@code response} says that the records of a read are trimmed or deleted. */
+  static boolean isRemoved(Response response) {
+    return isDeleted(response)
+        || (response instanceof Refused refusal && refusal.code() == ErrorCode.OFFSET_TRIMMED);
   }
 
   /**
@@ -87,14 +94,14 @@ final class SeedCopier {
         response -> {
           if (response instanceof Response.Records page) {
             listCommits(plan, page.ranges());
-          } else if (isDeleted(response)
-              || (response instanceof Refused refusal
-                  && refusal.code() == ErrorCode.INVALID_REQUEST)) {
-            skipRecords(plan, range.toOffset());
           } else if (response instanceof Refused refusal
               && refusal.code() == ErrorCode.OFFSET_TRIMMED) {
             skipRecords(
                 plan, Math.min(range.toOffset(), requireNonNull(refusal.stream()).firstOffset()));
+          } else if (isDeleted(response)
+              || (response instanceof Refused refusal
+                  && refusal.code() == ErrorCode.INVALID_REQUEST)) {
+            skipRecords(plan, range.toOffset());
           } else {
             callback.accept(response);
           }
@@ -109,8 +116,43 @@ final class SeedCopier {
         response -> {
           if (response instanceof Response.CommitPage page
               && page.stream().firstOffset() <= plan.offset()) {
-            sendCopies(createCopies(plan, ranges, page.commits()));
+            completeLastAppend(
+                plan,
+                ranges.subList(0, Math.min(ranges.size(), page.commits().size())),
+                page.commits());
           } else if (response instanceof Response.CommitPage || isDeleted(response)) {
+            readRecords(plan);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  /** A plain append has no epoch by which its parts could be joined, so it is copied whole. */
+  private void completeLastAppend(
+      SeedPlan plan, List<CommittedRecords> ranges, List<CommitInfo> commits) {
+    SeedRange range = plan.getPart().range();
+    CommittedRecords last = Iterables.getLast(ranges);
+    long endOffset = last.offset() + last.records().getRecordCount();
+    if (!last.producer().isEmpty() || endOffset == commits.get(ranges.size() - 1).getEndOffset()) {
+      sendCopies(createCopies(plan, ranges, commits));
+      return;
+    }
+    sender.send(
+        new Query.Read(range.stream(), range.incarnation(), endOffset, PAGE_BYTES),
+        response -> {
+          if (response instanceof Response.Records page) {
+            List<CommittedRecords> extended = new ArrayList<>(ranges.subList(0, ranges.size() - 1));
+            extended.add(
+                new CommittedRecords(
+                    last.offset(),
+                    last.producer(),
+                    last.epoch(),
+                    RecordBatch.concat(List.of(last.records(), page.ranges().get(0).records())),
+                    last.hasRollbacks(),
+                    last.committedAtMs()));
+            completeLastAppend(plan, extended, commits);
+          } else if (isRemoved(response)) {
             readRecords(plan);
           } else {
             callback.accept(response);
@@ -127,7 +169,7 @@ final class SeedCopier {
     List<StreamUpdate> copies = new ArrayList<>();
     long incarnation = start.getPart().range().incarnation();
     SeedPlan plan = start;
-    for (int index = 0; index < Math.min(ranges.size(), commits.size()); index++) {
+    for (int index = 0; index < ranges.size(); index++) {
       long firstOffset = ranges.get(index).offset();
       RecordBatch records = ranges.get(index).records();
       long endOffset = firstOffset + records.getRecordCount();

@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.epochstream.core.DataLoss;
 import io.epochstream.core.ForkNotice;
+import io.epochstream.core.NameDirectory;
 import io.epochstream.core.SeedPlan;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
@@ -50,11 +51,14 @@ final class SeedPlanner {
 
   private final ForkChain chain;
 
-  /**
-   * The conversation's offsets of the replaced generation's commits. Each leaves the set once a
-   * part copies it.
-   */
+  /** The execution's current offsets in the conversation. Each leaves the set once it survives. */
   private final RangeSet<Long> discardedOffsets = TreeRangeSet.create();
+
+  /** Set if the replaced generation's commits may lack some of those offsets. */
+  private @Nullable ExecutionRecords executionRecords;
+
+  /** The first source, if the seed's first range includes a trim point above 0. */
+  private @Nullable StreamInfo trimmedSource;
 
   /** The seed's generation, and then the continuations that get records. */
   private final List<Target> targets = new ArrayList<>();
@@ -118,6 +122,11 @@ final class SeedPlanner {
     if (conversation == null || !chain.tryWalk(streams)) {
       return false;
     }
+    NameDirectory.Position segment = conversation.getDirectory().openSegment();
+    if (segment != null
+        && streams.findStream(conversation.getName() + segment.generation()) == null) {
+      return false;
+    }
     lastLossId = chain.getLastLossId();
     if (seed.startedAtMs() != 0 && !StreamNames.isSideGeneration(seed.stream())) {
       for (ForkChain.Member member : chain.listReplacedStreams()) {
@@ -127,11 +136,34 @@ final class SeedPlanner {
         }
       }
     }
-    listReplacedCommits(
-        chain.listReplacedStreams().stream()
-            .filter(member -> member.incarnation() != 0)
-            .iterator());
+    Iterator<ForkChain.Member> existing =
+        chain.listReplacedStreams().stream().filter(member -> member.incarnation() != 0).iterator();
+    if (conversationIncarnation != 0 && chain.hasRemovedRecords()) {
+      readExecutionRecords(conversation, streams, () -> listReplacedCommits(existing));
+    } else {
+      listReplacedCommits(existing);
+    }
     return true;
+  }
+
+  private void readExecutionRecords(
+      StreamState conversation, StreamLookup streams, Runnable onEnd) {
+    ExecutionRecords records =
+        new ExecutionRecords(
+            sender, conversation.getInfo(0), chain.getNames(), this::handleFailure);
+    executionRecords = records;
+    NameDirectory.Position segment = conversation.getDirectory().openSegment();
+    if (segment != null) {
+      records.addSegment(
+          segment,
+          conversation.getNextOffset(),
+          segment.countRecords(streams.getStream(conversation.getName() + segment.generation())));
+    }
+    records.readRows(
+        () -> {
+          discardedOffsets.addAll(records.selectOffsets(any -> true));
+          onEnd.run();
+        });
   }
 
   private void listReplacedCommits(Iterator<ForkChain.Member> replaced) {
@@ -144,12 +176,9 @@ final class SeedPlanner {
         page -> {
           contentType = page.stream().contentType();
           expiry = page.stream().expiry();
-          page.commits().stream()
-              .filter(
-                  commit ->
-                      conversationIncarnation != 0
-                          && commit.conversationOffset() != CommitInfo.NO_OFFSET)
-              .forEach(commit -> discardedOffsets.add(getConversationRange(commit)));
+          if (conversationIncarnation != 0) {
+            discardedOffsets.addAll(listConversationRanges(page));
+          }
           return null;
         },
         () -> listReplacedCommits(replaced));
@@ -170,7 +199,35 @@ final class SeedPlanner {
         return;
       }
     }
-    beginSeed();
+    keepTrimmedPrefix();
+  }
+
+  /**
+   * No listing shows trimmed commits, so no range can select them. They precede the first retained
+   * commit, and survive if that does.
+   */
+  private void keepTrimmedPrefix() {
+    StreamInfo source = trimmedSource;
+    if (source == null || executionRecords == null || !chain.containsStream(source.name())) {
+      beginSeed();
+      return;
+    }
+    // The source has copied the current records of the generations before the chain.
+    long incarnation = chain.getStorageIncarnation(source.name());
+    RangeSet<Long> trimmedOffsets =
+        executionRecords.selectOffsets(
+            segment ->
+                segment.incarnation() == incarnation || !chain.containsStream(segment.stream()));
+    listCommits(
+        new SeedRange(source.name(), source.incarnation(), source.firstOffset(), Long.MAX_VALUE),
+        page -> {
+          listConversationRanges(page).forEach(trimmedOffsets::remove);
+          return null;
+        },
+        () -> {
+          discardedOffsets.removeAll(trimmedOffsets);
+          beginSeed();
+        });
   }
 
   private static boolean containsRange(Response.CommitPage page, SeedRange range) {
@@ -191,6 +248,13 @@ final class SeedPlanner {
     if (rangeIndex == 0 && !isAfterLoss(source, targets.get(0))) {
       targets.get(0).firstOffset = source.firstOffset();
     }
+    long fromOffset = Math.max(range.fromOffset(), source.firstOffset());
+    if (rangeIndex == 0
+        && fromOffset == source.firstOffset()
+        && fromOffset > 0
+        && fromOffset <= range.toOffset()) {
+      trimmedSource = source;
+    }
     String last = source.hasContinuation() ? Objects.requireNonNull(source.next()) : source.name();
     lastLossId = Math.max(lastLossId, StreamNames.getLossId(last));
     // An empty source may be a placeholder, whose content type no writer has chosen.
@@ -198,13 +262,13 @@ final class SeedPlanner {
       contentType = page.stream().contentType();
     }
     for (CommitInfo listed : page.commits()) {
-      if (listed.offset() >= range.toOffset() || range.fromOffset() == range.toOffset()) {
+      if (listed.offset() >= range.toOffset() || fromOffset >= range.toOffset()) {
         break;
       }
-      if (listed.getEndOffset() <= range.fromOffset()) {
+      if (listed.getEndOffset() <= fromOffset) {
         continue;
       }
-      CommitInfo commit = listed.slice(range.fromOffset(), range.toOffset());
+      CommitInfo commit = listed.slice(fromOffset, range.toOffset());
       boolean isInConversation =
           commit.conversationOffset() != CommitInfo.NO_OFFSET
               && discardedOffsets.encloses(getConversationRange(commit));
@@ -248,6 +312,16 @@ final class SeedPlanner {
             isInConversation));
   }
 
+  /** A listed commit may start before the trim point. */
+  private static List<Range<Long>> listConversationRanges(Response.CommitPage page) {
+    return page.commits().stream()
+        .filter(commit -> commit.conversationOffset() != CommitInfo.NO_OFFSET)
+        .map(
+            commit ->
+                getConversationRange(commit.slice(page.stream().firstOffset(), Long.MAX_VALUE)))
+        .toList();
+  }
+
   private static Range<Long> getConversationRange(CommitInfo commit) {
     return Range.closedOpen(
         commit.conversationOffset(), commit.conversationOffset() + commit.recordCount());
@@ -274,7 +348,7 @@ final class SeedPlanner {
             if (SeedCopier.isDeleted(response)) {
               onEnd.run();
             } else {
-              callback.accept(response);
+              handleFailure(response);
             }
             return;
           }
@@ -317,11 +391,17 @@ final class SeedPlanner {
   }
 
   private void beginSeed() {
+    ForkChain currentChain = new ForkChain(seed);
     runWhenLoaded(
         streams -> {
           StreamState conversation = streams.findStream(StreamNames.getConversation(seed.stream()));
-          if (conversation == null) {
+          if (conversation == null || !currentChain.tryWalk(streams)) {
             return false;
+          }
+          // The listings may have missed commits.
+          if (currentChain.hasRemovedRecords() && !chain.hasRemovedRecords()) {
+            restart();
+            return true;
           }
           // A fork takes the alias from its predecessor, whatever the engine's clocks say.
           long startedAtMs =
@@ -381,13 +461,26 @@ final class SeedPlanner {
             index == 0 ? createNotice() : null),
         response -> {
           if (!(response instanceof Response.Done)) {
-            callback.accept(response);
+            handleFailure(response);
           } else if (index > 0) {
             createTarget(index - 1, startedAtMs);
           } else {
             copyRecords();
           }
         });
+  }
+
+  /** Plans again, because a trim or a delete has made the plan obsolete. */
+  private void restart() {
+    new SeedPlanner(state, sender, seed, callback).start();
+  }
+
+  private void handleFailure(Response response) {
+    if (SeedCopier.isRemoved(response)) {
+      restart();
+    } else {
+      callback.accept(response);
+    }
   }
 
   private @Nullable ForkNotice createNotice() {

@@ -6,6 +6,7 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.shard.request.RequestContext;
 import io.epochstream.shard.state.CachedStream;
 import java.util.List;
 
@@ -26,13 +27,17 @@ public final class HeldPrepares {
     this.loop = loop;
   }
 
-  /** Returns whether {@code command} should wait instead of getting {@code response}. */
-  boolean shouldHold(Command command, Response response) {
+  /**
+   * Returns whether {@code command} should wait instead of getting {@code response}. If so, its
+   * caller's later commands are deferred.
+   */
+  boolean shouldHold(Command command, Response response, RequestContext context) {
     return !retrying
         && response instanceof Response.Refused refusal
         && refusal.code() == ErrorCode.IN_DOUBT
         && command instanceof Command.Prepare prepare
-        && prepare.ordered();
+        && prepare.ordered()
+        && context.tryDeferSuccessors();
   }
 
   /**

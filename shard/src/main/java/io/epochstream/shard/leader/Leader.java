@@ -8,6 +8,7 @@ import io.epochstream.core.Continuations;
 import io.epochstream.core.GenerationCoordinator;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.core.RequestValidator;
+import io.epochstream.core.SeedSources;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.StreamEffects;
@@ -25,6 +26,7 @@ import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.generation.NameRouter;
+import io.epochstream.shard.generation.SeedCopier;
 import io.epochstream.shard.generation.SeedWaiters;
 import io.epochstream.shard.overload.AdmissionQueue;
 import io.epochstream.shard.query.QueryHandler;
@@ -124,17 +126,7 @@ public final class Leader {
     heldPrepares = new HeldPrepares(context.loop);
     expiryScheduler = new ExpiryScheduler(state, readExecutor, this::maintainStream);
     recaller = new NameRecaller(state, this);
-    retentionEnforcer =
-        new RetentionEnforcer(
-            state,
-            bulkReadExecutor,
-            (request, callback) ->
-                submit(
-                    request,
-                    null,
-                    /* isValidatedJson= */ false,
-                    RequestContext.NON_OBSERVING,
-                    callback));
+    retentionEnforcer = new RetentionEnforcer(state, bulkReadExecutor, this::createSender);
     delayMonitor = new LeaderDelayMonitor(state.route.id(), proposer, pendingRequests);
   }
 
@@ -722,12 +714,20 @@ public final class Leader {
       @Nullable AttemptHandle handle,
       RequestContext requestContext,
       Consumer<Response> originalCallback) {
-    Response outOfOrder = requestContext.findOrderRefusal();
-    if (outOfOrder != null) {
-      originalCallback.accept(outOfOrder);
+    StreamState speculative = stream.getSpeculativeState();
+    Response refused = requestContext.findOrderRefusal();
+    if (refused == null) {
+      refused = requestContext.checkPrecondition(speculative, streamLookup);
+    }
+    if (refused != null) {
+      originalCallback.accept(refused);
       return;
     }
-    StreamState speculative = stream.getSpeculativeState();
+    String seededStream = SeedSources.findBlockingSeed(command, speculative, streamLookup);
+    if (seededStream != null) {
+      submitAfterSeed(stream, command, seededStream, requestContext, originalCallback);
+      return;
+    }
     if (command instanceof Command.Commit commit
         && Continuations.isClosedByCommit(commit.attempt(), speculative)
         && !attemptsWithClosedContinuation.contains(commit.attempt())) {
@@ -753,8 +753,8 @@ public final class Leader {
     Attempt attempt = findAttempt(speculative, command);
     long sequence = attempt == null ? 0 : attempt.getNextSequence();
     List<GenerationCoordinator.Step> group = new ArrayList<>();
-    Response response = runCommand(command, speculative, group);
-    if (heldPrepares.shouldHold(command, response)) {
+    Response response = runCommand(command, speculative, requestContext, group);
+    if (heldPrepares.shouldHold(command, response, requestContext)) {
       Reply reply = pendingRequests.trackRequest(command, stream, originalCallback);
       heldPrepares.holdPrepare(
           stream,
@@ -801,6 +801,38 @@ public final class Leader {
     proposer.awaitBarrier(() -> reply.send(response));
   }
 
+  /** The copy reads {@code stream}, so {@code command} cannot wait among its blocked requests. */
+  private void submitAfterSeed(
+      CachedStream stream,
+      Command command,
+      String seededStream,
+      RequestContext requestContext,
+      Consumer<Response> callback) {
+    if (!requestContext.tryDeferSuccessors()) {
+      callback.accept(
+          new Response.Refused(
+              ErrorCode.NOT_SEEDED,
+              "stream \"%s\" is being copied to \"%s\"".formatted(stream.name, seededStream)));
+      return;
+    }
+    Reply reply = pendingRequests.trackRequest(command, stream, callback);
+    RequestSender sender = createSender(requestContext);
+    // A description completes the seed.
+    sender.send(
+        new Query.Describe(seededStream),
+        response -> {
+          if (closed) {
+            // PendingRequests.close answers the command.
+            return;
+          }
+          if (response instanceof Response.Described || SeedCopier.isDeleted(response)) {
+            sender.send(command, reply.untrack());
+          } else {
+            reply.send(response);
+          }
+        });
+  }
+
   /** An applied open lists only its own stream's prepared attempts, not its predecessors'. */
   private static Consumer<Response> keepOpenReply(
       Response speculativeResponse, Consumer<Response> callback) {
@@ -817,6 +849,8 @@ public final class Leader {
       Command.Commit commit,
       RequestContext requestContext,
       Consumer<Response> callback) {
+    // The commit must proceed even if its caller's later commands can pass it.
+    boolean unused = requestContext.tryDeferSuccessors();
     Reply reply = pendingRequests.trackRequest(commit, stream, callback);
     RequestSender sender = createSender(requestContext);
     Consumer<Response> onClosed =
@@ -841,7 +875,10 @@ public final class Leader {
 
   /** Adds to {@code group} the operations of a command that involves several streams. */
   private Response runCommand(
-      Command command, StreamState speculative, List<GenerationCoordinator.Step> group) {
+      Command command,
+      StreamState speculative,
+      RequestContext requestContext,
+      List<GenerationCoordinator.Step> group) {
     ResolverGate gate = requireNonNull(resolverGate);
     long nowMs = proposer.getOperationTimeMs();
     Response refusal = requireNonNull(featureGate).checkCommand(command);
@@ -869,7 +906,7 @@ public final class Leader {
       response = requireNonNull(machine).executeNewCommand(command, speculative, nowMs);
     }
     return response instanceof Response.Refused refused
-            && !heldPrepares.shouldHold(command, refused)
+            && !heldPrepares.shouldHold(command, refused, requestContext)
         ? gate.announceRefusal(command, refused)
         : response;
   }

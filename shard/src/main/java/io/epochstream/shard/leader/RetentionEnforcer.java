@@ -1,5 +1,8 @@
 package io.epochstream.shard.leader;
 
+import io.epochstream.core.StreamLookup;
+import io.epochstream.core.StreamState;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RetentionAction;
@@ -7,15 +10,18 @@ import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.shard.request.RequestContext;
 import io.epochstream.shard.request.RequestSender;
 import io.epochstream.shard.retention.RetentionScan;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.ShardCounters;
+import io.epochstream.shard.store.NamePage;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +42,7 @@ final class RetentionEnforcer {
 
   private final AppliedState state;
   private final BlockingExecutor readExecutor;
-  private final RequestSender sender;
+  private final Function<RequestContext, RequestSender> senderFactory;
   private final List<RetentionPolicy> policies;
   private long nextPassMs;
   private long sizesCheckedBeforeMs;
@@ -50,10 +56,13 @@ final class RetentionEnforcer {
   private boolean running;
   private boolean closed;
 
-  RetentionEnforcer(AppliedState state, BlockingExecutor readExecutor, RequestSender sender) {
+  RetentionEnforcer(
+      AppliedState state,
+      BlockingExecutor readExecutor,
+      Function<RequestContext, RequestSender> senderFactory) {
     this.state = state;
     this.readExecutor = readExecutor;
-    this.sender = sender;
+    this.senderFactory = senderFactory;
     policies = state.context.settings.retentionPolicies();
   }
 
@@ -63,22 +72,26 @@ final class RetentionEnforcer {
   }
 
   void answerPreview(Query.PreviewRetention query, Consumer<Response> callback) {
+    String position = query.cursor().position();
     Runnable scan =
         () ->
             scanPage(
                 query.policies(),
-                query.cursor().hash(),
+                new NamePage.Position(
+                    query.cursor().hash(), position.isEmpty() ? "" : position.substring(1)),
                 /* checkedBeforeMs= */ 0,
-                (page, endHash) -> {
+                (page, end) -> {
                   // As in a listing, only the cursor at the end of a shard has an empty position.
                   ScanCursor next =
-                      new ScanCursor(endHash, endHash < state.route.endHash() ? "." : "");
+                      new ScanCursor(
+                          end.hash(),
+                          end.hash() < state.route.endHash() ? "." + end.lastStream() : "");
                   callback.accept(
                       new Response.RetentionPage(
-                          page.listActions(), endHash == StreamHash.END ? null : next));
+                          page.listActions(), end.hash() == StreamHash.END ? null : next));
                 },
                 callback);
-    if (query.cursor().position().isEmpty()) {
+    if (position.isEmpty()) {
       state.whenWritten(scan);
     } else {
       scan.run();
@@ -97,17 +110,17 @@ final class RetentionEnforcer {
       running = true;
       isPassComplete = true;
       readMs = 0;
-      continuePass(state.route.startHash());
+      continuePass(NamePage.Position.ofHash(state.route.startHash()));
     }
   }
 
-  private void continuePass(long hash) {
-    if (hash < state.route.endHash()) {
+  private void continuePass(NamePage.Position start) {
+    if (start.hash() < state.route.endHash()) {
       scanPage(
           policies,
-          hash,
+          start,
           sizesCheckedBeforeMs,
-          (page, endHash) -> sendCommands(page.listActions(), () -> continuePass(endHash)),
+          (page, end) -> sendCommands(page, page.listActions(), () -> continuePass(end)),
           null);
       return;
     }
@@ -132,19 +145,19 @@ final class RetentionEnforcer {
   /** Without a {@code refusalHandler}, the page omits the streams whose blocks are unavailable. */
   private void scanPage(
       List<RetentionPolicy> scannedPolicies,
-      long fromHash,
+      NamePage.Position start,
       long checkedBeforeMs,
-      ObjLongConsumer<RetentionScan> callback,
+      BiConsumer<RetentionScan, NamePage.Position> callback,
       @Nullable Consumer<Response> refusalHandler) {
     long startMs = state.clock.getTimeMs();
     RetentionScan scan =
         new RetentionScan(
             state.context.store, scannedPolicies, state.shard, startMs, checkedBeforeMs);
     readExecutor.submit(
-        () -> scan.readNames(fromHash, state.route.endHash()),
-        endHash -> {
+        () -> scan.readNames(start, state.route.endHash()),
+        end -> {
           readMs += state.clock.getTimeMs() - startMs;
-          fetchBlocks(scan, () -> callback.accept(scan, endHash), refusalHandler);
+          fetchBlocks(scan, () -> callback.accept(scan, end), refusalHandler);
         });
   }
 
@@ -175,7 +188,7 @@ final class RetentionEnforcer {
   }
 
   /** The next pass repeats a command that is refused. */
-  private void sendCommands(List<RetentionAction> actions, Runnable callback) {
+  private void sendCommands(RetentionScan scan, List<RetentionAction> actions, Runnable callback) {
     if (closed) {
       return;
     }
@@ -186,22 +199,43 @@ final class RetentionEnforcer {
     List<RetentionAction> batch = actions.subList(0, Math.min(actions.size(), CONCURRENT_COMMANDS));
     Set<RetentionAction> pending = new HashSet<>(batch);
     for (RetentionAction action : batch) {
-      sender.send(
-          action.toCommand(),
-          response -> {
-            boolean isDone =
-                response instanceof Response.Done || response instanceof Response.Described;
-            isPassComplete &= isDone;
-            state.context.counters.addCount(
-                action.deletesStream()
-                    ? ShardCounters.Counter.RETENTION_DELETES
-                    : ShardCounters.Counter.RETENTION_TRIMS,
-                isDone ? 1 : 0);
-            if (pending.remove(action) && pending.isEmpty()) {
-              state.context.loop.execute(
-                  () -> sendCommands(actions.subList(batch.size(), actions.size()), callback));
-            }
-          });
+      senderFactory
+          .apply(action.deletesStream() ? new DeleteContext(scan) : RequestContext.NON_OBSERVING)
+          .send(
+              action.toCommand(),
+              response -> {
+                boolean isDone =
+                    response instanceof Response.Done || response instanceof Response.Described;
+                isPassComplete &= isDone;
+                state.context.counters.addCount(
+                    action.deletesStream()
+                        ? ShardCounters.Counter.RETENTION_DELETES
+                        : ShardCounters.Counter.RETENTION_TRIMS,
+                    isDone ? 1 : 0);
+                if (pending.remove(action) && pending.isEmpty()) {
+                  state.context.loop.execute(
+                      () ->
+                          sendCommands(
+                              scan, actions.subList(batch.size(), actions.size()), callback));
+                }
+              });
+    }
+  }
+
+  /** A scan reads a snapshot, so each of its deletes is checked again when it runs. */
+  private record DeleteContext(RetentionScan scan) implements RequestContext {
+    @Override
+    public long getAgeNanos(long nowNanos) {
+      return NON_OBSERVING.getAgeNanos(nowNanos);
+    }
+
+    @Override
+    public Response.@Nullable Refused checkPrecondition(StreamState stream, StreamLookup streams) {
+      return scan.allowsDelete(stream, streams)
+          ? null
+          : new Response.Refused(
+              ErrorCode.STREAM_CONFLICT,
+              "stream \"%s\" has changed since the retention scan".formatted(stream.getName()));
     }
   }
 }

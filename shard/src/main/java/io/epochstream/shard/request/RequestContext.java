@@ -1,5 +1,7 @@
 package io.epochstream.shard.request;
 
+import io.epochstream.core.StreamLookup;
+import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Response;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,16 @@ public interface RequestContext {
    * or will resend an earlier one. Otherwise returns null.
    */
   default Response.@Nullable Refused findOrderRefusal() {
+    return null;
+  }
+
+  /**
+   * Returns the refusal of a command whose reason no longer holds, or null. It is called just
+   * before the command runs on {@code stream}.
+   *
+   * @param streams has the successors of a stream that is deleted, and starts no load
+   */
+  default Response.@Nullable Refused checkPrecondition(StreamState stream, StreamLookup streams) {
     return null;
   }
 

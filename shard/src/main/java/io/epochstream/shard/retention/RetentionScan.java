@@ -1,9 +1,14 @@
 package io.epochstream.shard.retention;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
+import io.epochstream.core.ForkRetention;
 import io.epochstream.core.ShardState;
+import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamUpdate;
+import io.epochstream.core.SuccessorChain;
 import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.core.tier.Extent;
 import io.epochstream.core.tier.NameStub;
@@ -49,7 +54,9 @@ public final class RetentionScan {
   private final long sizesCheckedBeforeMs;
   private final Map<String, RetentionAction> actions = new LinkedHashMap<>();
   private final ArrayDeque<BlockRequest> blockRequests = new ArrayDeque<>();
-  private long endHash;
+
+  /** The results of {@link #isNeededByFork}, so that a long chain is followed once. */
+  private final Map<String, Boolean> neededByStream = new HashMap<>();
 
   /** A block that the scan needs. {@code callback} does not block, and may request further ones. */
   public record BlockRequest(BlockLocation location, Consumer<Block> callback) {}
@@ -73,22 +80,41 @@ public final class RetentionScan {
     seedTimeoutMs = shard.getSettings().tombstoneGraceMs();
   }
 
-  /** Examines the first names of {@code [fromHash, toHash)}, and returns the next hash. Blocks. */
-  public long readNames(long fromHash, long toHash) {
-    endHash = fromHash;
+  /**
+   * Examines the first names from {@code start} up to {@code toHash}, and returns their end.
+   * Blocks.
+   */
+  public NamePage.Position readNames(NamePage.Position start, long toHash) {
+    NamePage.Position position = start;
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      for (int pageCount = 0; pageCount < MAX_PAGES && endHash < toHash && !isFull(); pageCount++) {
-        NamePage page = NamePage.read(snapshot, endHash, toHash);
-        endHash = page.endHash();
+      for (int pageCount = 0;
+          pageCount < MAX_PAGES && position.hash() < toHash && !isFull();
+          pageCount++) {
+        NamePage page = NamePage.read(snapshot, position, toHash);
+        long previousHash = page.names().isEmpty() ? 0 : page.names().get(0).hash();
         for (NamePage.Name name : page.names()) {
-          if (name.hash() < endHash) {
-            examineName(snapshot, name);
-            endHash = isFull() ? name.hash() + 1 : endHash;
+          if (isFull() && name.hash() > previousHash) {
+            return NamePage.Position.ofHash(name.hash());
           }
+          examineName(snapshot, name);
+          previousHash = name.hash();
         }
+        position = page.end();
       }
     }
-    return endHash;
+    return position;
+  }
+
+  /**
+   * Returns whether a policy still deletes {@code stream}, which a fork may have superseded since
+   * the scan. Where {@code streams} returns null, the scan's result stands.
+   */
+  public boolean allowsDelete(StreamState stream, StreamLookup streams) {
+    RetentionPolicy policy =
+        RetentionPolicy.findPolicy(policies, StreamNames.getPlainName(stream.getName()));
+    return policy != null
+        && isExpired(stream, policy)
+        && !isNeededByFork(stream, policy, streams, new HashMap<>());
   }
 
   private boolean isFull() {
@@ -108,7 +134,8 @@ public final class RetentionScan {
     RetentionPolicy policy = RetentionPolicy.findPolicy(policies, name.plainName());
     NameStub stub = name.findStub();
     if (policy != null && stub == null) {
-      examineStreams(snapshot, policy, name.members());
+      examineStreams(
+          snapshot, policy, name.members(), stream -> NamePage.readStream(snapshot, stream));
     } else if (policy != null
         && stub != null
         && (timeMs - stub.oldestWriteMs() >= policy.maxAgeMs()
@@ -118,7 +145,11 @@ public final class RetentionScan {
           new BlockRequest(
               stub.block(),
               block ->
-                  examineStreams(snapshot, policy, listMembers(name.hash(), (StateBlock) block))));
+                  examineStreams(
+                      snapshot,
+                      policy,
+                      listMembers(name.hash(), (StateBlock) block),
+                      StreamState::new)));
     }
   }
 
@@ -133,16 +164,22 @@ public final class RetentionScan {
     return members;
   }
 
+  /** {@code otherStreams} has the streams of the name that are not among {@code members}. */
   private void examineStreams(
-      KeyValueReader snapshot, RetentionPolicy policy, List<NamePage.Member> members) {
+      KeyValueReader snapshot,
+      RetentionPolicy policy,
+      List<NamePage.Member> members,
+      StreamLookup otherStreams) {
     Map<String, StreamState> states = new HashMap<>();
     members.forEach(member -> states.put(member.state().getName(), member.state()));
+    StreamLookup streams =
+        name -> states.containsKey(name) ? states.get(name) : otherStreams.findStream(name);
     for (NamePage.Member member : members) {
       StreamState state = member.state();
       if (!state.exists() || StreamNames.isConversation(state.getName())) {
         continue;
       }
-      if (isExpired(state, policy) && !isNeededByFork(state, policy, states)) {
+      if (isExpired(state, policy) && !isNeededByFork(state, policy, streams, neededByStream)) {
         actions.put(
             state.getName(),
             new RetentionAction(
@@ -179,21 +216,30 @@ public final class RetentionScan {
 
   /** A later fork copies from a superseded stream, which therefore outlives its successors. */
   private boolean isNeededByFork(
-      StreamState state, RetentionPolicy policy, Map<String, StreamState> states) {
+      StreamState state,
+      RetentionPolicy policy,
+      StreamLookup streams,
+      Map<String, Boolean> results) {
     Set<String> visited = new HashSet<>();
+    Boolean isNeeded = results.get(state.getName());
     for (StreamState current = state;
-        current.getNext() != null && visited.add(current.getName()); ) {
-      StreamState successor = states.get(current.getNext());
+        isNeeded == null
+            && SuccessorChain.hasSuccessor(current)
+            && visited.add(current.getName()); ) {
+      StreamState successor = streams.findStream(requireNonNull(current.getNext()));
       if (successor == null) {
-        // Its seed may be about to start.
-        return current.exists() && !current.hasContinuation() && !isIdleFor(current, seedTimeoutMs);
+        break;
       }
-      if (successor.exists() && !isExpired(successor, policy)) {
-        return true;
-      }
+      boolean keepsPredecessors =
+          successor.exists()
+              ? !isExpired(successor, policy)
+              : ForkRetention.awaitsSeed(current, successor, timeMs, seedTimeoutMs);
+      isNeeded = keepsPredecessors ? Boolean.TRUE : results.get(successor.getName());
       current = successor;
     }
-    return false;
+    boolean result = Boolean.TRUE.equals(isNeeded);
+    visited.forEach(name -> results.put(name, result));
+    return result;
   }
 
   private void addTrim(NamePage.Member member, TrimPoints.Result point) {
@@ -211,11 +257,10 @@ public final class RetentionScan {
                   ((RecordBlock) block)
                       .listParts(member.id().incarnation(), extent, state.getFirstOffset());
               addTrim(
-                  state,
+                  member,
                   point
                       .search()
-                      .applyAsLong(
-                          Lists.transform(parts, part -> part.trimTo(state.getFirstOffset()))));
+                      .apply(Lists.transform(parts, part -> part.trimTo(state.getFirstOffset()))));
             }));
   }
 

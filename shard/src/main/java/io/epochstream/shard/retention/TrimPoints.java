@@ -1,5 +1,8 @@
 package io.epochstream.shard.retention;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstream.core.tier.Extent;
@@ -10,11 +13,16 @@ import io.epochstream.shard.tier.CommitPart;
 import io.epochstream.shard.tier.LocalPartReader;
 import io.epochstream.storage.KeyValueReader;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the offset to which a limit trims one stream. It is always the end of a commit. */
+/**
+ * Finds the offset to which a limit trims one stream. It is always the end of an attempt or a plain
+ * append.
+ */
 final class TrimPoints {
   private static final int READ_BYTES = 1 << 20;
 
@@ -23,12 +31,18 @@ final class TrimPoints {
   private final LocalPartReader local;
 
   /**
+   * The local commits of the attempt with the first local record, once {@link #findBySize} has read
+   * them.
+   */
+  private @Nullable CommitInfo firstLocalAttempt;
+
+  /**
    * A trim to {@code offset}, or to what {@code search} finds among the parts of {@code extent} if
    * that is not null.
    */
-  record Result(long offset, @Nullable Extent extent, ToLongFunction<List<CommitPart>> search) {
+  record Result(long offset, @Nullable Extent extent, Function<List<CommitPart>, Result> search) {
     static Result of(long offset) {
-      return new Result(offset, null, parts -> offset);
+      return new Result(offset, null, parts -> of(offset));
     }
   }
 
@@ -65,12 +79,13 @@ final class TrimPoints {
         0,
         extent,
         parts ->
-            Streams.findLast(
-                    parts.stream()
-                        .map(CommitPart::commit)
-                        .takeWhile(commit -> commit.committedAtMs() <= cutoffMs))
-                .map(TrimPoints::getEndIfTimed)
-                .orElse(0L));
+            Result.of(
+                Streams.findLast(
+                        parts.stream()
+                            .map(CommitPart::commit)
+                            .takeWhile(commit -> commit.committedAtMs() <= cutoffMs))
+                    .map(TrimPoints::getEndIfTimed)
+                    .orElse(0L)));
   }
 
   /** A commit of an earlier release has no time, so only a later commit can show its age. */
@@ -79,7 +94,7 @@ final class TrimPoints {
   }
 
   /**
-   * Returns the first offset after which the commits have at most {@code maxBytes}, or only one.
+   * Returns the first offset after which the attempts have at most {@code maxBytes}, or only one.
    */
   Result findBySize(long maxBytes) {
     long offloadedBytes = member.extents().stream().mapToLong(Extent::sizeBytes).sum();
@@ -94,13 +109,14 @@ final class TrimPoints {
       List<CommitPart> parts = local.readParts(offset, Long.MAX_VALUE, READ_BYTES, READ_BYTES);
       if (parts.isEmpty()) {
         // The stream has a lost row.
-        return Result.of(window.trimOffset);
+        return Result.of(Math.max(0, window.findTrimOffset()));
       }
       parts.forEach(window::addPart);
       offset = parts.get(parts.size() - 1).getEndOffset();
     }
-    if (window.hasOverflowed) {
-      return Result.of(window.trimOffset);
+    firstLocalAttempt = window.firstAttempt;
+    if (window.hasOverflowed()) {
+      return findTrimPoint(window);
     }
     long remainingBytes = window.remainingBytes;
     for (Extent extent : Lists.reverse(member.extents())) {
@@ -111,7 +127,7 @@ final class TrimPoints {
             extent,
             parts -> {
               parts.forEach(blockWindow::addPart);
-              return blockWindow.trimOffset;
+              return findTrimPoint(blockWindow);
             });
       }
       remainingBytes -= extent.sizeBytes();
@@ -119,13 +135,95 @@ final class TrimPoints {
     return Result.of(0);
   }
 
-  /** Holds the sizes of the latest parts that fit a limit. */
-  private final class SizeWindow {
+  private Result findTrimPoint(SizeWindow window) {
+    long offset = window.findTrimOffset();
+    return offset == SizeWindow.UNKNOWN_OFFSET
+        ? findEndOfAttempt(requireNonNull(window.lastAttempt))
+        : Result.of(offset);
+  }
+
+  /** Returns the start of {@code attempt} instead if it is the stream's last one. */
+  private Result findEndOfAttempt(CommitInfo attempt) {
+    long endOffset = attempt.getEndOffset();
+    return endOffset == member.state().getNextOffset()
+        ? findStartOfAttempt(attempt)
+        : extendAttempt(attempt, endOffset, this::findEndOfAttempt, endOffset);
+  }
+
+  private Result findStartOfAttempt(CommitInfo attempt) {
+    return extendAttempt(attempt, attempt.offset() - 1, this::findStartOfAttempt, attempt.offset());
+  }
+
+  /**
+   * Passes {@code attempt} with its commits around the adjacent {@code offset} to {@code search}.
+   * If that offset belongs to another attempt, the result is {@code boundaryOffset}.
+   */
+  private Result extendAttempt(
+      CommitInfo attempt, long offset, Function<CommitInfo, Result> search, long boundaryOffset) {
+    if (!member.state().isSeeded() || offset < member.state().getFirstOffset()) {
+      return Result.of(boundaryOffset);
+    }
+    Function<List<CommitInfo>, Result> extend =
+        candidates ->
+            candidates.stream()
+                .filter(
+                    other ->
+                        other.offset() <= offset
+                            && offset < other.getEndOffset()
+                            && other.isSameAttempt(attempt))
+                .findFirst()
+                .map(other -> search.apply(joinCommits(attempt, other)))
+                .orElse(Result.of(boundaryOffset));
+    Extent extent =
+        member.extents().stream()
+            .filter(stored -> stored.containsOffset(offset))
+            .findFirst()
+            .orElse(null);
+    return extent == null
+        ? extend.apply(Stream.ofNullable(firstLocalAttempt).toList())
+        : new Result(0, extent, parts -> extend.apply(joinAttempts(parts)));
+  }
+
+  private static List<CommitInfo> joinAttempts(List<CommitPart> parts) {
+    List<CommitInfo> attempts = new ArrayList<>();
+    for (CommitPart part : parts) {
+      boolean continues =
+          !attempts.isEmpty() && Iterables.getLast(attempts).isSameAttempt(part.commit());
+      attempts.add(
+          continues
+              ? joinCommits(attempts.remove(attempts.size() - 1), part.commit())
+              : part.commit());
+    }
+    return attempts;
+  }
+
+  private static CommitInfo joinCommits(CommitInfo left, CommitInfo right) {
+    long offset = Math.min(left.offset(), right.offset());
+    return new CommitInfo(
+        offset,
+        Math.max(left.getEndOffset(), right.getEndOffset()) - offset,
+        left.producer(),
+        left.epoch(),
+        left.committedAtMs(),
+        CommitInfo.NO_OFFSET);
+  }
+
+  /** Holds the sizes of the latest attempts that fit a limit. */
+  private static final class SizeWindow {
+    static final long UNKNOWN_OFFSET = -1;
+
+    // One element for each part that fits.
     private final LongArrayFIFOQueue sizes = new LongArrayFIFOQueue();
-    private final LongArrayFIFOQueue trimOffsets = new LongArrayFIFOQueue();
+    private final LongArrayFIFOQueue attemptOffsets = new LongArrayFIFOQueue();
+
+    /** The offset of the last attempt with a part that does not fit. */
+    private long overflowOffset = UNKNOWN_OFFSET;
+
     long remainingBytes;
-    long trimOffset;
-    boolean hasOverflowed;
+
+    // Each spans the added commits of one attempt.
+    @Nullable CommitInfo firstAttempt;
+    @Nullable CommitInfo lastAttempt;
 
     SizeWindow(long maxBytes) {
       remainingBytes = maxBytes;
@@ -133,17 +231,37 @@ final class TrimPoints {
 
     void addPart(CommitPart part) {
       CommitInfo commit = part.commit();
-      sizes.enqueue(part.records().getSizeBytes());
-      trimOffsets.enqueue(
-          commit.getEndOffset() == member.state().getNextOffset()
-              ? commit.offset()
-              : commit.getEndOffset());
-      for (remainingBytes -= part.records().getSizeBytes();
-          remainingBytes < 0;
-          hasOverflowed = true) {
-        remainingBytes += sizes.dequeueLong();
-        trimOffset = trimOffsets.dequeueLong();
+      lastAttempt =
+          lastAttempt != null && lastAttempt.isSameAttempt(commit)
+              ? joinCommits(lastAttempt, commit)
+              : commit;
+      if (firstAttempt == null || firstAttempt.offset() == lastAttempt.offset()) {
+        firstAttempt = lastAttempt;
       }
+      sizes.enqueue(part.records().getSizeBytes());
+      attemptOffsets.enqueue(lastAttempt.offset());
+      for (remainingBytes -= part.records().getSizeBytes(); remainingBytes < 0; ) {
+        remainingBytes += sizes.dequeueLong();
+        overflowOffset = attemptOffsets.dequeueLong();
+      }
+    }
+
+    boolean hasOverflowed() {
+      return overflowOffset != UNKNOWN_OFFSET;
+    }
+
+    /**
+     * Ends the window. Returns the offset of the first attempt that fits, 0 if all do, or {@link
+     * #UNKNOWN_OFFSET} if the last does not.
+     */
+    long findTrimOffset() {
+      if (!hasOverflowed()) {
+        return 0;
+      }
+      while (!attemptOffsets.isEmpty() && attemptOffsets.firstLong() == overflowOffset) {
+        attemptOffsets.dequeueLong();
+      }
+      return attemptOffsets.isEmpty() ? UNKNOWN_OFFSET : attemptOffsets.firstLong();
     }
   }
 }

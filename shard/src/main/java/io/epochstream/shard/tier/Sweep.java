@@ -45,16 +45,19 @@ public final class Sweep {
   private final List<String> dueNames = new ArrayList<>();
   private List<NamePlan> plans = new ArrayList<>();
   private long plannedBytes;
-  private long nextHash;
+  private NamePage.Position position;
   private long rowCount;
 
-  /** Whether an object has filled up within {@link #nextHash}. */
+  /** Whether an object has filled up within the names at {@link #position}. */
   private boolean isHashStarted;
 
-  /** The extents of {@link #nextHash} that the store may lack. */
+  /** The extents of the hash at {@link #position} that the store may lack. */
   private final Map<StreamId, List<Extent>> committedExtents = new HashMap<>();
 
-  /** The blocks of {@link #nextHash} that are not copied again, even if they were unreadable. */
+  /**
+   * The blocks of the names at {@link #position} that are not copied again, even if they were
+   * unreadable.
+   */
   private final Set<BlockLocation> copiedBlocks = new HashSet<>();
 
   /**
@@ -80,35 +83,38 @@ public final class Sweep {
     this.obsoleteObjects = obsoleteObjects;
     this.recentlyRecalled = recentlyRecalled;
     planner = settings == null ? null : new NamePlanner(settings, timeMs, wallClockMs);
-    nextHash = route.startHash();
+    position = NamePage.Position.ofHash(route.startHash());
   }
 
   /** Reads some names. Returns false once the object is full or the sweep is finished. Blocks. */
   public boolean runStep() {
     long stepEndBytes = plannedBytes + STEP_BYTES;
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
-      NamePage page = NamePage.read(snapshot, nextHash, route.endHash());
+      NamePage page = NamePage.read(snapshot, position, route.endHash());
       for (var names : Multimaps.index(page.names(), NamePage.Name::hash).asMap().entrySet()) {
-        advanceTo(names.getKey());
+        if (names.getKey() != position.hash()) {
+          advanceTo(NamePage.Position.ofHash(names.getKey()));
+        }
         if (isFull() || plannedBytes >= stepEndBytes) {
           return !isFull();
         }
         if (!isHashStarted) {
           names.getValue().forEach(this::surveyName);
         }
-        if (!names.getValue().stream().allMatch(name -> planName(snapshot, name))) {
+        if (!names.getValue().stream()
+            .allMatch(name -> planName(snapshot, name, page.isPartial()))) {
           isHashStarted = true;
           return false;
         }
       }
-      advanceTo(page.endHash());
+      advanceTo(page.end());
     }
     return !isFull() && !isFinished();
   }
 
-  private void advanceTo(long hash) {
-    if (hash != nextHash) {
-      nextHash = hash;
+  private void advanceTo(NamePage.Position next) {
+    if (!next.equals(position)) {
+      position = next;
       isHashStarted = false;
       committedExtents.clear();
       copiedBlocks.clear();
@@ -125,7 +131,7 @@ public final class Sweep {
   }
 
   public boolean isFinished() {
-    return nextHash >= route.endHash();
+    return position.hash() >= route.endHash();
   }
 
   private void surveyName(NamePage.Name name) {
@@ -149,7 +155,7 @@ public final class Sweep {
   }
 
   /** Returns false if the name may have more records than this object takes. */
-  private boolean planName(KeyValueReader snapshot, NamePage.Name stored) {
+  private boolean planName(KeyValueReader snapshot, NamePage.Name stored, boolean isPartial) {
     if (planner == null || stored.findStub() != null) {
       return true;
     }
@@ -159,7 +165,8 @@ public final class Sweep {
             addCommittedExtents(stored),
             block -> obsoleteObjects.contains(block.object()) && !copiedBlocks.contains(block),
             isHashStarted);
-    if (plan.archives() && (recentlyRecalled.test(stored.plainName()) || isHashStarted)) {
+    if (plan.archives()
+        && (recentlyRecalled.test(stored.plainName()) || isHashStarted || isPartial)) {
       plan =
           new NamePlan(plan.name(), plan.localParts(), plan.copiedBlocks(), /* archives= */ false);
     }
@@ -202,7 +209,7 @@ public final class Sweep {
   /** Must follow the commit of an object's updates, before the next step. */
   public void recordCommitted(List<PackedName> names) {
     names.stream()
-        .filter(name -> name.hash() == nextHash)
+        .filter(name -> name.hash() == position.hash())
         .forEach(name -> committedExtents.putAll(name.extents()));
   }
 

@@ -352,15 +352,18 @@ final class GenerationWorkload {
             record.producer().equals(CHILD)
                 ? execution.hasChildSurvived
                 : record.conversationOffset() < resetOffset;
-    List<SeedRange> ranges =
-        new ArrayList<>(
-            List.of(new SeedRange(head.stream, source.incarnation(), 0, head.firstOffset)));
+    List<SeedRange> ranges = new ArrayList<>();
     for (int offset = (int) head.firstOffset; offset < head.records.size(); offset++) {
       if (survives.test(requireNonNull(head.records.get(offset)))) {
         ranges.add(new SeedRange(head.stream, source.incarnation(), offset, offset + 1L));
       }
     }
-    execution.head = model.addFork(head, fork, survives);
+    // A seed without ranges is a retry, which also discards the trimmed records.
+    boolean keepsTrimmedRecords = !ranges.isEmpty();
+    if (keepsTrimmedRecords) {
+      ranges.add(0, new SeedRange(head.stream, source.incarnation(), 0, head.firstOffset));
+    }
+    execution.head = model.addFork(head, fork, keepsTrimmedRecords, survives);
     execution.side = null;
     trace.countEvent("generations: fork", 1);
     send(
@@ -424,7 +427,11 @@ final class GenerationWorkload {
           if (execution.isForked()) {
             next.run();
           } else {
+            Generation previous = execution.head;
             execution.head = model.addGeneration(deleted.stream);
+            execution.head.deletedRecords.addAll(previous.deletedRecords);
+            previous.records.forEach(
+                record -> execution.head.deletedRecords.add(requireNonNull(record)));
             expectRefusal(
                 requireNonNull(execution.lastOwnerOpen),
                 ErrorCode.FENCED,

@@ -32,6 +32,13 @@ final class NameModel {
   static final class Generation {
     final String stream;
     final List<@Nullable StoredRecord> records = new ArrayList<>();
+
+    /** The survivors that were trimmed before its seed, which the conversation still has. */
+    final List<StoredRecord> trimmedRecords = new ArrayList<>();
+
+    /** The records of its deleted incarnations, which a fork discards. */
+    final List<StoredRecord> deletedRecords = new ArrayList<>();
+
     long firstOffset;
     boolean isDeleted;
 
@@ -81,20 +88,35 @@ final class NameModel {
 
   /**
    * Returns the fork {@code stream} of {@code source}, which keeps the retained records that {@code
-   * survives} accepts.
+   * survives} accepts. Without {@code keepsTrimmedRecords}, it discards the trimmed ones, and
+   * starts at offset 0.
    */
-  Generation addFork(Generation source, String stream, Predicate<StoredRecord> survives) {
+  Generation addFork(
+      Generation source,
+      String stream,
+      boolean keepsTrimmedRecords,
+      Predicate<StoredRecord> survives) {
     Generation fork = addGeneration(stream);
-    fork.firstOffset = source.firstOffset;
-    fork.records.addAll(Collections.nCopies((int) source.firstOffset, null));
-    RangeSet<Long> discarded = TreeRangeSet.create();
-    for (StoredRecord record :
-        source.records.subList((int) source.firstOffset, source.records.size())) {
-      if (survives.test(requireNonNull(record))) {
+    fork.firstOffset = keepsTrimmedRecords ? source.firstOffset : 0;
+    fork.records.addAll(Collections.nCopies((int) fork.firstOffset, null));
+    List<StoredRecord> discardedRecords = new ArrayList<>(source.deletedRecords);
+    (keepsTrimmedRecords ? fork.trimmedRecords : discardedRecords).addAll(source.trimmedRecords);
+    for (int offset = 0; offset < source.records.size(); offset++) {
+      StoredRecord record = source.records.get(offset);
+      if (record == null) {
+        continue;
+      }
+      if (offset < source.firstOffset) {
+        (keepsTrimmedRecords ? fork.trimmedRecords : discardedRecords).add(record);
+      } else if (survives.test(record)) {
         fork.records.add(record);
       } else {
-        discarded.add(Range.closedOpen(record.conversationOffset, record.conversationOffset + 1));
+        discardedRecords.add(record);
       }
+    }
+    RangeSet<Long> discarded = TreeRangeSet.create();
+    for (StoredRecord record : discardedRecords) {
+      discarded.add(Range.closedOpen(record.conversationOffset, record.conversationOffset + 1));
     }
     conversation.add(
         new ConversationEntry.Fork(

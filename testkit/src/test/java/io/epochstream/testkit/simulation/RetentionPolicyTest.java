@@ -4,12 +4,15 @@ import static io.epochstream.testkit.simulation.TieringFixture.OFFLOAD_AFTER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RetentionAction;
 import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.shard.state.ReplicaSettings;
@@ -137,6 +140,47 @@ class RetentionPolicyTest {
     fixture.appendRecords("log", 11);
     cluster.runFor(PASS_TIME);
     fixture.assertRecords("log", 970);
+  }
+
+  @Test
+  void sizeKeepsOrTrimsAllPartsOfAForkedAttempt() {
+    String first = StreamNames.pinGeneration("chat", "first");
+    String second = StreamNames.pinGeneration("chat", "second");
+    for (int task = 1; task <= 2; task++) {
+      AttemptId id =
+          new AttemptId(first, AttemptId.DEFAULT_PRODUCER, new Epoch(0, task, 1), "writer");
+      fixture.sendRequest(
+          new Command.Open(
+              id, cluster.getWallClockMs(), List.of(), 0, TieringFixture.CONTENT_TYPE, ""),
+          Response.Opened.class);
+      for (int sequence = 0; sequence < 10_000; sequence += 1_000) {
+        fixture.sendRequest(
+            new Command.Append(id, sequence, fixture.drawRecords(first, 1_000)),
+            Response.Appended.class);
+      }
+      fixture.sendRequest(new Command.Prepare(id, 10_000, false), Response.Done.class);
+      fixture.sendRequest(new Command.Commit(id), Response.Committed.class);
+    }
+    SeedRange range = new SeedRange(first, fixture.describeStream(first).incarnation(), 0, 20_000);
+    fixture.sendRequest(new Command.Supersede(first, second), Response.Superseded.class);
+    fixture.sendRequest(
+        new Command.Seed(
+            second,
+            first,
+            List.of(range),
+            List.of(),
+            TieringFixture.CONTENT_TYPE,
+            "",
+            cluster.getWallClockMs()),
+        Response.Done.class);
+    cluster.runFor(TieringFixture.OFFLOAD_TIME);
+
+    // Each attempt takes 2,020,000 bytes.
+    for (int sizeKib = 100; sizeKib < 3_900; sizeKib += 300) {
+      assertThat(previewPolicies("size=" + sizeKib + "KiB:prefix="))
+          .extracting(RetentionAction::stream, RetentionAction::toOffset)
+          .containsExactlyInAnyOrder(tuple(first, 10_000L), tuple(second, 10_000L));
+    }
   }
 
   @Test

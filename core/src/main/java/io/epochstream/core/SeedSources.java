@@ -1,0 +1,67 @@
+package io.epochstream.core;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.SeedRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the records that a seed copies in place until the copy is complete. A trim or a delete
+ * therefore takes effect either before the whole seed or after it. It changes nothing.
+ */
+public final class SeedSources {
+  private SeedSources() {}
+
+  /** Returns whether {@code command} removes records that a successor may be copying. */
+  static boolean removesRecords(@Nullable Command command, StreamState stream) {
+    return (command instanceof Command.Trim || command instanceof Command.Delete)
+        && stream.exists()
+        && SuccessorChain.hasSuccessor(stream);
+  }
+
+  /**
+   * Returns whether {@code streams} has all that the other methods need. Otherwise loads have
+   * started.
+   */
+  static boolean loadStreams(@Nullable Command command, StreamState stream, StreamLookup streams) {
+    if (command instanceof StreamUpdate.BeginSeed seed) {
+      return seed.parts().stream()
+          .allMatch(part -> part.isGap() || streams.findStream(part.range().stream()) != null);
+    }
+    return !removesRecords(command, stream) || findChain(stream, streams) != null;
+  }
+
+  /** Returns the generation whose seed must finish before {@code command} runs, or null. */
+  public static @Nullable String findBlockingSeed(
+      Command command, StreamState stream, StreamLookup streams) {
+    if (!removesRecords(command, stream)) {
+      return null;
+    }
+    StreamState last = Iterables.getLast(requireNonNull(findChain(stream, streams)));
+    return last.getSeedPlan() == null ? null : last.getName();
+  }
+
+  /** Refuses {@code seed} if a source has lost records since it was planned. */
+  static @Nullable Refused checkPlan(StreamUpdate.BeginSeed seed, StreamLookup streams) {
+    for (SeedPlan.Part part : seed.parts()) {
+      SeedRange range = part.range();
+      StreamState source = part.isGap() ? null : streams.getStream(range.stream());
+      if (source != null
+          && (source.getIncarnation() != range.incarnation()
+              || source.getFirstOffset() > range.fromOffset())) {
+        return Refusals.refuseStream(
+            ErrorCode.OFFSET_TRIMMED, source, "no longer has the offset " + range.fromOffset());
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable List<StreamState> findChain(StreamState stream, StreamLookup streams) {
+    return SuccessorChain.findChain(stream, streams, successor -> successor.getSeedPlan() != null);
+  }
+}
