@@ -8,6 +8,7 @@ import signal
 import socket
 import ssl
 import subprocess
+import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -65,6 +66,27 @@ def run_process(command: list, log_path: Path, **options) -> Iterator[subprocess
             yield process
         finally:
             process.terminate()
+
+
+@contextlib.contextmanager
+def run_postgres(log_path: Path) -> Iterator[str]:
+    """Yields the URL of an empty database."""
+    installed = sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb"))
+    initdb = shutil.which("initdb") or (str(installed[-1]) if installed else "initdb")
+    require_program(initdb)
+    programs, (port,) = Path(initdb).resolve().parent, find_free_ports(1)
+    with tempfile.TemporaryDirectory(prefix="epochstream-postgres-") as directory:
+        # Postgres does not run as root.
+        options = {"cwd": directory, "user": "nobody" if os.getuid() == 0 else None}
+        shutil.chown(directory, options["user"] or os.getuid())
+        settings = ["-U", "postgres", "-A", "trust", "-E", "UTF8", "--no-locale", "--no-sync"]
+        subprocess.run([initdb, "-D", ".", *settings], check=True, capture_output=True, **options)
+        address = ["-h", "127.0.0.1", "-p", str(port)]
+        command = [programs / "postgres", "-D", ".", "-F", "-k", "", *address]
+        with run_process(command, log_path, **options):
+            probe = [programs / "pg_isready", "-q", *address]
+            wait_until(lambda: subprocess.call(probe) == 0, "Postgres is ready")
+            yield f"postgresql://postgres@127.0.0.1:{port}/postgres?sslmode=disable"
 
 
 @dataclass

@@ -8,7 +8,7 @@ import pytest
 from langchain_core.language_models.fake_chat_models import FakeListChatModel
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_stream_writer
-from temporalio.exceptions import ApplicationError
+from temporalio import activity
 from test_langgraph import CONFIG, RETRY, Scenario, build_graph
 from test_langgraph_loops import get_input, run_attempts
 
@@ -219,7 +219,7 @@ async def test_resume_does_not_repeat_items_that_a_loop_has_buffered_and_written
     assert await run_attempts(write_sentences) == ["One Two.", "Three."]
 
 
-async def test_batch_with_a_failed_try_is_not_retried_because_a_resume_would_restore_it():
+async def test_batch_with_a_failed_try_fails_only_its_attempt():
     graph = build_answer_graph(checkpointer=InMemorySaver())
 
     async def write_batch():
@@ -229,9 +229,8 @@ async def test_batch_with_a_failed_try_is_not_retried_because_a_resume_would_res
             if batch.endswith("anberra"):
                 await write(batch)
 
-    with pytest.raises(ApplicationError, match=REFUSAL) as raised:
+    with pytest.raises(RuntimeError, match=REFUSAL):
         await run_attempts(write_batch)
-    assert raised.value.non_retryable
 
 
 async def test_resume_yields_the_items_that_a_loop_has_buffered_after_its_first_write():
@@ -282,7 +281,7 @@ async def test_resume_does_not_repeat_a_batch_that_a_loop_has_written_at_an_upda
     assert await run_attempts(write_batches) == ["Plan. ", "Canberra"]
 
 
-async def test_resume_that_restores_a_batch_with_a_failed_try_is_refused():
+async def test_resume_repairs_a_batch_with_a_failed_try():
     graph = build_answer_graph(checkpointer=InMemorySaver())
 
     async def write_batch():
@@ -291,15 +290,13 @@ async def test_resume_that_restores_a_batch_with_a_failed_try_is_refused():
             batch += text
             if batch.endswith("anberra"):
                 await write(batch)
-        if batch:
+        if activity.info().attempt == 1:
             raise ConnectionError
 
-    with pytest.raises(ApplicationError, match=REFUSAL) as raised:
-        await run_attempts(write_batch)
-    assert raised.value.non_retryable
+    assert await run_attempts(write_batch) == ["Canberra"]
 
 
-async def test_resume_that_restores_a_batch_with_a_parallel_failed_try_is_refused():
+async def test_resume_repairs_a_batch_with_a_parallel_failed_try():
     has_emitted, has_written, has_saved = asyncio.Event(), asyncio.Event(), asyncio.Event()
     errors = [ConnectionError()]
 
@@ -331,12 +328,9 @@ async def test_resume_that_restores_a_batch_with_a_parallel_failed_try_is_refuse
                 has_saved.set()
 
     graph = build_graph({"plan": plan, "answer": answer}, checkpointer=WatchedSaver())
-    with pytest.raises(ApplicationError, match=REFUSAL) as raised:
-        await run_attempts(write_batch)
-    assert raised.value.non_retryable
+    assert await run_attempts(write_batch) == ["Plan."]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
 async def test_resume_keeps_the_rest_of_a_partly_written_buffer():
     graph = build_resumed_graph()
 

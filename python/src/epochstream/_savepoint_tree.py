@@ -9,6 +9,8 @@ class SavepointNode:
         self.is_rolled_back: bool = parent is not None and parent.is_rolled_back
         self.is_lenient: bool = is_lenient or (parent is not None and parent.is_lenient)
         """Whether a write after the rollback is discarded, instead of being an error."""
+        self.has_own_rollback = False
+        """Whether its own rollback was requested, and not only that of an enclosing savepoint."""
         self.has_writes = False
         """Whether anything was written in it, even if that is withdrawn or discarded."""
         self.has_expired = False

@@ -35,6 +35,27 @@ class Attempt(Protocol):
         """Called when the activity has raised `error`. Returns the error for Temporal."""
 
 
+class Framework(Protocol):
+    """An agent framework, which writes in savepoints of its own."""
+
+    def select_savepoint(
+        self, record: object, encoded_record: bytes, savepoint: SavepointNode | None
+    ) -> SavepointNode | None:
+        """Returns the savepoint for `record`, given that of its caller."""
+
+    def list_unsettled_savepoints(self) -> list[SavepointNode]:
+        """Returns the savepoints that a checkpoint must omit, like open ones."""
+
+    def list_checkpoint_tags(self, excluded: list[SavepointNode]) -> list[str]:
+        """Names the records outside `excluded`, which the framework must not restore too."""
+
+    def close_graphs(self) -> None:
+        """Called at the attempt's end, while it still accepts records."""
+
+    def check_records(self) -> None:
+        """Raises an error if the records of an activity that has returned may be wrong."""
+
+
 _FINALIZER_ITERATION_COUNT = 3
 # Lets the event loop send the records of an activity that awaits nothing else.
 _YIELD_INTERVAL_SECONDS = 0.0002
@@ -42,7 +63,6 @@ _YIELD_INTERVAL_SECONDS = 0.0002
 _NO_CONTEXT = nullcontext()
 
 AttemptType = TypeVar("AttemptType", bound=Attempt)
-SavepointSelector = Callable[[object, SavepointNode | None], SavepointNode | None]
 
 _current_output: ContextVar["ActivityOutput[Any]"] = ContextVar("epochstream_output")
 current_savepoint: ContextVar[SavepointNode | None] = ContextVar(
@@ -132,7 +152,7 @@ class ActivityOutput(Generic[AttemptType]):
         self.attempt: AttemptType | None = None
         self._start_attempt = start_attempt
         self._info = activity.info()
-        self._lock = threading.RLock()
+        self.lock = threading.RLock()
         self._has_returned = False
         self._loop_thread_id: int | None = None
         self._open_savepoints: dict[SavepointNode, None] = {}
@@ -140,14 +160,9 @@ class ActivityOutput(Generic[AttemptType]):
         self._retained_records: dict[int, bytes] | None = None
         self.next_sequence = 0
         self.has_checkpoints = False
+        self.framework: Framework | None = None
         self.checkpoint_tags: dict[str, SavepointNode] = {}
-        """Names of savepoints that a framework can restore too, unless a checkpoint has done so."""
-        self._unsettled_savepoints: set[SavepointNode] = set()
-        self.return_checks: list[Callable[[], None]] = []
-        """Each raises an error if the activity's records may be wrong."""
-        self.framework_state: object = None
-        self.select_savepoint: SavepointSelector | None = None
-        """Lets a framework replace the caller's savepoint for a record that it has produced."""
+        """The framework's tags in the restored checkpoint."""
         self.refusal: str | None = None
         """Why no further write can be right."""
 
@@ -155,33 +170,33 @@ class ActivityOutput(Generic[AttemptType]):
         self._context_token = _current_output.set(self)
 
     def __exit__(self, error_type: type[BaseException] | None, *exception_info: object) -> None:
-        _current_output.reset(self._context_token)
-        with self._lock:
-            # A canceled task may leave its block only after the prepare.
-            for node in list(self._open_savepoints):
-                self.close_savepoint(node, roll_back=error_type is None)
-            self._has_returned = True
-        for check in self.return_checks if error_type is None else ():
-            check()
+        try:
+            if self.framework is not None:
+                self.framework.close_graphs()
+        finally:
+            _current_output.reset(self._context_token)
+            with self.lock:
+                # A canceled task may leave its block only after the prepare.
+                for node in list(self._open_savepoints):
+                    self.close_savepoint(node, roll_back=error_type is None)
+                self._has_returned = True
+        if self.framework is not None and error_type is None:
+            self.framework.check_records()
 
     def find_savepoint(self) -> SavepointNode | None:
         """Returns the innermost savepoint of the calling task or thread."""
         return skip_expired(current_savepoint.get())
 
     def open_savepoint(self, parent: SavepointNode | None) -> SavepointNode:
-        with _defer_thread_cancellation(), self._lock:
+        with _defer_thread_cancellation(), self.lock:
             node = SavepointNode(parent)
             self._open_savepoints[node] = None
             return node
 
-    def create_lenient_savepoint(self, parent: SavepointNode | None) -> SavepointNode:
-        """For a framework, whose callers cannot know when it rolls back. It needs no closing."""
-        with _defer_thread_cancellation(), self._lock:
-            return SavepointNode(parent, is_lenient=True)
-
     def close_savepoint(self, node: SavepointNode, *, roll_back: bool) -> None:
-        with _defer_thread_cancellation(), self._lock:
+        with _defer_thread_cancellation(), self.lock:
             self._open_savepoints.pop(node, None)
+            node.has_own_rollback |= roll_back
             if not roll_back or self._has_returned:
                 return
             if self.attempt is not None and (ranges := node.list_ranges()):
@@ -193,36 +208,28 @@ class ActivityOutput(Generic[AttemptType]):
             node.mark_rolled_back()
 
     def is_in_open_savepoint(self, node: SavepointNode | None) -> bool:
-        with self._lock:
+        with self.lock:
             return node is not None and any(map(node.is_within, self._open_savepoints))
 
     def retain_records(self) -> None:
         """Keeps the later records in memory, until they are rolled back."""
-        with self._lock:
+        with self.lock:
             self._retained_records = self._retained_records or {}
-
-    def set_unsettled(self, node: SavepointNode, is_unsettled: bool) -> None:
-        """Keeps a framework's savepoint out of checkpoints, like an open one."""
-        with self._lock:
-            nodes = self._unsettled_savepoints
-            (nodes.add if is_unsettled else nodes.discard)(node)
 
     def list_settled_records(self) -> tuple[list[bytes], list[str]]:
         """Returns the retained records that no running savepoint has, and their tags."""
-        with self._lock:
-            running = [*self._open_savepoints, *self._unsettled_savepoints]
-            tags = [
-                tag
-                for tag, node in list(self.checkpoint_tags.items())
-                if not node.is_rolled_back and not any(map(node.is_within, running))
-            ]
+        with self.lock:
+            running, tags = list(self._open_savepoints), list(self.checkpoint_tags)
+            if self.framework is not None:
+                running += self.framework.list_unsettled_savepoints()
+                tags = [*tags, *self.framework.list_checkpoint_tags(running)]
             return self.list_records(None, running), tags
 
     def list_records(
         self, savepoint: SavepointNode | None, excluded: Iterable[SavepointNode]
     ) -> list[bytes]:
         """Returns the retained records of `savepoint`, or for None of the whole attempt."""
-        with self._lock:
+        with self.lock:
             records = self._retained_records or {}
             sequences = records if savepoint is None else itertools.chain(*savepoint.list_ranges())
             omitted = {index for node in excluded for item in node.list_ranges() for index in item}
@@ -230,8 +237,8 @@ class ActivityOutput(Generic[AttemptType]):
 
     def write_record(self, record: object, savepoint: SavepointNode | None) -> Awaitable[None]:
         encoded_record = encode_record(record)
-        if self.select_savepoint is not None:
-            savepoint = self.select_savepoint(record, savepoint)
+        if self.framework is not None:
+            savepoint = self.framework.select_savepoint(record, encoded_record, savepoint)
         capacity = self.append_record(encoded_record, savepoint)
         if capacity is None:
             return _QUEUED
@@ -254,7 +261,7 @@ class ActivityOutput(Generic[AttemptType]):
                 f"the standalone activity {name} has no stream; call it from a workflow"
             )
         is_on_loop = threading.get_ident() == self._loop_thread_id
-        with _NO_CONTEXT if is_on_loop else _defer_thread_cancellation(), self._lock:
+        with _NO_CONTEXT if is_on_loop else _defer_thread_cancellation(), self.lock:
             if self._has_returned:
                 raise RuntimeError(f"write after the activity {name} returned")
             if savepoint is not None:

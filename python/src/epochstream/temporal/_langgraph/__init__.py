@@ -19,6 +19,12 @@ def install_langgraph_hooks() -> None:
             f"langgraph {version} is installed, but epochstream needs "
             f"{'.'.join(map(str, _MIN_VERSION))} or later to withdraw the output of retried nodes"
         )
-    from ._hooks import install_hooks
+    try:
+        from ._hooks import install_hooks
 
-    install_hooks()
+        install_hooks()
+    except (AttributeError, ImportError) as error:
+        raise RuntimeError(
+            f"langgraph {version} lacks a name that epochstream needs to withdraw the output of "
+            f"retried nodes: {error}; upgrade epochstream, or install an earlier langgraph"
+        ) from error

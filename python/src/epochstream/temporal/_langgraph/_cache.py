@@ -6,7 +6,6 @@ from typing import Any
 from langgraph.cache.base import BaseCache, FullKey, Namespace
 
 from ._graph_run import GraphRun
-from ._tasks import Task
 
 Entries = Mapping[FullKey, tuple[Any, int | None]]
 
@@ -18,13 +17,7 @@ class FilteredCache(BaseCache[Any]):
         super().__init__(serde=cache.serde)
         self._cache = cache
         self._run = run
-        self._tasks: dict[FullKey, Task] = {}
         self._held_entries: dict[FullKey, tuple[Any, int | None]] = {}
-
-    def add_task(self, task_id: str, key: FullKey) -> None:
-        """Names the task whose result the next `set` of `key` stores."""
-        if (task := self._run.find_task(task_id)) is not None:
-            self._tasks[key] = task
 
     def get(self, keys: Sequence[FullKey]) -> dict[FullKey, Any]:
         self.set({})
@@ -49,13 +42,20 @@ class FilteredCache(BaseCache[Any]):
         await self._cache.aclear(namespaces)
 
     def _take_cacheable_entries(self, new_entries: Entries) -> Entries:
-        with self._run.shared.lock:
+        with self._run.graphs.output.lock:
+            tries = {
+                (scope.task.cache_key.ns, scope.task.cache_key.key): scope
+                for scope in list(self._run.tries.values())
+                if scope.task.cache_key is not None
+            }
             entries = {
                 key: entry
                 for key, entry in {**self._held_entries, **new_entries}.items()
-                if key in self._tasks and not self._tasks[key].savepoint.has_writes
+                if key in tries and not tries[key].has_writes
             }
             self._held_entries = {
-                key: entry for key, entry in entries.items() if self._tasks[key].has_unread_items()
+                key: entry
+                for key, entry in entries.items()
+                if not all(emission.is_handled for emission in tries[key].emissions)
             }
             return {key: entry for key, entry in entries.items() if key not in self._held_entries}

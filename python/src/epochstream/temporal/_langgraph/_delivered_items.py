@@ -8,14 +8,13 @@ import copy
 import json
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterable
-from itertools import takewhile
+from collections.abc import Iterable
 from typing import Any
 
 from langchain_core.messages import BaseMessage
 
 from ..._savepoint_tree import SavepointNode
-from .._activity_output import ActivityOutput, create_usage_error
+from .._activity_output import ActivityOutput
 
 FieldPath = tuple[object, ...]
 Delivery = tuple[object, str, SavepointNode]
@@ -39,7 +38,6 @@ class DeliveredItems:
     """The custom items and model tokens that one activity attempt's own loops have received."""
 
     def __init__(self) -> None:
-        self.graph_savepoints: list[SavepointNode] = []
         self._deliveries: list[Delivery] = []
         """Keeps each payload alive, and with that its `id`."""
         self._savepoints_by_id: dict[int, SavepointNode] = {}
@@ -68,59 +66,24 @@ class DeliveredItems:
             return savepoint
         return caller_savepoint
 
-    def collect_batched_task_ids(self, savepoint: SavepointNode) -> set[str]:
-        """Returns the tasks outside `savepoint` whose text a batch within it repeats."""
-        task_ids: set[str] = set()
-        for batch_texts, items in self._batches:
-            last_savepoint = items[-1][2]
-            if last_savepoint.has_writes and last_savepoint.is_within(savepoint):
-                for path, text in _join_fields(payload for payload, _, _ in items).items():
-                    if any(_contains_text(written, text) for written in batch_texts.values()):
-                        task_ids.update(
-                            task_id
-                            for payload, task_id, node in items
-                            if not node.is_within(savepoint)
-                            and _normalize_text(_join_fields([payload]).get(path, ""))
-                        )
-        return task_ids
-
-    def describe_mixed_batch(self) -> str | None:
-        """Returns the error message for a batch with the text of a failed and a kept try."""
-        # A resume repairs a withdrawn batch, unless it restores the output of a later item.
-        trailing_items = takewhile(lambda item: item[2].is_rolled_back, reversed(self._deliveries))
-        trailing_savepoints = {savepoint for _, _, savepoint in trailing_items}
-        try:
-            for batch_texts, items in self._batches:
-                has_failed_item = any(savepoint.is_rolled_back for _, _, savepoint in items)
-                if has_failed_item and items[-1][2] not in trailing_savepoints:
-                    _check_texts(batch_texts, items, RuntimeError)
-        except RuntimeError as error:
-            return str(error)
-        return None
-
-    def check_records(self, output: ActivityOutput[Any], has_checkpointer: bool) -> None:
+    def check_records(
+        self, output: ActivityOutput[Any], graph_savepoints: Iterable[SavepointNode]
+    ) -> None:
         """Raises an error if records that combine items have failed and kept items' text."""
         if not any(savepoint.is_rolled_back for _, _, savepoint in self._deliveries):
             return
-        # A retry that resumes the graph would restore the records of its loop, and commit them.
-        is_restorable = has_checkpointer and any(node.has_writes for _, _, node in self._deliveries)
-        create_error = create_usage_error if is_restorable else RuntimeError
         for batch_texts, items in self._batches:
-            _check_texts(batch_texts, items, create_error)
-        records = map(json.loads, output.list_records(None, self.graph_savepoints))
+            _check_texts(batch_texts, items)
+        records = map(json.loads, output.list_records(None, graph_savepoints))
         written_texts = _join_fields(records)
         deliveries_by_task = defaultdict[str, list[Delivery]](list)
         for delivery in self._deliveries:
             deliveries_by_task[delivery[1]].append(delivery)
         for items in (self._deliveries, *deliveries_by_task.values()):
-            _check_texts(written_texts, items, RuntimeError)
+            _check_texts(written_texts, items)
 
 
-def _check_texts(
-    written_texts: dict[FieldPath, str],
-    items: list[Delivery],
-    create_error: Callable[[str], Exception],
-) -> None:
+def _check_texts(written_texts: dict[FieldPath, str], items: list[Delivery]) -> None:
     """Raises an error if `written_texts` repeat the text of `items` with that of failed tries."""
     texts = _join_fields(payload for payload, _, _ in items)
     kept_texts = _join_fields(payload for payload, _, node in items if not node.is_rolled_back)
@@ -128,7 +91,7 @@ def _check_texts(
         text = texts[path]
         is_mixed = kept_text and _normalize_text(text) != _normalize_text(kept_text)
         if is_mixed and any(_contains_text(written, text) for written in written_texts.values()):
-            raise create_error(
+            raise RuntimeError(
                 "a record that combines a graph's items has the text of a failed try, in "
                 f"{text[:80]!r}; write each item by itself, or write the graph's result"
             )

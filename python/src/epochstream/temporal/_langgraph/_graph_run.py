@@ -1,256 +1,345 @@
-"""Gives each try of a graph's task a savepoint, and restores the tasks that a resume skips."""
+"""Follows one call of a graph. It journals what each save depends on, and replays it at a resume."""
 
 import asyncio
+import contextlib
 import functools
 import operator
+from collections.abc import Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any
-from uuid import UUID, uuid4
 
-from langchain_core.runnables import RunnableConfig, ensure_config
-from langgraph.checkpoint.base import BaseCheckpointSaver, CheckpointTuple
-from langgraph.errors import GraphBubbleUp, GraphInterrupt
+from langgraph.errors import GraphBubbleUp
 
-from .._activity_output import ActivityOutput, current_savepoint
-from ._task_log import Change, Key, TaskLog, TaskOutput
-from ._tasks import ItemQueue, Task, current_task, get_graphs
+from ..._savepoint_tree import SavepointNode
+from ._attempt_graphs import AttemptGraphs
+from ._entries import EVENTS, ITEMS, RECORDS, Entry, decode_item
+from ._item_queue import ItemQueue
+from ._journal import MARKER_CHANNEL, Journal, SaverCalls
+from ._scopes import Emission, Scope, find_scope, is_failure
 
 # The pending writes of a task without a result. Any other one makes a resume skip the task.
-_CONTROL_CHANNELS = ("__error__", "__error_source_node__", "__interrupt__", "__resume__")
-_UNKNOWN_STEP = -2
+CONTROL_CHANNELS = ("__error__", "__error_source_node__", "__interrupt__", "__resume__")
 
-current_graph: ContextVar["GraphRun | None"] = ContextVar("epochstream_graph", default=None)
 current_event_queue: ContextVar[ItemQueue | None] = ContextVar("epochstream_events", default=None)
 
 
-def is_functional_task(metadata: dict[str, Any]) -> bool:
-    return metadata.get("langgraph_path", [None])[-1] is True
-
-
 class GraphRun:
-    """One call of a graph. Methods that return changes leave their saving to the caller."""
-
     def __init__(
-        self, output: ActivityOutput[Any], graph: Any, graph_input: object, config: Any
+        self, graphs: AttemptGraphs, graph: object, graph_input: object, *, has_loop: bool
     ) -> None:
-        output.retain_records()
-        self._output = output
-        self.shared = get_graphs(output)
-        self._savepoint = output.create_lenient_savepoint(output.find_savepoint())
-        self.shared.delivered_items.graph_savepoints.append(self._savepoint)
+        graphs.output.retain_records()
+        self.graphs, self._output, self._index = graphs, graphs.output, graphs.index
         self._call = (graph, graph_input)
-        self._parent = current_task.get()
-        fields = {**(graph.config or {}).get("configurable", {})}
-        fields |= ensure_config(config)["configurable"]
-        self._checkpoint_id = None if self._parent else fields.get("checkpoint_id")
-        # LangGraph then runs the checkpoint's tasks again, even those that had finished.
-        self._repeats_step = self._checkpoint_id is not None and graph_input is None
-        self.log, self._key = self._select_log(graph.checkpointer, fields)
-        self.queue = ItemQueue(output)
-        self._queues = [self.queue, *(self._parent.queues if self._parent else ())]
-        if (event_queue := current_event_queue.get()) and event_queue not in self._queues:
-            self._queues.append(event_queue)
-        self._unfinished_tasks: dict[UUID, Task] = {}
-        self._update_tasks: list[Task] = []
-        self._step = -1
-        self._has_started = False
-        self._has_ended = False
+        savepoint = self._output.find_savepoint()
+        self.caller = find_scope(savepoint)
+        self.depth: int = self.caller.run.depth + 1 if self.caller else 1
+        self.scope = self._create_scope(savepoint)
+        self.queue = ItemQueue(graphs, ITEMS) if has_loop else None
+        outer_queues = self.caller.run.queues if self.caller else ()
+        queues = dict.fromkeys([self.queue, *outer_queues, current_event_queue.get()])
+        self.queues: list[ItemQueue] = [queue for queue in queues if queue is not None]
+        """Those that its items and events can reach."""
+        self.address: tuple[str | None, tuple[str, ...] | None] = (None, None)
+        """The thread and the namespace of its checkpoints."""
+        self.journal: Journal | None = None
+        self.cache: Any = None
+        self.tries: dict[str, Scope] = {}
+        """The last try of each task."""
+        self.markers: dict[str, str] = {}
+        """By task id, the value to save with the task's result."""
+        self._replayed_task_ids: set[str] = set()
+        self._manifest_id: str | None = None
+        self._step_start_index = 0
+        self._previous_run: GraphRun | None = None
+        """The run that this one continues, until it is known what this one keeps of its output."""
 
-    def _select_log(self, saver: object, fields: dict[str, Any]) -> tuple[TaskLog, Key]:
-        parent, thread_id = self._parent, fields.get("thread_id")
-        if parent and parent.log.saver is not None and parent.log.thread_id == thread_id:
-            parent.graph_count += 1
-            return parent.log, (*parent.key, str(parent.graph_count))
-        if saver is None and parent is not None:
-            saver = parent.log.saver
-        key = ("" if parent else fields.get("checkpoint_ns", ""),)
-        if isinstance(saver, BaseCheckpointSaver) and thread_id is not None:
-            log = TaskLog(saver, thread_id, self._output.checkpoint_tags)
-            return self.shared.logs.setdefault((id(saver), thread_id), log), key
-        return TaskLog(None, thread_id, {}), key
+    def _create_scope(self, parent: SavepointNode | None, task: Any = None) -> Scope:
+        with self._output.lock:
+            scope = Scope(self, parent, task)
+            if scope.outer_scope is not None:
+                scope.outer_scope.operations.append(scope)
+            return scope
 
-    def enter_context(self) -> None:
-        self._output.set_unsettled(self._savepoint, True)
-        current_graph.set(self)
-        current_task.set(self._parent)
-        current_savepoint.set(self._savepoint)
+    def _roll_back(self, savepoint: SavepointNode) -> None:
+        self._output.close_savepoint(savepoint, roll_back=True)
 
-    def create_resume_config(self, namespace: tuple[str, ...]) -> RunnableConfig:
-        fields = {"thread_id": self.log.thread_id, "checkpoint_ns": "|".join(namespace)}
-        if self._checkpoint_id is not None:
-            fields["checkpoint_id"] = self._checkpoint_id
-        return {"configurable": fields}
+    def find_journal(self) -> Journal | None:
+        return self.journal or (self.caller.run.find_journal() if self.caller else None)
 
-    def restore_tasks(self, checkpoint: CheckpointTuple | None) -> list[Change]:
-        """Writes the output that led to `checkpoint` again, unless this attempt shows it."""
-        with self.shared.lock:
-            self._has_started = True
-            self._step = checkpoint.metadata["step"] + 1 if checkpoint else -1
-            writes = checkpoint.pending_writes if checkpoint and not self._repeats_step else None
-            skipped_task_ids = {
-                task_id for task_id, channel, _ in writes or () if channel not in _CONTROL_CHANNELS
-            }
-            changes: list[Change] = []
-            # The resume emits the checkpoint's values again.
-            value_keys = [
-                key
-                for key in self._list_hidden_keys(self._key)
-                if key[-1].startswith("values ") and self.log.outputs[key].step < self._step
-            ]
-            changes += self.log.drop_outputs(value_keys[-1:])
-            restored_keys = []
-            for key in self._list_hidden_keys(self._key):
-                output = self.log.outputs[key]
-                is_skipped = output.task_id in skipped_task_ids
-                if is_skipped or (output.step < self._step and not output.has_failed):
-                    restored_keys.append(key)
-                    # A task's restore depends on which later outputs have written its items.
-                    changes += self.log.store_output(
-                        key, output, output.records, output.unread_items, False
-                    )
-                elif output.step == self._step:
-                    # The task runs again, but the graphs that it calls may resume.
-                    changes += self.log.drop_outputs([key])
-                else:
-                    changes += self._drop_trees([key])
-            for key in restored_keys:
-                changes += self._create_task(key, None).restore(self._output)
-            return changes
+    def is_settled(self) -> bool:
+        own_queues = (queue for queue in self.queues if queue.scope is self.caller)
+        return self.scope.has_ended and all(queue.is_closed for queue in own_queues)
 
-    def _list_hidden_keys(self, parent_key: Key) -> list[Key]:
-        """Returns the direct children of `parent_key` whose output this attempt does not show."""
-        keys = self.log.list_keys(parent_key)
-        return [
-            key for key in keys if key[:-1] == parent_key and not self.log.outputs[key].is_visible
-        ]
+    def start_graph(self, saver: Any, thread_id: str | None, namespace: tuple[str, ...]) -> None:
+        self.address = (thread_id, namespace)
+        # A resume emits the events of the graph's own start again.
+        self.scope.emissions.clear()
+        with self._output.lock:
+            for run in self.graphs.runs if saver else ():
+                if run.address == self.address and run.caller is self.caller:
+                    self._previous_run = run
+            self.graphs.runs.append(self)
+        if self._previous_run and self.caller and self._previous_run.scope.is_canceled():
+            self._roll_back(self._previous_run.scope)
+        if saver:
+            self.journal = self.graphs.get_journal(saver, str(thread_id))
+            self.journal.is_required |= any("values" in queue.modes for queue in self.queues)
 
-    def _drop_trees(self, keys: list[Key]) -> list[Change]:
-        return self.log.drop_outputs(
-            [item for key in keys for item in (key, *self.log.list_keys(key))]
+    def load_checkpoint(self, saved: Any, has_input: bool) -> SaverCalls:
+        """Loads what led to the checkpoint `saved`, which LangGraph has just read."""
+        assert self.journal is not None
+        self._manifest_id = checkpoint_id = saved.checkpoint["id"]
+        may_resume = self.graphs.is_retry or not has_input
+        yield from self.journal.load_rows(checkpoint_id, saved.pending_writes, may_resume)
+        is_update = saved.metadata.get("source") in ("update", "fork")
+        if is_update and self._index.manifests and checkpoint_id not in self._index.manifests:
+            yield from self.journal.link_updates(saved.config)
+        if self.journal.legacy_log and checkpoint_id not in self._index.manifests:
+            entries = self.journal.legacy_log.list_step_entries(self, saved.metadata["step"] + 1)
+            self.journal.add_manifest(checkpoint_id, None, entries)
+
+    def _list_checkpoint_entries(self) -> list[Entry]:
+        if self._manifest_id not in self._index.manifests:
+            return []
+        return self.graphs.list_manifest_entries(self._manifest_id)
+
+    def accept_input(self) -> None:
+        """New input restores nothing, so the graph keeps only what this attempt shows."""
+        with self._output.lock:
+            # A new run with the input of a failed one is its retry, as by `with_retry`.
+            for run in self.graphs.runs:
+                is_same_call = all(map(operator.is_, run._call, self._call))
+                if (
+                    is_same_call
+                    and run.address[0] == self.address[0]
+                    and is_failure(run.scope.error)
+                ):
+                    self._roll_back(run.scope)
+            entries = self._list_checkpoint_entries() if self.caller is None else []
+            if self._previous_run is not None:
+                entries += self._previous_run.scope.list_entries()
+            for entry in dict.fromkeys(entries):
+                self.scope.emissions += entry.list_visible_emissions()
+            self._manifest_id = self._previous_run = None
+
+    def resume_graph(self, *, is_at_input: bool, has_update: bool) -> Scope:
+        """Replays the checkpoint's output. Returns the scope for the values that LangGraph emits."""
+        with self._output.lock:
+            replayed = self._replay_entries(self._list_checkpoint_entries(), self.scope)
+            self._step_start_index = len(self.scope.emissions)
+            scope = self._create_scope(self.scope)
+            manifest = self._index.manifests.get(self._manifest_id or "")
+            if manifest is not None and manifest.covers_values and not has_update:
+                # A loop without a replayed item may need the state, but its records would repeat.
+                self._roll_back(scope)
+                scope.muted_queues = (
+                    self.queues
+                    if is_at_input
+                    else [
+                        item.queue
+                        for item in replayed
+                        if item.queue
+                        and item.entry
+                        and item.entry.mode == "values"
+                        and item.stored_records is None
+                    ]
+                )
+            return scope
+
+    def withdraw_discarded_output(self) -> None:
+        """Runs once a resumed graph has skipped the finished tasks of its first step."""
+        previous_run, self._previous_run = self._previous_run, None
+        if previous_run is not None:
+            with self._output.lock:
+                kept_emissions = set(self.scope.emissions)
+                for emission in previous_run.scope.emissions:
+                    if emission.entry is not None and emission not in kept_emissions:
+                        self._roll_back(emission)
+
+    def end_step(self, checkpoint_id: str, source: str) -> None:
+        """Runs before LangGraph saves the checkpoint."""
+        if self.journal is None:
+            return
+        with self._output.lock:
+            parent = self._index.manifests.get(self._manifest_id or "")
+            covers_values = source != "fork" or (parent is not None and parent.covers_values)
+            entries = self.scope.list_entries(self._step_start_index)
+            self.journal.add_manifest(
+                checkpoint_id, self._manifest_id, entries, covers_values=covers_values
+            )
+            self._manifest_id, self._step_start_index = checkpoint_id, len(self.scope.emissions)
+
+    def replay_task(
+        self, task_id: str, writes: Iterable[Any], parent: SavepointNode | None
+    ) -> bool:
+        """Restores a task that LangGraph skips. Returns whether its result's items are included."""
+        if self.journal is None or task_id in self.tries or task_id in self._replayed_task_ids:
+            return False
+        self._replayed_task_ids.add(task_id)
+        # The checkpointer keeps the writes of the first attempt that saves the result.
+        marker = next(
+            (value for channel, value in writes if channel == MARKER_CHANNEL and value), None
         )
+        with self._output.lock:
+            if (manifest_id := self.graphs.parse_marker(marker)) is not None:
+                entries = self.graphs.list_manifest_entries(manifest_id)
+            elif marker is None and self.journal.legacy_log is not None:
+                entries = self.journal.legacy_log.list_task_entries(self, task_id)
+            else:
+                return False
+            self._replay_entries(entries, self._create_scope(parent), task_id)
+        return manifest_id is not None
 
-    def start_task(self, run_id: UUID, metadata: dict[str, Any]) -> list[Change]:
-        """Makes the calling context's writes belong to the task."""
-        with self.shared.lock:
-            # A graph that did not resume does not build on an earlier attempt's tasks.
-            changes: list[Change] = []
-            if not self._has_started:
-                self._withdraw_failed_run()
-                changes += self._drop_trees(self._list_hidden_keys(self._key))
-            self._has_started = True
-            if metadata["langgraph_step"] > self._step and self._parent is not None:
-                changes += self._store_unread_updates()
-            self._step, path = metadata["langgraph_step"], metadata["langgraph_path"]
-            caller = current_task.get() if is_functional_task(metadata) else None
-            # A retry in the same context finds the failed try there.
-            if caller is not None and caller.key[-1] == f"{self._step} {path}":
-                caller = caller.parent
-            key = (*(caller.key if caller else self._key), f"{self._step} {path}")
-            if (replaced := self.log.outputs.get(key)) is not None:
-                if replaced.savepoint is not None:
-                    self._output.close_savepoint(replaced.savepoint, roll_back=True)
-                changes += self.log.drop_outputs([key])
-            task_id = metadata["langgraph_checkpoint_ns"].rpartition(":")[2]
-            self.log.outputs[key] = TaskOutput(self._step, task_id)
-            task = self._create_task(key, caller)
-            self._unfinished_tasks[run_id] = self.shared.tasks_by_run_id[str(run_id)] = task
-        current_task.set(task)
-        current_savepoint.set(task.savepoint)
-        return changes
+    def _replay_entries(
+        self, entries: list[Entry], scope: Scope, task_id: str = "replay"
+    ) -> list[Emission]:
+        """Delivers the entries that this attempt does not show, and returns their emissions."""
+        actions, replayed = self.graphs.replay_actions, []
+        queues = {(queue.kind, queue.depth): queue for queue in self.queues}
+        replayed_channels = set()
+        for entry in entries:
+            channel = (entry.kind, entry.depth)
+            if visible := next(iter(entry.list_visible_emissions()), None):
+                # To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
+                if channel not in replayed_channels or visible.parent is None:
+                    scope.add_emission(visible, entry.depth)
+                    continue
+                self._roll_back(visible)
+            replayed_channels.add(channel)
+            queue = queues.get(channel)
+            queue = queue if queue is not None and entry.mode in queue.modes else None
+            emission = Emission(scope, entry, queue)
+            emission.task_id = task_id
+            emission.stored_records = self._select_stored_records(entry, queue)
+            scope.add_emission(emission, entry.depth)
+            replayed.append(emission)
+            if queue is None:
+                preceding_item = self.graphs.last_replayed_items.get(None)
+                actions.append(
+                    (preceding_item, functools.partial(self.graphs.append_stored_records, emission))
+                )
+                continue
+            assert self.journal is not None
+            is_delivered = emission.stored_records is None
+            value = decode_item(self.journal.saver.serde, entry) if is_delivered else None
+            if queue.kind == EVENTS:
+                preceding_item = self.graphs.last_replayed_items.get(ITEMS)
+                actions.append((preceding_item, functools.partial(queue.add_item, emission, value)))
+            else:
+                queue.add_item(emission, value)
+            self.graphs.last_replayed_items |= {None: emission, queue.kind: emission}
+        self.graphs.continue_replay()
+        return replayed
 
-    def _withdraw_failed_run(self) -> None:
-        """A new run with the input of a failed one is its retry, as by `with_retry`."""
-        for call, thread_id, savepoint in self.shared.failed_runs:
-            if all(map(operator.is_, call, self._call)) and thread_id == self.log.thread_id:
-                self._output.close_savepoint(savepoint, roll_back=True)
+    def _select_stored_records(self, entry: Entry, queue: ItemQueue | None) -> list[bytes] | None:
+        """Returns the records that replace the entry, or None if `queue` can deliver it."""
+        if entry.kind == RECORDS:
+            return [entry.data]
+        records = self._index.loop_records.get(entry.id)
+        if queue is not None and (entry.is_exact or (records is None and entry.type_name)):
+            return None
+        if records is None and queue is not None:
+            self.graphs.fail_restore(
+                f"the checkpointer could not serialize an unread stream item: {entry.data.decode()}"
+            )
+        if records is None and entry.depth == 0 and any(self._index.loop_records.values()):
+            self.graphs.fail_restore(
+                f"an earlier attempt had not handled all its {entry.mode or entry.kind} items, "
+                "which this attempt does not read; resume the graph with the same loop"
+            )
+        return records or []
 
-    def restore_call(self, task_id: str) -> None:
-        """Restores a skipped functional task, behind what its caller has emitted so far."""
-        with self.shared.lock:
-            if (caller := current_task.get()) is None:
-                return
-            for key in self._list_hidden_keys(caller.key):
-                if self.log.outputs[key].task_id == task_id:
-                    task = self._create_task(key, caller)
-                    if task.output.has_items:
-                        self.queue.call_after_puts(
-                            functools.partial(self._queue_restore, task, caller)
-                        )
-                    else:
-                        task.restore(self._output)
+    @contextlib.contextmanager
+    def run_try(self, task: Any, parent: SavepointNode | None) -> Iterator[Scope]:
+        if self.journal is not None and self.journal.legacy_log is not None:
+            self.journal.legacy_log.check_task(task.id)
+        # A try that has timed out may still run.
+        if (previous_try := self.tries.get(task.id)) is not None:
+            self._roll_back(previous_try)
+        scope = self.tries[task.id] = self._create_scope(parent, task)
+        try:
+            yield scope
+        except BaseException as error:
+            self._end_try(scope, error)
+            raise
+        self._end_try(scope, None)
 
-    def _queue_restore(self, task: Task, caller: Task) -> None:
-        restore = functools.partial(task.restore, self._output)
-        with self.shared.lock:
-            if not any(queue.try_defer(caller, restore) for queue in self._queues):
-                restore()
+    def _end_try(self, scope: Scope, error: BaseException | None) -> None:
+        scope.end_operation(error)
+        if is_failure(error):
+            self._roll_back(scope)
+        elif error is None or isinstance(error, GraphBubbleUp):
+            # The try has outlived these cancellations, so none of them stopped the activity.
+            for operation in list(scope.operations):
+                if operation.is_canceled():
+                    self._roll_back(operation)
+            if any(
+                operation.is_rolled_back and not savepoint.is_rolled_back
+                for operation in scope.operations
+                for savepoint in operation.stray_savepoints
+            ):
+                self._roll_back(scope)
+                scope.task.writes.clear()
+                raise RuntimeError(
+                    f"the node {scope.task.name} has written while it read a failed model call in "
+                    "separate tasks, as with wait_for(anext(...)), so the call's tokens cannot be "
+                    "withdrawn; put that loop in a savepoint, or use asyncio.timeout"
+                )
 
-    def _create_task(self, key: Key, caller: Task | None) -> Task:
-        output = self.log.outputs[key]
-        parent_savepoint = caller.savepoint if caller else self._savepoint
-        output.savepoint = self._output.create_lenient_savepoint(parent_savepoint)
-        return Task(self.log, key, output, output.savepoint, caller or self._parent, self._queues)
+    @contextlib.contextmanager
+    def record_result(self, task_id: str, writes: Any) -> Iterator[Scope]:
+        """Yields the scope for the items that LangGraph emits for a task's `writes`."""
+        last_try = self.tries.get(task_id)
+        scope = self._create_scope(last_try.parent if last_try else self.scope)
+        has_result = any(channel not in CONTROL_CHANNELS for channel, _ in writes)
+        # A resume neither repeats nor withdraws the announcement of an interrupt.
+        scope.is_journaled = has_result or all(channel != "__interrupt__" for channel, _ in writes)
+        if last_try and any(
+            channel == "__error__" and is_failure(value) for channel, value in writes
+        ):
+            self._roll_back(last_try)
+        yield scope
+        scope.end_operation(None)
+        if self.journal is not None and has_result:
+            with self._output.lock:
+                entries = (last_try.list_entries() if last_try else []) + scope.list_entries()
+                if entries or (last_try and self.journal.legacy_log):
+                    self.journal.is_required = True
+                    self.journal.add_manifest(manifest_id := self.graphs.create_id(), None, entries)
+                    self.markers[task_id] = self.graphs.format_marker(manifest_id)
 
-    def find_task(self, task_id: str) -> Task | None:
-        """Returns the last try of a task that has run."""
-        with self.shared.lock:
-            tasks = reversed(self.shared.tasks_by_run_id.values())
-            return next((task for task in tasks if task.output.task_id == task_id), None)
+    def check_entries(self) -> None:
+        """Raises an error unless the attempt shows each entry of the last checkpoint once."""
+        if self.scope.is_rolled_back or not self.scope.has_ended or self.scope.error is not None:
+            return
+        with self._output.lock:
+            for entry in self._list_checkpoint_entries():
+                count = len(entry.list_visible_emissions())
+                if count > 1 or (count == 0 and not self._is_unread(entry)):
+                    self.graphs.fail_restore(f"entry {entry.id} occurs {count} times, expected 1")
 
-    def has_task(self, run_id: UUID) -> bool:
-        return run_id in self._unfinished_tasks
+    def _is_unread(self, entry: Entry) -> bool:
+        """Whether the entry's loop has been left while the graph kept running."""
+        queues = (
+            queue for queue in self.queues if (queue.kind, queue.depth) == (entry.kind, entry.depth)
+        )
+        return any(queue.is_closed and not queue.is_exhausted for queue in queues)
 
-    def end_task(self, run_id: UUID, error: BaseException | None) -> list[Change]:
-        """Runs before LangGraph saves the task's result, or tries the task again."""
-        with self.shared.lock:
-            if self._has_ended:
-                return []
-            task = self._unfinished_tasks[run_id]
-            # The cause of a cancellation shows only in the next try, or at the graph's end.
-            if not _is_cancellation(error):
-                del self._unfinished_tasks[run_id]
-            if isinstance(error, GraphInterrupt):
-                return []
-            task.has_result = error is None or isinstance(error, GraphBubbleUp)
-            # A resume also skips a task that failed after its node returned, as in an edge.
-            changes = task.store(self._output)
-            if not task.has_result and not _is_cancellation(error):
-                self._output.close_savepoint(task.savepoint, roll_back=True)
-            return changes
-
-    def create_step_task(self, item: Any) -> Task:
-        """Returns the owner of an item that the graph itself emits, such as an update."""
-        with self.shared.lock:
-            # A resume emits the values of its checkpoint, before it learns its step.
-            step = self._step if self._has_started else _UNKNOWN_STEP
-            key = (*self._key, f"{item[1]} {uuid4()}")
-            output = TaskOutput(step, "", self._output.create_lenient_savepoint(self._savepoint))
-            assert output.savepoint is not None
-            task = Task(self.log, key, output, output.savepoint, self._parent, self._queues, True)
-            if item[1] == "updates" and "__interrupt__" not in item[2]:
-                self._update_tasks.append(task)
-            return task
-
-    def _store_unread_updates(self) -> list[Change]:
-        """The graph may save a step before its caller has handled that step's updates."""
-        tasks, self._update_tasks = self._update_tasks, []
-        return [change for task in tasks for change in task.store(self._output)]
-
-    def end_graph(self, error: BaseException | None) -> list[Change]:
-        """A caller that stops the graph keeps the partial output. A failure withdraws it."""
-        with self.shared.lock:
-            self._has_ended = True
-            self._output.set_unsettled(self._savepoint, False)
-            if isinstance(error, Exception) and not isinstance(error, GraphBubbleUp):
-                self.shared.failed_runs.append((self._call, self.log.thread_id, self._savepoint))
-            tasks = self._unfinished_tasks.values()
-            # LangGraph keeps the result of a task that it cancels after its node has returned.
-            changes = [change for task in tasks for change in task.store(self._output)]
-            changes += self._store_unread_updates()
-            for task in () if _is_cancellation(error) else tasks:
-                self._output.close_savepoint(task.savepoint, roll_back=True)
-            return changes
-
-
-def _is_cancellation(error: BaseException | None) -> bool:
-    return isinstance(error, asyncio.CancelledError | GeneratorExit)
+    def end_graph(self, error: BaseException | None) -> None:
+        """A caller that stops the graph keeps the partial output, unless that caller is a try."""
+        self.scope.end_operation(error)
+        if self.queue is not None:
+            self.queue.is_exhausted = error is None
+            self.queue.close_queue()
+        # A finalizer may be the caller, and must take no lock.
+        if isinstance(error, asyncio.CancelledError | GeneratorExit):
+            return
+        with self._output.lock:
+            self.graphs.continue_replay()
+            for last_try in list(self.tries.values()):
+                if not last_try.has_ended or last_try.is_canceled():
+                    self._roll_back(last_try)
+            if self.caller is not None and is_failure(error):
+                self._roll_back(self.scope)
+        if self.caller is not None:
+            self.check_entries()

@@ -1,20 +1,35 @@
-"""Generators that learn at once when a `break` or an exception leaves the loop over them.
+"""Generators that tell their queue when a loop asks for an item, and when it is left.
 
-Python tells a generator only at its finalization, which comes later. A loop, however, is the only
-holder of the iterator that it has asked for, and releases it as it ends.
+Python tells a generator about a `break` only at its finalization, which comes later. A loop,
+however, is the only holder of the iterator that it has asked for, and releases it as it ends.
 """
 
-from collections.abc import AsyncGenerator, Callable, Generator
+import threading
+from collections.abc import AsyncGenerator, Generator
 from typing import Any
+
+from ._item_queue import ItemQueue
+
+
+class _CollectorState(threading.local):
+    is_collecting = False
+
+
+_collector_state = _CollectorState()
+
+
+def track_collection(phase: str, _statistics: object) -> None:
+    """A member of `gc.callbacks`."""
+    _collector_state.is_collecting = phase == "start"
 
 
 class _LoopIterator:
-    def __init__(self, items: Any, on_exit: Callable[[], None]) -> None:
+    def __init__(self, items: Any, queue: ItemQueue) -> None:
         self._items = items
-        self._on_exit = on_exit
+        self._queue = queue
 
     def __del__(self) -> None:
-        self._on_exit()
+        self._queue.leave_loop()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._items, name)
@@ -37,14 +52,20 @@ class _AsyncLoopIterator(_LoopIterator):
 
 
 class WatchedGenerator(Generator[Any, Any, Any]):
-    def __init__(self, items: Generator[Any, Any, Any], on_exit: Callable[[], None]) -> None:
+    def __init__(self, items: Generator[Any, Any, Any], queue: ItemQueue) -> None:
         self._items = items
-        self._on_exit = on_exit
+        self._queue = queue
+
+    def __del__(self) -> None:
+        # Closing waits for the graph's threads, and the collector runs within any code and lock.
+        if not _collector_state.is_collecting:
+            self._items.close()
 
     def __iter__(self) -> Any:
-        return _SyncLoopIterator(self._items, self._on_exit)
+        return _SyncLoopIterator(self, self._queue)
 
     def send(self, value: Any) -> Any:
+        self._queue.request_item()
         return self._items.send(value)
 
     def throw(self, *arguments: Any) -> Any:
@@ -52,14 +73,18 @@ class WatchedGenerator(Generator[Any, Any, Any]):
 
 
 class WatchedAsyncGenerator(AsyncGenerator[Any, Any]):
-    def __init__(self, items: AsyncGenerator[Any, Any], on_exit: Callable[[], None]) -> None:
+    def __init__(self, items: AsyncGenerator[Any, Any], queue: ItemQueue) -> None:
         self._items = items
-        self._on_exit = on_exit
+        self._queue = queue
 
     def __aiter__(self) -> Any:
-        return _AsyncLoopIterator(self._items, self._on_exit)
+        return _AsyncLoopIterator(self, self._queue)
+
+    def __anext__(self) -> Any:
+        return self.asend(None)
 
     def asend(self, value: Any) -> Any:
+        self._queue.request_item()
         return self._items.asend(value)
 
     def athrow(self, *arguments: Any) -> Any:

@@ -1,0 +1,150 @@
+"""Delivers stream items or events to one loop, and attributes that loop's writes to them."""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Collection
+from typing import TYPE_CHECKING, Any
+
+from ..._savepoint_tree import SavepointNode
+from .._activity_output import current_savepoint
+from ._delivered_items import copy_payload
+from ._entries import ITEMS, Entry, encode_item
+from ._scopes import Emission, Scope, find_asyncio_task, find_scope
+
+if TYPE_CHECKING:
+    from ._attempt_graphs import AttemptGraphs
+
+
+class ItemQueue:
+    def __init__(self, graphs: "AttemptGraphs", kind: str) -> None:
+        self.kind = kind
+        self.scope: Scope | None = find_scope(graphs.output.find_savepoint())
+        """The scope of the loop's body."""
+        self.depth: int = self.scope.run.depth if self.scope else 0
+        self.modes: Collection[str] = ("",)
+        self.items: deque[Emission] = deque()
+        self.current_item: Emission | None = None
+        self.notify_reader: Callable[[Any], object] = lambda _value: None
+        self.is_closed = False
+        self.is_exhausted = False
+        """Whether the loop has read it to its end."""
+        self.has_reader_tasks = False
+        """Whether the loop awaits each item in another task, as `wait_for` does."""
+        self._graphs, self._output = graphs, graphs.output
+        self._alias: SavepointNode | None = None
+        self._runner: object = None
+        self._is_loop_left = False
+        graphs.queues.append(self)
+
+    def capture_item(self, value: Any) -> None:
+        """Runs in the emitting context, because an item does not name its try."""
+        source = self._graphs.calls.find_source(self.kind, value) or self._output.find_savepoint()
+        scope, entry = find_scope(source), None
+        if scope is not None and self in scope.muted_queues:
+            return
+        # A replay does not supply what the loop's own scope emits, because that scope runs again.
+        scope = scope if scope is not None and scope.run.depth > self.depth else None
+        if scope is not None and scope.is_journaled and (journal := scope.run.find_journal()):
+            mode = value[1] if self.kind == ITEMS else ""
+            fields = encode_item(journal.saver.serde, value)
+            entry = Entry(self._graphs.create_id(), self.kind, self.depth, mode, *fields)
+        if (value[1] if self.kind == ITEMS else value["event"]) in ("custom", "on_custom_event"):
+            self._graphs.calls.note_output(source)
+        with self._output.lock:
+            emission = Emission(source, entry, self)
+            if scope is not None:
+                emission.task_id = scope.task.id if scope.task else ""
+                scope.add_emission(emission, self.depth)
+                if self.kind != ITEMS:
+                    self._graphs.continue_replay(is_forced=True)
+            self.add_item(emission, value)
+
+    def add_item(self, emission: Emission, value: Any) -> None:
+        with self._output.lock:
+            self.items.append(emission)
+            if emission.stored_records is None:
+                emission.value, emission.payload = self._extract_payload(value)
+            self.notify_reader(emission.value)
+
+    def _extract_payload(self, value: Any) -> tuple[Any, object]:
+        """Returns the value for the loop, and the part of it that the loop may pass on."""
+        if self.kind == ITEMS:
+            namespace, mode, data = value
+            if mode == "custom":
+                data = copy_payload(data)
+                return (namespace, mode, data), data
+            return value, data[0] if mode == "messages" else None
+        if value["event"] == "on_custom_event":
+            value["data"] = copy_payload(value["data"])
+            return value, value["data"]
+        return value, value["data"]["chunk"] if value["event"] == "on_chat_model_stream" else None
+
+    def take_item(self) -> Emission | None:
+        """Returns the next item, after the stored records that precede it."""
+        with self._output.lock:
+            # LangGraph does not yield the items that it takes only to print them.
+            self._end_item()
+            while self.items:
+                item = self.items.popleft()
+                if item.stored_records is None:
+                    item.is_delivered, self.current_item = True, item
+                    return item
+                self._graphs.append_stored_records(item)
+                self._graphs.continue_replay()
+            return None
+
+    def request_item(self) -> None:
+        """Runs in the loop's context, which may differ from that of the generator."""
+        with self._output.lock:
+            self._end_item()
+        self._alias = SavepointNode()
+        self._alias.has_expired, self._alias.successor = True, self._output.find_savepoint()
+        self._runner, self._is_loop_left = _get_runner(), False
+        current_savepoint.set(self._alias)
+
+    def start_item(self) -> None:
+        """Makes the loop's writes belong to the current item."""
+        item, alias = self.current_item, self._alias
+        assert item is not None
+        assert alias is not None
+        item.successor = alias.successor
+        self.has_reader_tasks |= self._runner is not _get_runner()
+        # A loop that merges several graphs does not say which one's item it is handling.
+        if self.has_reader_tasks and self._graphs.has_merged_queues(self):
+            current_savepoint.set(item)
+        else:
+            alias.successor = item
+        if self.scope is None and item.task_id and item.payload is not None:
+            self._graphs.delivered_items.add_item(item.payload, item.task_id, item)
+
+    def _end_item(self) -> None:
+        if (item := self.current_item) is not None:
+            item.has_expired = item.is_handled = True
+            self.current_item = item.value = None
+        self._graphs.continue_replay()
+
+    def leave_loop(self) -> None:
+        """The loop's later writes have nothing to do with its item. Finalizers call it."""
+        # Another runner is the finalizer of a generator around the loop, which comes too late.
+        self._is_loop_left |= self._runner is _get_runner()
+        if (item := self.current_item) is not None:
+            item.has_expired = True
+
+    def close_queue(self) -> None:
+        """Finalizers call it, so it takes no lock."""
+        self.is_closed = True
+        if (item := self.current_item) is not None:
+            item.has_expired = True
+
+    def check_last_item(self) -> None:
+        item = self.current_item
+        if item and not self._is_loop_left and item.has_writes and item.is_rolled_back:
+            raise RuntimeError(
+                "the activity stopped reading a graph at an item of a node that failed, and it is "
+                "unknown which later writes belong to that item; read with a plain loop, and "
+                "close any generator around it with contextlib.aclosing"
+            )
+
+
+def _get_runner() -> object:
+    return find_asyncio_task() or threading.current_thread()

@@ -1,0 +1,141 @@
+"""The savepoints of a graph's parts. A savepoint's ancestors say which try it belongs to."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
+
+from langgraph.errors import GraphBubbleUp
+
+from ..._savepoint_tree import SavepointNode
+from .._activity_output import current_savepoint
+from ._entries import Entry
+
+if TYPE_CHECKING:
+    from ._graph_run import GraphRun
+    from ._item_queue import ItemQueue
+
+
+class Emission(SavepointNode):
+    """One occurrence of a record or stream item in this attempt. It holds the resulting records."""
+
+    def __init__(
+        self, parent: SavepointNode | None, entry: Entry | None, queue: "ItemQueue | None" = None
+    ) -> None:
+        super().__init__(parent, is_lenient=True)
+        self.entry = entry
+        self.queue = queue
+        """The queue that delivers it. Without one, it needs no loop."""
+        self.value: Any = None
+        self.payload: object = None
+        """The custom item or the model's message within `value`, if it has one."""
+        self.task_id = ""
+        self.stored_records: list[bytes] | None = None
+        """Replace an item that cannot be delivered again."""
+        self.is_delivered = self.is_handled = False
+        if entry is not None:
+            entry.emissions.append(self)
+
+    def is_visible(self) -> bool:
+        """Whether the attempt has its records, or will get them."""
+        is_lost = not self.is_delivered and self.queue is not None and self.queue.is_closed
+        return not self.is_rolled_back and not is_lost
+
+
+class Operation(SavepointNode):
+    """Work that a try can cancel: a model call, a tool, a runnable, a graph or a functional task."""
+
+    def __init__(self, parent: SavepointNode | None) -> None:
+        super().__init__(parent, is_lenient=True)
+        self.has_ended = False
+        self.error: BaseException | None = None
+        self.stray_savepoints: set[SavepointNode] = set()
+        """Where its try has written while another task's loop may have been reading it."""
+        self._runner = find_asyncio_task()
+
+    def end_operation(self, error: BaseException | None) -> None:
+        self.error, self.has_ended, self._runner = error, True, None
+
+    def has_outlived_runner(self) -> bool:
+        return self._runner is not None and self._runner.done()
+
+    def is_canceled(self) -> bool:
+        if (runner := self._runner) is None:
+            return isinstance(self.error, asyncio.CancelledError)
+        # The loser of a race may not have received its cancellation yet.
+        return runner.cancelled() or bool(getattr(runner, "cancelling", bool)())
+
+
+class Scope(Operation):
+    """A graph's run, one try of a task, or what LangGraph emits for a task's result."""
+
+    def __init__(self, run: "GraphRun", parent: SavepointNode | None, task: Any = None) -> None:
+        super().__init__(parent)
+        self.run = run
+        self.task = task
+        """LangGraph's task, if the scope is a try."""
+        self.outer_scope = find_scope(parent)
+        self.emissions: list[Emission] = []
+        """In order, and with those of nested scopes, but without the items for loops within it."""
+        self.operations: list[Operation] = []
+        self.has_root_call = False
+        """Whether LangChain has announced the try's own runnable."""
+        self.is_journaled = True
+        self.muted_queues: list[ItemQueue] = []
+        """The queues that do not get its items, because a replay has delivered them."""
+
+    def add_emission(self, emission: Emission, depth: int) -> None:
+        scope: Scope | None = self
+        while scope is not None and scope.run.depth > depth:
+            scope.emissions.append(emission)
+            scope = scope.outer_scope
+
+    def list_entries(self, start_index: int = 0) -> list[Entry]:
+        """Returns what survives if this scope does, even if it or its caller has failed."""
+        emissions = self.emissions[start_index:]
+        entries = (emission.entry for emission in emissions if self._contains_kept(emission))
+        return [entry for entry in dict.fromkeys(entries) if entry is not None]
+
+    def _contains_kept(self, emission: Emission) -> bool:
+        node: SavepointNode | None = emission
+        while node is not None and node is not self:
+            if node.has_own_rollback:
+                return False
+            node = node.parent
+        return True
+
+
+def find_scope(node: SavepointNode | None) -> Scope | None:
+    """The body of a loop belongs to the scope of that loop, and not to that of its item."""
+    while node is not None and not isinstance(node, Scope):
+        if isinstance(node, Emission) and node.queue is not None:
+            return node.queue.scope
+        node = node.parent
+    return node
+
+
+@contextlib.contextmanager
+def enter_savepoint(node: SavepointNode | None) -> Iterator[None]:
+    previous = current_savepoint.get()
+    current_savepoint.set(node)
+    try:
+        yield
+    except GeneratorExit:
+        # The garbage collector closes a coroutine at any time, even in another activity's context.
+        raise
+    except BaseException:
+        current_savepoint.set(previous)
+        raise
+    current_savepoint.set(previous)
+
+
+def is_failure(error: object) -> bool:
+    """Interrupts and commands for a parent graph are raised, but are no failures."""
+    return isinstance(error, Exception) and not isinstance(error, GraphBubbleUp)
+
+
+def find_asyncio_task() -> "asyncio.Task[Any] | None":
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return None

@@ -1,0 +1,279 @@
+"""What the checkpointer stores for a resume, and the resumes that cannot deliver an item again."""
+
+import asyncio
+import contextlib
+import dataclasses
+import gc
+import threading
+
+import pytest
+from langgraph.checkpoint.base import empty_checkpoint
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.checkpoint.sqlite.aio import AsyncSqliteSaver
+from langgraph.config import get_stream_writer
+from langgraph.graph import END
+from langgraph.types import Command, interrupt
+from temporalio import activity
+from temporalio.exceptions import ApplicationError
+from temporalio.testing import ActivityEnvironment
+from test_langgraph import CONFIG, RETRY, Scenario, build_graph, run_attempt
+from test_langgraph_collected_items import build_resumed_graph
+from test_langgraph_loops import get_input, run_attempts, write_items
+
+from epochstream.temporal import InMemoryOutput, write
+from epochstream.temporal._activity_output import get_output
+from epochstream.temporal._headers import POSITION_HEADER
+from epochstream.temporal._position import encode_position
+from epochstream.temporal._stream_address import hash_text
+
+LOG_CHECKPOINT_ID = "00000000-0000-6000-8000-000000000000"
+
+
+def fail_first_attempt(_state=None) -> None:
+    if activity.info().attempt == 1:
+        raise ConnectionError
+
+
+def stream_text(graph):
+    return graph.astream(get_input(graph), CONFIG, stream_mode="custom")
+
+
+def create_legacy_config() -> dict:
+    info = activity.info()
+    namespace = "epochstream-" + hash_text(f"{info.workflow_run_id}/{info.activity_id}")
+    fields = {"thread_id": "1", "checkpoint_ns": namespace, "checkpoint_id": LOG_CHECKPOINT_ID}
+    return {"configurable": fields}
+
+
+@pytest.mark.parametrize("is_serializable", [False, True])
+async def test_stored_records_replace_an_item_that_serialization_alters(is_serializable):
+    @dataclasses.dataclass
+    class Status:
+        text: str
+        lock: object
+
+    def plan(_state):
+        for item in ("a", Status("b", None if is_serializable else threading.Lock()), "c"):
+            get_stream_writer()(item)
+
+    graph = build_graph({"plan": plan}, {"end": fail_first_attempt}, checkpointer=InMemorySaver())
+
+    async def write_texts():
+        async for item in stream_text(graph):
+            await write(item if isinstance(item, str) else item.text)
+
+    assert await run_attempts(write_texts) == ["a", "b", "c"]
+
+
+async def test_retry_without_a_loop_restores_the_records_of_the_first_loop():
+    graph = build_resumed_graph()
+
+    async def stream_or_invoke():
+        if activity.info().attempt == 1:
+            await write_items(stream_text(graph))
+        await graph.ainvoke(None, CONFIG)
+
+    assert await run_attempts(stream_or_invoke) == ["P", "lan. "]
+
+
+async def test_retry_that_only_reads_the_finished_state_is_refused():
+    node = Scenario("astream").create_node("Canberra")
+    graph = build_graph({"answer": node}, checkpointer=InMemorySaver())
+
+    async def answer_once():
+        if not (await graph.aget_state(CONFIG)).values:
+            await write_items(stream_text(graph))
+        fail_first_attempt()
+
+    with pytest.raises(ApplicationError, match="has only read its state"):
+        await run_attempts(answer_once)
+
+
+async def test_retry_may_write_the_stored_state_of_a_graph_without_records():
+    graph = build_graph({"answer": lambda _: {"text": "Canberra"}}, checkpointer=InMemorySaver())
+
+    async def answer_once():
+        state = (await graph.aget_state(CONFIG)).values or await graph.ainvoke({}, CONFIG)
+        await write(state["text"])
+        fail_first_attempt()
+
+    assert await run_attempts(answer_once) == ["Canberra"]
+
+
+async def test_update_that_applies_pending_results_keeps_their_records():
+    has_planned = asyncio.Event()
+
+    async def plan(_state):
+        await write("Plan. ")
+        asyncio.current_task().add_done_callback(lambda _task: has_planned.set())
+        return {"text": "Plan. "}
+
+    async def answer(_state):
+        await has_planned.wait()
+        raise ConnectionError
+
+    graph = build_graph({"plan": plan, "answer": answer}, checkpointer=InMemorySaver())
+
+    async def skip_failed_step():
+        if (graph_input := get_input(graph)) is None:
+            await graph.aupdate_state(CONFIG, None, END)
+        await write((await graph.ainvoke(graph_input, CONFIG))["text"].upper())
+
+    assert await run_attempts(skip_failed_step) == ["Plan. ", "PLAN. "]
+
+
+async def test_missing_manifest_is_an_error():
+    has_planned = asyncio.Event()
+
+    async def plan(_state):
+        await write("Plan. ")
+        asyncio.current_task().add_done_callback(lambda _task: has_planned.set())
+
+    async def answer(_state):
+        await has_planned.wait()
+        fail_first_attempt()
+
+    saver = InMemorySaver()
+    graph = build_graph({"plan": plan, "answer": answer}, checkpointer=saver)
+
+    async def delete_journal():
+        for key in [key for key in saver.writes if key[1].startswith("epochstream-")]:
+            del saver.writes[key]
+        with contextlib.suppress(ApplicationError):
+            await graph.ainvoke(get_input(graph), CONFIG)
+
+    with pytest.raises(ApplicationError, match="lacks row"):
+        await run_attempts(delete_journal)
+
+
+def build_approval_graph():
+    async def plan(_state):
+        await write("Plan. ")
+
+    async def book(_state):
+        interrupt("approve?")
+        await write("Booked.")
+
+    return build_graph({"plan": plan}, {"book": book}, checkpointer=InMemorySaver())
+
+
+async def test_later_activity_with_the_same_id_restores_nothing():
+    graph, output = build_approval_graph(), InMemoryOutput()
+
+    async def run_graph(activity_number, graph_input):
+        get_output("test").headers = {POSITION_HEADER: encode_position(activity_number, [])}
+        await graph.ainvoke(graph_input, CONFIG)
+
+    await run_attempt(output, run_graph, 1, {})
+    await run_attempt(output, run_graph, 2, Command(resume="yes"))
+    assert output.get_records() == ["Plan. ", "Booked."]
+
+
+async def test_resume_within_the_attempt_keeps_the_record_for_an_interrupt():
+    graph = build_approval_graph()
+
+    async def approve_automatically():
+        for graph_input in ({}, Command(resume="yes")):
+            async for update in graph.astream(graph_input, CONFIG):
+                if "__interrupt__" in update:
+                    await write("Approve? ")
+
+    assert await run_attempts(approve_automatically) == ["Plan. ", "Approve? ", "Booked."]
+
+
+async def test_task_log_of_release_0_4_0_is_restored():
+    graph = build_resumed_graph()
+    with pytest.raises(ConnectionError):
+        await graph.ainvoke({"text": ""}, CONFIG)
+    unread_item = graph.checkpointer.serde.dumps_typed(((), "custom", "lan. "))
+    change = {
+        "id": "000000000000000-000000001-000000000001",
+        "key": ["", "1 ('__pregel_pull', 'plan')"],
+        "step": 1,
+        "task_id": "4a0e4b0c-5d0b-3c57-9a55-0b0b1f1e3f6d",
+        "start_id": "000000000000000-000000001-000000000000",
+        "has_failed": False,
+        "has_items": True,
+        "written_item_ids": [],
+        "batched_task_ids": [],
+        "refusal": None,
+        "kept_count": 0,
+        "records": [b'"P"'],
+        "items": [[0, *unread_item, "9f1c"]],
+    }
+
+    async def resume_graph():
+        config = create_legacy_config()
+        checkpoint = {**empty_checkpoint(), "id": LOG_CHECKPOINT_ID}
+        graph.checkpointer.put(config, checkpoint, {"step": -1}, {})
+        graph.checkpointer.put_writes(config, [("epochstream1", [change])], change["id"])
+        await write_items(stream_text(graph))
+        fail_first_attempt()
+
+    assert "".join(await run_attempts(resume_graph)) == "Plan. Canberra"
+
+
+async def test_journal_has_a_change_that_release_0_4_0_cannot_load():
+    """That release sorts all changes by their `id`."""
+    graph, changes = build_resumed_graph(), []
+
+    async def read_task_log():
+        await write_items(stream_text(graph))
+        for _, _, value in graph.checkpointer.get_tuple(create_legacy_config()).pending_writes:
+            changes.extend(value)
+
+    await run_attempts(read_task_log)
+    assert ["id" in change for change in changes] == [False]
+
+
+async def test_blocking_subgraph_makes_no_call_of_an_async_checkpointer(tmp_path):
+    subgraph = build_graph({"convert": lambda _: write("Converted") and None}, checkpointer=False)
+
+    async def call_subgraph(state):
+        subgraph.invoke(state)
+
+    async def invoke_graph():
+        async with AsyncSqliteSaver.from_conn_string(str(tmp_path / "graph.db")) as saver:
+            saver.put = saver.put_writes = saver.get_tuple = None
+            await build_graph({"call": call_subgraph}, checkpointer=saver).ainvoke({}, CONFIG)
+
+    assert await run_attempts(invoke_graph) == ["Converted"]
+
+
+def test_garbage_collector_does_not_close_a_blocking_graph():
+    """Closing waits for the graph's threads, which may need a lock that the collector holds."""
+    saver = InMemorySaver()
+    graph = build_graph({"answer": Scenario("stream").create_node("Canberra")}, checkpointer=saver)
+
+    def abandon_graph():
+        cycle = [graph.stream({}, CONFIG, stream_mode="custom", durability="exit")]
+        cycle.append(cycle)
+        next(cycle[0])
+        del cycle
+        gc.collect()
+        assert saver.get_tuple(CONFIG) is None
+
+    ActivityEnvironment().run(InMemoryOutput().wrap_activity(abandon_graph))
+    assert saver.get_tuple(CONFIG) is not None
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+async def test_count_of_items_omits_those_of_a_failed_try():
+    node = Scenario("astream").create_node("Canberra", 1)
+
+    async def count_items():
+        items = build_graph({"answer": node}, retry_policy=RETRY).astream({}, stream_mode="custom")
+        await write(len([item async for item in items]))
+
+    assert await run_attempts(count_items) == [2]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+async def test_records_before_an_interrupt_commit_once():
+    async def book(_state):
+        await write("Approve? ")
+        interrupt("approve?")
+
+    scenario, graph = Scenario("ainvoke"), build_graph({"book": book}, checkpointer=InMemorySaver())
+    await scenario.run_activity(graph)
+    assert await scenario.run_activity(graph, [Command(resume="yes")], "2") == "Approve? "
