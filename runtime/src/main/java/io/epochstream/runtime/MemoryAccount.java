@@ -1,5 +1,7 @@
 package io.epochstream.runtime;
 
+import com.google.common.hash.Hashing;
+
 /**
  * The memory that one accepted connection retains, as a share of a node-wide budget. All calls are
  * on the connection's loop. Closing the connection releases the whole share.
@@ -27,6 +29,16 @@ public interface MemoryAccount {
    */
   default boolean tryAddSharedBytes(long byteCount) {
     return true;
+  }
+
+  /**
+   * Attributes the account to the token whose {@link #hashCredential hash} is {@code
+   * credentialHash}. The caller has verified that token.
+   */
+  default void setCredentialHash(long credentialHash) {}
+
+  static long hashCredential(String credential) {
+    return Hashing.farmHashFingerprint64().hashUnencodedChars(credential).asLong();
   }
 
   default boolean isAuthenticated() {

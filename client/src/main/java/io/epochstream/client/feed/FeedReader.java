@@ -1,12 +1,14 @@
 package io.epochstream.client.feed;
 
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.epochstream.protocol.ErrorCode;
-import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.InternalApi;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
-import io.epochstream.protocol.SequencedFeedEntry;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -15,6 +17,7 @@ import java.util.function.Consumer;
 public final class FeedReader {
   private final EventLoop loop;
   private final Sender sender;
+  private final PageBudget budget;
 
   /** Sends a query to the cluster, and passes on its response in a later task. */
   @FunctionalInterface
@@ -23,6 +26,15 @@ public final class FeedReader {
   }
 
   public FeedReader(EventLoop loop, Sender sender) {
+    this(loop, sender, PageBudget.UNLIMITED);
+  }
+
+  /**
+   * A page ends early if {@code budget} refuses more, and gets {@link ResponseSize#BUFFERS_FULL} if
+   * it would be empty.
+   */
+  public FeedReader(EventLoop loop, Sender sender, PageBudget budget) {
+    this.budget = budget;
     this.loop = loop;
     this.sender = sender;
   }
@@ -63,38 +75,55 @@ public final class FeedReader {
       Consumer<Response.Refused> failureHandler) {
     Consumer<FeedSweep.Result> onSwept =
         result -> {
-          List<FeedEntry> entries =
-              result.steps().stream()
-                  .flatMap(step -> step.entries().stream())
-                  .map(SequencedFeedEntry::entry)
-                  .toList();
-          Consumer<List<FeedItem>> onLoaded =
+          Consumer<List<List<FeedItem>>> onLoaded =
               items -> callback.accept(createPage(request, cursor, result, items));
           if (request.includesRecords()) {
-            new FeedRecordLoader(sender, entries, onLoaded, failureHandler).startReads();
+            new FeedRecordLoader(sender, budget, result.steps(), onLoaded, failureHandler)
+                .startReads();
           } else {
-            onLoaded.accept(
-                entries.stream().map(entry -> FeedItem.withoutRecords(entry, null)).toList());
+            onLoaded.accept(result.steps().stream().map(FeedReader::listItems).toList());
           }
         };
-    new FeedSweep(loop, sender, request, cursor.listPositions(), onSwept, failureHandler)
+    new FeedSweep(loop, sender, budget, request, cursor.listPositions(), onSwept, failureHandler)
         .startQueries();
   }
 
-  /** Advances {@code cursor} past {@code items}, which are the first entries of {@code result}. */
+  private static List<FeedItem> listItems(FeedSweep.Step step) {
+    return step.entries().stream()
+        .map(entry -> FeedItem.withoutRecords(entry.entry(), null))
+        .toList();
+  }
+
+  /**
+   * Advances {@code cursor} past {@code itemsByStep}, which has the first entries of each step of
+   * {@code result}.
+   */
   private static FeedPage createPage(
-      FeedRequest request, FeedCursor cursor, FeedSweep.Result result, List<FeedItem> items) {
-    cursor.setResumeHash(result.resumeHash());
-    int remainingCount = items.size();
-    for (FeedSweep.Step step : result.steps()) {
-      if (remainingCount < step.entries().size()) {
-        cursor.setPosition(step.next().withSequence(step.entries().get(remainingCount).sequence()));
-        cursor.setResumeHash(step.next().endHash());
-        return new FeedPage(items, cursor.encode(request.prefix()), false);
+      FeedRequest request,
+      FeedCursor cursor,
+      FeedSweep.Result result,
+      List<List<FeedItem>> itemsByStep) {
+    List<FeedItem> items = new ArrayList<>();
+    RangeSet<Long> incompleteHashes = TreeRangeSet.create();
+    Long resumeHash = null;
+    for (int index = 0; index < itemsByStep.size(); index++) {
+      FeedSweep.Step step = result.steps().get(index);
+      List<FeedItem> stepItems = itemsByStep.get(index);
+      if (incompleteHashes.intersects(step.getHashes())) {
+        continue;
       }
-      remainingCount -= step.entries().size();
-      cursor.setPosition(step.next());
+      items.addAll(stepItems);
+      cursor.setPosition(step.truncateEntries(stepItems.size()).next());
+      if (stepItems.size() < step.entries().size()) {
+        if (resumeHash == null && !items.isEmpty()) {
+          // A commit that needs a page of its own would otherwise never be the first.
+          resumeHash = stepItems.isEmpty() ? step.next().startHash() : step.next().endHash();
+        }
+        incompleteHashes.add(step.getHashes());
+      }
     }
-    return new FeedPage(items, cursor.encode(request.prefix()), result.upToDate());
+    cursor.setResumeHash(resumeHash == null ? result.resumeHash() : resumeHash);
+    return new FeedPage(
+        items, cursor.encode(request.prefix()), result.upToDate() && incompleteHashes.isEmpty());
   }
 }

@@ -1,11 +1,15 @@
 package io.epochstream.client.feed;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.ResponseSize;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,10 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of a page's commits from their streams, so that the feed holds no copy of them.
- * It stops once it has about {@link FeedItem#MAX_RECORD_BYTES}.
+ * The page has at most {@link FeedItem#MAX_RECORD_BYTES}, or a single commit. An unreadable commit
+ * holds back only the entries of its own range.
  */
 final class FeedRecordLoader {
   private static final int MAX_RUNNING_READS = 8;
+
+  /** Each may take a request timeout. */
+  private static final int MAX_FAILED_READS = 8;
+
   private static final int USUAL_RECORD_BYTES = 128;
   private static final int MAX_READ_BYTES = 1 << 20;
 
@@ -30,66 +39,112 @@ final class FeedRecordLoader {
           ErrorCode.OFFSET_TRIMMED,
           ErrorCode.STREAM_CONFLICT);
 
+  private record RangeEntry(FeedEntry entry, Range<Long> hashes) {}
+
   private final FeedReader.Sender sender;
-  private final List<FeedEntry> entries;
-  private final Consumer<List<FeedItem>> callback;
+  private final PageBudget budget;
+  private final List<FeedSweep.Step> steps;
+  private final List<RangeEntry> entries = new ArrayList<>();
+  private final Consumer<List<List<FeedItem>>> callback;
   private final Consumer<Response.Refused> failureHandler;
   private final Map<Integer, FeedItem> itemsByIndex = new HashMap<>();
+  private final RangeSet<Long> failedHashes = TreeRangeSet.create();
   private Response.@Nullable Refused failure;
   private int nextIndex;
+
+  /** The page ends before this entry. */
+  private int endIndex;
+
   private int runningCount;
+  private int failureCount;
   private long loadedBytes;
 
-  /** {@code callback} gets the items of the first entries, and at least one if there is any. */
+  /** The size to expect of a commit, or 0 before the first one has been read. */
+  private long maxCommitBytes;
+
+  /**
+   * {@code callback} gets the items of each step's first entries. Unless there are no entries, the
+   * first step of some range has an item.
+   */
   FeedRecordLoader(
       FeedReader.Sender sender,
-      List<FeedEntry> entries,
-      Consumer<List<FeedItem>> callback,
+      PageBudget budget,
+      List<FeedSweep.Step> steps,
+      Consumer<List<List<FeedItem>>> callback,
       Consumer<Response.Refused> failureHandler) {
     this.sender = sender;
-    this.entries = entries;
+    this.budget = budget;
+    this.steps = steps;
     this.callback = callback;
     this.failureHandler = failureHandler;
+    for (FeedSweep.Step step : steps) {
+      Range<Long> hashes = step.getHashes();
+      step.entries().forEach(entry -> entries.add(new RangeEntry(entry.entry(), hashes)));
+    }
+    endIndex = entries.size();
   }
 
   /** Starts to load, and continues after each commit. */
   void startReads() {
-    while (nextIndex < entries.size()
-        && runningCount < MAX_RUNNING_READS
-        && !isFull()
-        && failure == null) {
+    while (nextIndex < endIndex && mayStartRead()) {
       int index = nextIndex++;
-      FeedEntry entry = entries.get(index);
-      if (entry.type() == FeedEntry.Type.COMMIT) {
+      RangeEntry next = entries.get(index);
+      if (failedHashes.intersects(next.hashes())) {
+        continue;
+      }
+      if (next.entry().type() == FeedEntry.Type.COMMIT) {
         runningCount++;
-        new CommitRead(index, entry).sendRead();
+        new CommitRead(index, next.entry()).sendRead();
       } else {
-        itemsByIndex.put(index, FeedItem.withoutRecords(entry, null));
+        itemsByIndex.put(index, FeedItem.withoutRecords(next.entry(), null));
       }
     }
     if (runningCount > 0) {
       return;
     }
-    List<FeedItem> items = new ArrayList<>();
-    while (itemsByIndex.containsKey(items.size())) {
-      items.add(itemsByIndex.get(items.size()));
-    }
-    if (items.isEmpty() && failure != null) {
+    if (itemsByIndex.isEmpty() && failure != null) {
       failureHandler.accept(failure);
     } else {
-      callback.accept(items);
+      callback.accept(listItemsByStep());
     }
   }
 
-  private boolean isFull() {
-    return loadedBytes >= FeedItem.MAX_RECORD_BYTES;
+  /**
+   * The first commit is read alone, so that no later one takes its place in the page. After that,
+   * the running reads count against the page's size.
+   */
+  private boolean mayStartRead() {
+    if (itemsByIndex.isEmpty() || maxCommitBytes == 0) {
+      return runningCount == 0;
+    }
+    return runningCount < MAX_RUNNING_READS
+        && loadedBytes + runningCount * maxCommitBytes < FeedItem.MAX_RECORD_BYTES;
+  }
+
+  private List<List<FeedItem>> listItemsByStep() {
+    List<List<FeedItem>> itemsByStep = new ArrayList<>();
+    int firstIndex = 0;
+    for (FeedSweep.Step step : steps) {
+      List<FeedItem> items = new ArrayList<>();
+      while (items.size() < step.entries().size()
+          && itemsByIndex.containsKey(firstIndex + items.size())) {
+        items.add(itemsByIndex.get(firstIndex + items.size()));
+      }
+      itemsByStep.add(items);
+      firstIndex += step.entries().size();
+    }
+    return itemsByStep;
   }
 
   private final class CommitRead {
     private final int index;
     private final FeedEntry entry;
-    private final List<byte[]> records = new ArrayList<>();
+    private final List<RecordBatch> parts = new ArrayList<>();
+    private long recordCount;
     private long sizeBytes;
+
+    /** This commit's share of {@link #loadedBytes}. */
+    private long measuredBytes;
 
     CommitRead(int index, FeedEntry entry) {
       this.index = index;
@@ -97,27 +152,32 @@ final class FeedRecordLoader {
     }
 
     void sendRead() {
-      long recordBytes =
-          records.isEmpty() ? USUAL_RECORD_BYTES : 2 * (sizeBytes / records.size() + 1);
+      long recordBytes = recordCount == 0 ? USUAL_RECORD_BYTES : 2 * (sizeBytes / recordCount + 1);
       int maxBytes =
-          (int) Math.min(MAX_READ_BYTES, recordBytes * (entry.recordCount() - records.size()));
+          (int) Math.min(MAX_READ_BYTES, recordBytes * (entry.recordCount() - recordCount));
       // A live read restarts no TTL.
       sender.send(
           new Query.Read(
               entry.stream(),
               entry.incarnation(),
-              entry.offset() + records.size(),
+              entry.offset() + recordCount,
               maxBytes,
               /* live= */ true),
           this::onResponse);
     }
 
     private void onResponse(Response response) {
-      if (response instanceof Response.Records page && !page.ranges().isEmpty()) {
+      if (index >= endIndex) {
+        finishRead(null);
+      } else if (response instanceof Response.Records page && !page.ranges().isEmpty()) {
         addRecords(page);
       } else if (response instanceof Response.Refused refusal
           && !REMOVAL_CODES.contains(refusal.code())) {
         failure = refusal;
+        failedHashes.add(entries.get(index).hashes());
+        if (!refusal.code().isRetryable() || ++failureCount >= MAX_FAILED_READS) {
+          endIndex = nextIndex;
+        }
         finishRead(null);
       } else {
         finishRead(FeedItem.withoutRecords(entry, FeedItem.Omission.REMOVED));
@@ -125,28 +185,45 @@ final class FeedRecordLoader {
     }
 
     private void addRecords(Response.Records page) {
+      String contentType = page.stream().contentType();
+      long previousBytes = sizeBytes;
       for (CommittedRecords range : page.ranges()) {
         int count =
-            (int) Math.min(range.records().getRecordCount(), entry.recordCount() - records.size());
+            (int) Math.min(range.records().getRecordCount(), entry.recordCount() - recordCount);
         if (count > 0) {
-          RecordBatch part = range.records().slice(0, count);
-          records.addAll(part.toList());
+          RecordBatch part = range.records().slice(0, count).compact();
+          long partBytes = budget.measureRecords(part, contentType);
+          parts.add(part);
+          recordCount += count;
           sizeBytes += part.getSizeBytes();
-          loadedBytes += part.getSizeBytes();
+          measuredBytes += partBytes;
+          loadedBytes += partBytes;
         }
       }
+      maxCommitBytes = Math.max(maxCommitBytes, measuredBytes);
+      // Every item repeats its content type, whose length a writer chooses.
+      long typeBytes = recordCount == entry.recordCount() ? 2L * contentType.length() : 0;
+      loadedBytes += typeBytes;
       if (sizeBytes > FeedItem.MAX_RECORD_BYTES) {
         finishRead(FeedItem.withoutRecords(entry, FeedItem.Omission.TOO_LARGE));
-      } else if (records.size() == entry.recordCount()) {
-        finishRead(new FeedItem(entry, RecordBatch.of(records), page.stream().contentType(), null));
-      } else if (isFull() && index > 0) {
-        finishRead(null);
+      } else if (loadedBytes > FeedItem.MAX_RECORD_BYTES && !itemsByIndex.isEmpty()) {
+        endPage();
+      } else if (!budget.tryReserveBytes(sizeBytes - previousBytes + typeBytes)) {
+        failure = ResponseSize.BUFFERS_FULL;
+        endPage();
+      } else if (recordCount == entry.recordCount()) {
+        finishRead(new FeedItem(entry, RecordBatch.concat(parts), contentType, null));
       } else {
         sendRead();
       }
     }
 
-    /** A null {@code item} ends the page before this commit. */
+    private void endPage() {
+      endIndex = index;
+      finishRead(null);
+    }
+
+    /** A null {@code item} leaves this commit to a later page. */
     private void finishRead(@Nullable FeedItem item) {
       if (item != null) {
         itemsByIndex.put(index, item);

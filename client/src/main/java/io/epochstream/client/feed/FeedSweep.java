@@ -1,17 +1,23 @@
 package io.epochstream.client.feed;
 
+import com.google.common.collect.Range;
 import io.epochstream.protocol.FeedPosition;
 import io.epochstream.protocol.FeedSegment;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SequencedFeedEntry;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.protocol.wire.FeedCodec;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +35,25 @@ final class FeedSweep {
   /** After this time, a page starts no query even if its prefix has matched nothing. */
   private static final long EMPTY_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * While a page is empty, a query gives up its slot and its share of the limit after this time, so
+   * that unavailable shards cannot hold them all.
+   */
+  private static final long SLOT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** The entries that advance a range to {@code next}. */
-  record Step(List<SequencedFeedEntry> entries, FeedPosition next) {}
+  record Step(List<SequencedFeedEntry> entries, FeedPosition next) {
+    Range<Long> getHashes() {
+      return Range.closedOpen(next.startHash(), next.endHash());
+    }
+
+    /** Returns the step that ends after at most {@code count} entries. */
+    Step truncateEntries(int count) {
+      return count >= entries.size()
+          ? this
+          : new Step(entries.subList(0, count), next.withSequence(entries.get(count).sequence()));
+    }
+  }
 
   /**
    * @param steps those of one range are in order
@@ -38,17 +61,37 @@ final class FeedSweep {
    */
   record Result(List<Step> steps, long resumeHash, boolean upToDate) {}
 
+  /** One range's running query. Compared by identity. */
+  private final class Slot {
+    final int limit;
+    final long acquiredNanos = loop.nanoTime();
+
+    Slot(int limit) {
+      this.limit = limit;
+    }
+  }
+
   private final EventLoop loop;
   private final FeedReader.Sender sender;
+  private final PageBudget budget;
   private final FeedRequest request;
   private final Consumer<Result> callback;
   private final Consumer<Response.Refused> failureHandler;
   private final ArrayDeque<FeedPosition> queuedPositions;
   private final List<Step> steps = new ArrayList<>();
+
+  /** The running queries that are younger than {@link #SLOT_TIMEOUT_NANOS}, oldest first. */
+  private final Set<Slot> slots = new LinkedHashSet<>();
+
   private final long startNanos;
   private final long firstHash;
   private final int queryLimit;
   private Cancellable timer = () -> {};
+  private @Nullable Cancellable slotTimer;
+
+  /** The start of the first range whose entries the page had no room for. */
+  private @Nullable Long truncatedHash;
+
   private Response.@Nullable Refused outage;
   private long resumeHash;
   private int entryCount;
@@ -59,12 +102,14 @@ final class FeedSweep {
   FeedSweep(
       EventLoop loop,
       FeedReader.Sender sender,
+      PageBudget budget,
       FeedRequest request,
       List<FeedPosition> positions,
       Consumer<Result> callback,
       Consumer<Response.Refused> failureHandler) {
     this.loop = loop;
     this.sender = sender;
+    this.budget = budget;
     this.request = request;
     this.callback = callback;
     this.failureHandler = failureHandler;
@@ -78,25 +123,50 @@ final class FeedSweep {
   void startQueries() {
     while (!finished
         && !queuedPositions.isEmpty()
-        && runningCount < MAX_RUNNING_QUERIES
-        && entryCount + reservedCount < request.limit()
+        && truncatedHash == null
+        && slots.size() < MAX_RUNNING_QUERIES
+        && countUnreservedEntries() > 0
         && loop.nanoTime() - startNanos < EMPTY_PAGE_NANOS) {
-      int limit = Math.min(queryLimit, request.limit() - entryCount - reservedCount);
+      Slot slot = new Slot(Math.min(queryLimit, countUnreservedEntries()));
+      slots.add(slot);
       runningCount++;
-      reservedCount += limit;
+      reservedCount += slot.limit;
       FeedPosition position = queuedPositions.remove();
       resumeHash = position.endHash();
-      readOwner(position, limit);
+      readOwner(position, slot);
     }
     if (runningCount == 0) {
       finishPage();
+    } else if (!finished
+        && slotTimer == null
+        && entryCount == 0
+        && !slots.isEmpty()
+        && !queuedPositions.isEmpty()) {
+      slotTimer =
+          loop.schedule(
+              slots.iterator().next().acquiredNanos + SLOT_TIMEOUT_NANOS - loop.nanoTime(),
+              this::releaseOldSlots);
     }
   }
 
-  private void readOwner(FeedPosition requested, int limit) {
+  private int countUnreservedEntries() {
+    return request.limit()
+        - (entryCount == 0
+            ? slots.stream().mapToInt(slot -> slot.limit).sum()
+            : entryCount + reservedCount);
+  }
+
+  private void releaseOldSlots() {
+    slotTimer = null;
+    slots.removeIf(slot -> loop.nanoTime() - slot.acquiredNanos >= SLOT_TIMEOUT_NANOS);
+    startQueries();
+  }
+
+  private void readOwner(FeedPosition requested, Slot slot) {
     sendQuery(
         new Query.ReadFeed(
-            requested.startHash(), request.prefix(), requested, Long.MAX_VALUE, limit),
+            requested.startHash(), request.prefix(), requested, Long.MAX_VALUE, slot.limit),
+        slot,
         page -> {
           FeedPosition position = requested;
           if (page.endHash() < requested.endHash()) {
@@ -105,24 +175,25 @@ final class FeedSweep {
             queuedPositions.addFirst(requested.withRange(page.endHash(), requested.endHash()));
           }
           if (page.ancestor() != null) {
-            readAncestor(position, page.ancestor(), limit);
+            readAncestor(position, page.ancestor(), slot);
           } else {
             addStep(
                 page.entries(),
                 position.withSequence(page.nextSequence()),
                 page.nextSequence() < page.logEndSequence(),
-                limit);
+                slot);
           }
         });
   }
 
-  private void readAncestor(FeedPosition position, FeedSegment segment, int limit) {
+  private void readAncestor(FeedPosition position, FeedSegment segment, Slot slot) {
     FeedPosition ancestorPosition =
         new FeedPosition(
             position.startHash(), position.endHash(), segment.historyId(), position.sequence());
     sendQuery(
         new Query.ReadFeed(
-            segment.hash(), request.prefix(), ancestorPosition, segment.endSequence(), limit),
+            segment.hash(), request.prefix(), ancestorPosition, segment.endSequence(), slot.limit),
+        slot,
         page -> {
           // A rebuild's source may have applied entries after the split, none of them in this
           // range.
@@ -130,24 +201,34 @@ final class FeedSweep {
               page.nextSequence() == page.logEndSequence()
                   ? segment.endSequence()
                   : page.nextSequence();
-          addStep(page.entries(), position.withSequence(sequence), /* hasMore= */ true, limit);
+          addStep(page.entries(), position.withSequence(sequence), /* hasMore= */ true, slot);
         });
   }
 
   private void addStep(
-      List<SequencedFeedEntry> entries, FeedPosition next, boolean hasMore, int limit) {
-    steps.add(new Step(entries, next));
-    if (entryCount == 0 && !entries.isEmpty()) {
+      List<SequencedFeedEntry> entries, FeedPosition next, boolean hasMore, Slot slot) {
+    Step step = new Step(entries, next).truncateEntries(request.limit() - entryCount);
+    if (!entries.isEmpty()
+        && !budget.tryReserveBytes(
+            entries.stream().mapToLong(entry -> FeedCodec.estimateBytes(entry.entry())).sum())) {
+      outage = ResponseSize.BUFFERS_FULL;
+      step = step.truncateEntries(0);
+    }
+    steps.add(step);
+    if (entryCount == 0 && !step.entries().isEmpty()) {
       timer = loop.schedule(loop.nanoTime() - startNanos + PARTIAL_PAGE_NANOS, this::finishPage);
     }
-    entryCount += entries.size();
-    if (hasMore) {
+    entryCount += step.entries().size();
+    if (step.entries().size() < entries.size()) {
+      truncatedHash = Objects.requireNonNullElse(truncatedHash, next.startHash());
+    } else if (hasMore) {
       queuedPositions.add(next);
     }
-    finishQuery(limit);
+    finishQuery(slot);
   }
 
-  private void sendQuery(Query.ReadFeed query, Consumer<Response.FeedEntries> onSuccess) {
+  private void sendQuery(
+      Query.ReadFeed query, Slot slot, Consumer<Response.FeedEntries> onSuccess) {
     sender.send(
         query,
         response -> {
@@ -158,28 +239,36 @@ final class FeedSweep {
             onSuccess.accept((Response.FeedEntries) response);
           } else if (refusal.code().isRetryable()) {
             outage = refusal;
-            finishQuery(query.limit());
+            finishQuery(slot);
           } else {
-            finished = true;
-            timer.cancel();
+            stopSweep();
             failureHandler.accept(refusal);
           }
         });
   }
 
-  private void finishQuery(int limit) {
+  private void finishQuery(Slot slot) {
+    slots.remove(slot);
     runningCount--;
-    reservedCount -= limit;
+    reservedCount -= slot.limit;
     startQueries();
+  }
+
+  private void stopSweep() {
+    finished = true;
+    timer.cancel();
+    if (slotTimer != null) {
+      slotTimer.cancel();
+    }
   }
 
   private void finishPage() {
     if (finished) {
       return;
     }
-    finished = true;
-    timer.cancel();
-    if (outage != null && entryCount == 0) {
+    stopSweep();
+    // A refusal has no cursor, so the next page would not reach the queued ranges either.
+    if (outage != null && entryCount == 0 && (queuedPositions.isEmpty() || truncatedHash != null)) {
       failureHandler.accept(outage);
     } else {
       // In the cursor's order, so that a page which is cut short does not favor the fastest shards.
@@ -188,7 +277,12 @@ final class FeedSweep {
               step -> Math.floorMod(step.next().startHash() - firstHash, StreamHash.END)));
       callback.accept(
           new Result(
-              steps, resumeHash, outage == null && runningCount == 0 && queuedPositions.isEmpty()));
+              steps,
+              Objects.requireNonNullElse(truncatedHash, resumeHash),
+              outage == null
+                  && truncatedHash == null
+                  && runningCount == 0
+                  && queuedPositions.isEmpty()));
     }
   }
 }

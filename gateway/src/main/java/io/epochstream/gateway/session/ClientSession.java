@@ -181,8 +181,9 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     Permissions granted = authenticator.apply(hello.credential());
     long nowMs = group.ioLoop.currentTimeMillis();
     Response.Refused failure = granted.findAuthenticationFailure(nowMs);
-    if (failure == null && !account.trySetAuthenticated(true)) {
-      failure = MEMORY_EXHAUSTED;
+    if (failure == null) {
+      account.setCredentialHash(MemoryAccount.hashCredential(hello.credential()));
+      failure = account.trySetAuthenticated(true) ? null : MEMORY_EXHAUSTED;
     }
     if (failure != null) {
       // Not logged: the detail may quote parts of the token.

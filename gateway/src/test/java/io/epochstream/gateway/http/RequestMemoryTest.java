@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.google.common.net.InetAddresses;
 import com.google.common.primitives.Bytes;
 import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.gateway.http.connection.Access;
@@ -33,6 +34,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -343,7 +346,7 @@ class RequestMemoryTest {
   }
 
   @Test
-  void readersOfOneTokenLeaveCapacityForAnother() throws Exception {
+  void readersOfOneTokenLeaveCapacityForAnother() {
     String request = createEventsRequest("").replace("\r\n\r\n", "\r\nAuthorization: %s\r\n\r\n");
     for (int i = 0; i < 30; i++) {
       sendText(openSocket(), request.formatted("Bearer first"));
@@ -351,10 +354,44 @@ class RequestMemoryTest {
 
     String response = sendText(openSocket(), request.formatted("Bearer second"));
 
-    KnownIssues.expectFailure(
-        "One token can take a node's whole capacity",
-        "429 Too Many Requests",
-        () -> assertThat(response).doesNotStartWith("HTTP/1.1 429"));
+    assertThat(response).isEmpty();
+    assertThat(sendText(openSocket(), request.formatted("Bearer first")))
+        .startsWith("HTTP/1.1 429");
+  }
+
+  @Test
+  void tokenThatHoldsTheMostEvictsNoConnectionOfAnother() {
+    String request =
+        createEventsRequest("").replace("\r\n\r\n", "\r\nAuthorization: Bearer %s\r\n\r\n");
+    EmbeddedChannel other = openSocket();
+    sendText(other, request.formatted("other"));
+
+    for (int i = 0; i < 200; i++) {
+      sendText(openSocket(), request.formatted("largest").replaceAll("&stream=[1-9][0-9]", ""));
+    }
+
+    assertThat(countOpenSockets()).isPositive();
+    assertThat(other.isOpen()).isTrue();
+  }
+
+  @Test
+  void connectionsWithoutATokenEvictNoHandshakeOfAnotherAddress() {
+    EmbeddedChannel handshake = openSocket(createSocketFrom("192.0.2.1"));
+    for (int i = 0; i < 1000; i++) {
+      openSocket(createSocketFrom("2001:db8::" + i));
+    }
+
+    assertThat(countOpenSockets()).isLessThan(1000);
+    assertThat(sendText(handshake, "GET /missing HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 404");
+  }
+
+  private static EmbeddedChannel createSocketFrom(String address) {
+    return new EmbeddedChannel() {
+      @Override
+      protected SocketAddress remoteAddress0() {
+        return new InetSocketAddress(InetAddresses.forString(address), 1);
+      }
+    };
   }
 
   @Test
@@ -655,7 +692,10 @@ class RequestMemoryTest {
   }
 
   private EmbeddedChannel openSocket() {
-    EmbeddedChannel socket = new EmbeddedChannel();
+    return openSocket(new EmbeddedChannel());
+  }
+
+  private EmbeddedChannel openSocket(EmbeddedChannel socket) {
     socket.freezeTime();
     sockets.add(socket);
     budget.addChannel(socket);

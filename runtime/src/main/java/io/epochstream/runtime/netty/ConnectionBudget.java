@@ -1,24 +1,33 @@
 package io.epochstream.runtime.netty;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
 import io.epochstream.runtime.MemoryAccount;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.net.InetSocketAddress;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory that the accepted connections of one port retain. Thread-safe.
  *
  * <p>Connections without a valid credential have their own pool, so they cannot displace the
- * others. A full pool closes a connection that holds much more than the one that asks. The pool of
- * unauthenticated connections otherwise closes its oldest, because refusing the newest would keep
- * every client out. See journal/bugs/connection-memory.md.
+ * others. A full pool takes from the token that holds the most, and otherwise closes a connection
+ * that holds much more than the one that asks. The pool of unauthenticated connections otherwise
+ * closes its oldest, because refusing the newest would keep every client out, but first those of an
+ * address that has many. See journal/bugs/connection-memory.md.
  */
 public final class ConnectionBudget {
   /** Charges are rounded down to this size, so that an ordinary connection takes no lock. */
@@ -29,6 +38,11 @@ public final class ConnectionBudget {
 
   /** For this long, an unauthenticated connection keeps its socket and its connection permit. */
   private static final long GRACE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * An address with more than this share of the unauthenticated connections loses its own first.
+   */
+  private static final double MAX_ADDRESS_SHARE = 1.0 / 16;
 
   private static final long THROTTLE_CHECK_INTERVAL_MS = 100;
 
@@ -68,8 +82,8 @@ public final class ConnectionBudget {
     // Without a handshake, a write would wait in the backlog, and apply after its caller's timeout.
     acceptThrottle =
         new AcceptThrottle(handshakeBytes == 0 ? Long.MAX_VALUE : maxHandshakeCount, nanoClock);
-    authenticatedPool = new Pool(maxAuthenticatedBytes);
-    unauthenticatedPool = new Pool(maxUnauthenticatedBytes);
+    authenticatedPool = new Pool(maxAuthenticatedBytes, owner -> owner.chargedBytes);
+    unauthenticatedPool = new Pool(maxUnauthenticatedBytes, owner -> owner.accountsByAge.size());
     this.nanoClock = nanoClock;
   }
 
@@ -132,6 +146,11 @@ public final class ConnectionBudget {
   private synchronized void checkThrottle(Channel port) {
     throttleCheckScheduled = false;
     updateAccepting(port);
+  }
+
+  /** Returns the charges of the connections with, or without, a valid credential. */
+  public synchronized long getUsedBytes(boolean authenticated) {
+    return (authenticated ? authenticatedPool : unauthenticatedPool).usedBytes;
   }
 
   public static MemoryAccount getAccount(Channel channel) {
@@ -200,25 +219,80 @@ public final class ConnectionBudget {
     return true;
   }
 
+  /** Identifies an IPv4 address, or the /64 network of an IPv6 address, which one host can have. */
+  private static long computeAddressKey(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress remote && !remote.isUnresolved()
+        ? Longs.fromByteArray(Arrays.copyOf(remote.getAddress().getAddress(), Long.BYTES))
+        : 0;
+  }
+
+  private static TreeSet<Account> createSetBySize() {
+    return new TreeSet<>(
+        Comparator.<Account>comparingLong(account -> account.chargedBytes)
+            .thenComparingLong(account -> account.id));
+  }
+
+  /** The charged accounts of one token, or of one address if they have no valid token. */
+  private static final class Owner {
+    final long key;
+    final TreeSet<Account> accountsBySize = createSetBySize();
+    final TreeSet<Account> accountsByAge =
+        new TreeSet<>(Comparator.comparingLong(account -> account.id));
+    long chargedBytes;
+
+    Owner(long key) {
+      this.key = key;
+    }
+  }
+
   private static final class Pool {
     final long limitBytes;
 
     /** The accounts with a charge. */
-    final TreeSet<Account> accountsBySize =
-        new TreeSet<>(
-            Comparator.<Account>comparingLong(account -> account.chargedBytes)
-                .thenComparingLong(account -> account.id));
+    final TreeSet<Account> accountsBySize = createSetBySize();
+
+    final Map<Long, Owner> ownersByKey = new HashMap<>();
+    final TreeSet<Owner> ownersByWeight;
 
     long usedBytes;
 
-    Pool(long limitBytes) {
+    Pool(long limitBytes, ToLongFunction<Owner> weight) {
       this.limitBytes = limitBytes;
+      ownersByWeight =
+          new TreeSet<>(Comparator.comparingLong(weight).thenComparingLong(owner -> owner.key));
+    }
+
+    void addAccount(Account account) {
+      Owner owner = ownersByKey.computeIfAbsent(account.getOwnerKey(this), Owner::new);
+      ownersByWeight.remove(owner);
+      owner.accountsBySize.add(account);
+      owner.accountsByAge.add(account);
+      owner.chargedBytes += account.chargedBytes;
+      ownersByWeight.add(owner);
+      accountsBySize.add(account);
+      usedBytes += account.chargedBytes;
+    }
+
+    void removeAccount(Account account) {
+      Owner owner = requireNonNull(ownersByKey.get(account.getOwnerKey(this)));
+      ownersByWeight.remove(owner);
+      owner.accountsBySize.remove(account);
+      owner.accountsByAge.remove(account);
+      owner.chargedBytes -= account.chargedBytes;
+      if (owner.chargedBytes > 0) {
+        ownersByWeight.add(owner);
+      } else {
+        ownersByKey.remove(owner.key);
+      }
+      accountsBySize.remove(account);
+      usedBytes -= account.chargedBytes;
     }
   }
 
   private final class Account implements MemoryAccount {
     private final Channel channel;
     private final long id;
+    private final long addressKey;
 
     /** Null unless {@link #channel} is a stream. */
     private final @Nullable Account socketAccount;
@@ -229,6 +303,7 @@ public final class ConnectionBudget {
     // Written only on the channel's loop.
     private long retainedBytes;
     private Pool pool = authenticatedPool;
+    private long credentialHash;
 
     // Guarded by the budget's lock.
     private long chargedBytes;
@@ -242,7 +317,12 @@ public final class ConnectionBudget {
     Account(Channel channel, long id, @Nullable Account socketAccount) {
       this.channel = channel;
       this.id = id;
+      this.addressKey = computeAddressKey(channel);
       this.socketAccount = socketAccount;
+    }
+
+    long getOwnerKey(Pool target) {
+      return target == authenticatedPool ? credentialHash : addressKey;
     }
 
     void addStream(Channel stream) {
@@ -284,6 +364,18 @@ public final class ConnectionBudget {
         migrationBacklogBytes += sizeBytes - backlogBytes;
         backlogBytes = sizeBytes;
         updateAccepting(channel.parent());
+      }
+    }
+
+    @Override
+    public void setCredentialHash(long hash) {
+      if (hash != credentialHash) {
+        synchronized (ConnectionBudget.this) {
+          long byteCount = chargedBytes;
+          setCharge(0);
+          credentialHash = hash;
+          setCharge(byteCount);
+        }
       }
     }
 
@@ -371,15 +463,10 @@ public final class ConnectionBudget {
         if (target.accountsBySize.isEmpty()) {
           return false; // Shared charges fill the pool.
         }
-        Account victim = target.accountsBySize.last();
-        if (target == authenticatedPool) {
-          // The factor keeps connections of similar size from evicting each other in turn.
-          victim = victim.chargedBytes > 2 * chargeBytes ? victim : this;
-        } else if (chargeBytes > Math.max(MAX_HANDSHAKE_BYTES, victim.chargedBytes)) {
-          victim = this;
-        } else if (victim.chargedBytes <= MAX_HANDSHAKE_BYTES) {
-          victim = unauthenticatedAccounts.iterator().next();
-        }
+        Account victim =
+            target == authenticatedPool
+                ? chooseAuthenticatedVictim(chargeBytes, chargeBytes - previousChargeBytes)
+                : chooseUnauthenticatedVictim(chargeBytes);
         if (victim == this) {
           return false;
         }
@@ -393,14 +480,42 @@ public final class ConnectionBudget {
       return true;
     }
 
+    /** The factors keep tokens and connections of similar size from evicting each other in turn. */
+    private Account chooseAuthenticatedVictim(long chargeBytes, long addedBytes) {
+      Owner own = authenticatedPool.ownersByKey.get(credentialHash);
+      Owner largest = authenticatedPool.ownersByWeight.last();
+      if (largest != own
+          && largest.chargedBytes > 2 * ((own == null ? 0 : own.chargedBytes) + addedBytes)) {
+        return largest.accountsBySize.last();
+      }
+      return own != null && own.accountsBySize.last().chargedBytes > 2 * chargeBytes
+          ? own.accountsBySize.last()
+          : this;
+    }
+
+    private Account chooseUnauthenticatedVictim(long chargeBytes) {
+      Account largest = unauthenticatedPool.accountsBySize.last();
+      if (chargeBytes > Math.max(MAX_HANDSHAKE_BYTES, largest.chargedBytes)) {
+        return this;
+      }
+      if (largest.chargedBytes > MAX_HANDSHAKE_BYTES) {
+        return largest;
+      }
+      Account oldest = unauthenticatedAccounts.iterator().next();
+      TreeSet<Account> sameAddress = unauthenticatedPool.ownersByWeight.last().accountsByAge;
+      return sameAddress.size() > Math.max(1, MAX_ADDRESS_SHARE * unauthenticatedAccounts.size())
+              && oldest.addressKey != sameAddress.first().addressKey
+          ? sameAddress.first()
+          : oldest;
+    }
+
     private void setCharge(long byteCount) {
       if (chargedBytes > 0) {
-        pool.accountsBySize.remove(this);
+        pool.removeAccount(this);
       }
-      pool.usedBytes += byteCount - chargedBytes;
       chargedBytes = byteCount;
       if (byteCount > 0) {
-        pool.accountsBySize.add(this);
+        pool.addAccount(this);
       }
     }
 

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * browser shows. It refuses other origins, and other host names, which DNS rebinding would use.
  */
 final class HttpAccessPolicy implements Access.Policy {
-  private static final String BEARER_PREFIX = "Bearer ";
 
   private final @Nullable Function<String, TokenPermissions> verifier;
   private final AdmittedConnections admittedConnections;
@@ -104,15 +103,12 @@ final class HttpAccessPolicy implements Access.Policy {
     if (last != null && last.header() == header && last.timeMs() == nowMs) {
       return last.permissions();
     }
-    if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      TokenPermissions permissions =
-          verifier.apply(header.substring(BEARER_PREFIX.length()).strip());
+    String credential = request.getCredential();
+    TokenPermissions permissions = verifier.apply(credential);
+    if (header != null && header.endsWith(credential) && !credential.isEmpty()) {
       lastVerification = new Verification(header, nowMs, permissions);
-      return permissions;
     }
-    String parameter =
-        request.getMethod().equals(HttpMethod.GET) ? request.getParameter("access_token") : null;
-    return verifier.apply(parameter == null ? "" : parameter);
+    return permissions;
   }
 
   private static boolean isLoopbackAuthority(String authority) {

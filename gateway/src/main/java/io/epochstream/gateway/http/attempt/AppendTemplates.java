@@ -112,7 +112,7 @@ final class AppendTemplates {
     try {
       // This fails unless the prefix ends between two fields of the outermost object.
       JsonFields fields =
-          JsonBody.parseObject(
+          JsonBody.parseSmallObject(
               Bytes.concat(prefix, EMPTY_REMAINDER), AttemptCommandParser.FIELD_NAMES);
       attempt = AttemptCommandParser.parseCommand("append", fields).attempt();
       if (ContentKind.of(fields.getString("contentType")) != ContentKind.JSON) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.connection.HttpSettings;
-import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
@@ -94,6 +93,7 @@ public final class AttemptEndpoint {
     for (JsonFields fields : operations) {
       batch.addCommand(() -> AttemptCommandParser.parseCommand(fields.getString("op"), fields));
     }
+    exchange.releaseParsedBytes();
     if (exchange.acceptsMediaType(BatchResultStream.CONTENT_TYPE)) {
       batch.enableStreaming();
     }
@@ -102,7 +102,7 @@ public final class AttemptEndpoint {
   }
 
   private static JsonFields parseBody(HttpExchange exchange) {
-    return JsonBody.parseObject(exchange.getRequest().getBody(), AttemptCommandParser.FIELD_NAMES);
+    return exchange.parseBody(AttemptCommandParser.FIELD_NAMES);
   }
 
   /** A valid command, the index of its result, and its stream's content kind if that is known. */

@@ -122,7 +122,8 @@ final class OperationTranscoder implements Connection {
         encodeOperations(message, refusals);
       } else {
         hasGreeting = true;
-        String token = JsonBody.parseObject(message, GREETING_FIELD_NAMES).getString("token", "");
+        String token =
+            JsonBody.parseSmallObject(message, GREETING_FIELD_NAMES).getString("token", "");
         encoder.writeHello(new Hello(token, DelayBudget.MERGE_WINDOW_MS));
       }
     } catch (RefusalException e) {
@@ -218,7 +219,7 @@ final class OperationTranscoder implements Connection {
   }
 
   static JsonFields parseFields(byte[] line) {
-    return JsonBody.parseObject(line, AttemptCommandParser.FIELD_NAMES);
+    return JsonBody.parseSmallObject(line, AttemptCommandParser.FIELD_NAMES);
   }
 
   static Command parseCommand(JsonFields fields) {

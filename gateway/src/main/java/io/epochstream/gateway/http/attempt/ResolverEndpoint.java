@@ -2,7 +2,6 @@ package io.epochstream.gateway.http.attempt;
 
 import io.epochstream.client.GenerationLocator;
 import io.epochstream.gateway.http.connection.HttpExchange;
-import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.Query;
@@ -19,8 +18,7 @@ public final class ResolverEndpoint {
 
   public static void requestResolution(HttpExchange exchange) {
     JsonFields fields =
-        JsonBody.parseObject(
-            exchange.getRequest().getBody(),
+        exchange.parseBody(
             List.of("stream", "producer", "epoch", "writer", "reported", "reference"));
     Query query =
         fields.hasField("epoch") || fields.hasField("writer")
@@ -33,9 +31,7 @@ public final class ResolverEndpoint {
   }
 
   public static void locateStream(HttpExchange exchange) {
-    JsonFields fields =
-        JsonBody.parseObject(
-            exchange.getRequest().getBody(), List.of("stream", "seed", "reference"));
+    JsonFields fields = exchange.parseBody(List.of("stream", "seed", "reference"));
     new GenerationLocator(
             (request, callback) -> forwardOrRefuse(exchange, request, callback),
             fields.getString("stream"),

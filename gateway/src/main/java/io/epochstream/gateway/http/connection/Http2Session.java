@@ -23,6 +23,8 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStream;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
+import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -58,6 +60,18 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
   /** The charge for a stream to a socket without a token, which a full pool then closes first. */
   private static final int UNAUTHENTICATED_STREAM_BYTES = 4 << 10;
 
+  /** The estimated size of a new codec. */
+  private static final int CODEC_BYTES = 4 << 10;
+
+  /** The codec's maps and queues keep this much for each stream of the largest burst. */
+  private static final int BYTES_PER_PEAK_STREAM = 96;
+
+  /** The objects of an entry in the HPACK decoder's table, without its text. */
+  private static final int TABLE_ENTRY_BYTES = 128;
+
+  /** HPACK's default table of 4 KiB holds up to 128 entries. */
+  private static final int MAX_TABLE_BYTES = 128 * TABLE_ENTRY_BYTES;
+
   private final GatewayContext gateway;
   private final Predicate<Channel> streamAdmission;
   private final Http2FrameCodec codec;
@@ -67,6 +81,10 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
   private MemoryAccount account = MemoryAccount.UNLIMITED;
   private Cancellable idleTimer = () -> {};
   private int streamCount;
+  private int peakStreamCount;
+
+  private long receivedBytes;
+  private long receivedFieldCount;
 
   /** An upper bound on the input that the codec holds for an incomplete frame or head. */
   private long undecodedBytes;
@@ -86,6 +104,8 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
                 new Http2Settings()
                     .maxConcurrentStreams(MAX_STREAM_COUNT)
                     .maxHeaderListSize(maxHeadBytes))
+            // The encoder then keeps no table, whose size the client would choose.
+            .headerSensitivityDetector(Http2HeadersEncoder.ALWAYS_SENSITIVE)
             .decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_WINDOW, RESET_WINDOW_SECONDS)
             .build();
   }
@@ -112,7 +132,7 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
   }
 
   private void openStream(Http2StreamChannel stream) {
-    streamCount++;
+    peakStreamCount = Math.max(peakStreamCount, ++streamCount);
     idleTimer.cancel();
     int streamBytes = account.isAuthenticated() ? 0 : UNAUTHENTICATED_STREAM_BYTES;
     boolean isCharged = account.tryAddBytes(streamBytes);
@@ -205,6 +225,15 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
     getSocket().close();
   }
 
+  /**
+   * The codec does not report the size of its HPACK table. Without a token, any two bytes count as
+   * an entry, because frames that the codec discards add entries too.
+   */
+  private long estimateTableBytes() {
+    long entryCount = account.isAuthenticated() ? receivedFieldCount : receivedBytes / 2;
+    return Math.min(MAX_TABLE_BYTES, entryCount * TABLE_ENTRY_BYTES);
+  }
+
   private Channel getSocket() {
     return requireNonNull(socket);
   }
@@ -234,15 +263,22 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
   }
 
   /**
-   * Charges what belongs to no stream: undecoded input, and frames that the client does not read.
+   * Charges what belongs to no stream: the codec, undecoded input, and frames that the client does
+   * not read.
    */
   private final class InputMeter extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       int byteCount = ((ByteBuf) message).readableBytes();
       context.fireChannelRead(message);
+      receivedBytes += byteCount;
       undecodedBytes = Math.min(undecodedBytes + byteCount, 2L * maxHeadBytes);
-      long retainedBytes = undecodedBytes + context.channel().bytesBeforeWritable();
+      long retainedBytes =
+          CODEC_BYTES
+              + (long) BYTES_PER_PEAK_STREAM * peakStreamCount
+              + estimateTableBytes()
+              + undecodedBytes
+              + context.channel().bytesBeforeWritable();
       if (!context.channel().isActive()) {
         return;
       }
@@ -260,6 +296,9 @@ public final class Http2Session extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) {
       undecodedBytes = 0;
+      if (frame instanceof Http2HeadersFrame head) {
+        receivedFieldCount += head.headers().size();
+      }
       context.fireChannelRead(frame);
     }
   }

@@ -10,6 +10,8 @@ import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.output.LargeBodyWriter;
 import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.request.IncomingRequest;
+import io.epochstream.gateway.http.request.JsonBody;
+import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
@@ -39,8 +41,10 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -80,15 +84,20 @@ public final class HttpExchange {
   private Caller caller;
   private final List<Cancellable> resources = new ArrayList<>(0);
 
+  /** Null before its first use, and once the exchange has finished. */
+  private @Nullable Set<PendingCallback> pendingCallbacks;
+
   /** Null before their first use, and while a response streams. */
   private @Nullable HttpHeaders responseHeaders;
 
   private Consumer<Response.Refused> abortHandler = this::abortBeforeResponse;
   private boolean finished;
   private boolean hasDeadline;
+  private boolean hasCredentialHash;
   private boolean admittedToCluster;
   private int unansweredRequestCount;
   private long stateBytes;
+  private long parsedBytes;
   private @Nullable Cancellable abandonedCharge;
 
   HttpExchange(GatewayContext gateway, HttpConnection connection, IncomingRequest request) {
@@ -286,11 +295,16 @@ public final class HttpExchange {
     connection.restartTimeout();
     resources.forEach(Cancellable::cancel);
     resources.clear();
+    if (pendingCallbacks != null) {
+      pendingCallbacks.forEach(callback -> callback.delegate = null);
+      pendingCallbacks = null;
+    }
   }
 
   /** Finishes after a disconnect. Unanswered cluster requests then still hold memory. */
   void abandon() {
     markFinished();
+    abortHandler = refusal -> {};
     chargeUnansweredRequests();
     request.discardHead();
     request.discardBody();
@@ -329,16 +343,64 @@ public final class HttpExchange {
     }
   }
 
-  /** Counts a cluster request as unanswered until the returned callback runs. */
+  /**
+   * Counts a cluster request as unanswered until the returned callback runs. That calls and retains
+   * {@code callback} only while the exchange is unfinished.
+   */
   public Consumer<Response> trackClusterRequest(Consumer<Response> callback) {
     unansweredRequestCount++;
+    PendingCallback pending = new PendingCallback(callback);
     return response -> {
       if (--unansweredRequestCount == 0 && abandonedCharge != null) {
         abandonedCharge.cancel();
         abandonedCharge = null;
       }
-      callback.accept(response);
+      pending.removeDelegate().accept(response);
     };
+  }
+
+  /**
+   * Keeps a request that outlives the exchange from retaining the handler's state, whose charge has
+   * ended.
+   */
+  private final class PendingCallback {
+    @Nullable Consumer<Response> delegate;
+
+    PendingCallback(Consumer<Response> delegate) {
+      if (!finished) {
+        this.delegate = delegate;
+        pendingCallbacks = pendingCallbacks == null ? new HashSet<>(2) : pendingCallbacks;
+        pendingCallbacks.add(this);
+      }
+    }
+
+    Consumer<Response> removeDelegate() {
+      Consumer<Response> removed = delegate;
+      delegate = null;
+      if (pendingCallbacks != null) {
+        pendingCallbacks.remove(this);
+      }
+      return removed == null ? response -> {} : removed;
+    }
+  }
+
+  /** Parses the body's JSON object, and charges its values until the response ends. */
+  public JsonFields parseBody(List<String> fieldNames) {
+    return JsonBody.parseObject(request.getBody(), fieldNames, this::reserveParsedBytes);
+  }
+
+  /** Like {@link #reserveStateBytes}, for the values of a JSON text. */
+  public void reserveParsedBytes(long byteCount) {
+    reserveStateBytes(byteCount);
+    parsedBytes += byteCount;
+  }
+
+  /** Ends the charge for parsed values. The caller has reserved whatever it retains of them. */
+  public void releaseParsedBytes() {
+    if (parsedBytes > 0) {
+      boolean unused = tryAddStateBytes(-parsedBytes);
+      parsedBytes = 0;
+    }
   }
 
   /** Charges memory that a handler retains until the response ends, or refuses the request. */
@@ -407,6 +469,10 @@ public final class HttpExchange {
     Response.Refused refusal = gateway.getAccessPolicy().findRefusal(this, access);
     if (access.action() != Access.Action.NONE) {
       boolean authenticated = refusal == null || refusal.code() == ErrorCode.FORBIDDEN;
+      if (authenticated && !hasCredentialHash) {
+        hasCredentialHash = true;
+        getAccount().setCredentialHash(MemoryAccount.hashCredential(request.getCredential()));
+      }
       if (!connection.getAccount().trySetAuthenticated(authenticated) && refusal == null) {
         refusal = HttpConnection.MEMORY_EXHAUSTED;
       }
@@ -467,11 +533,14 @@ public final class HttpExchange {
   }
 
   private void scheduleQuery(Query query, long expectedBytes, Consumer<Response> handler) {
+    PendingCallback pending = new PendingCallback(handler);
     gateway
         .getOutputBudget()
         .getPageScheduler()
         .scheduleRead(
-            query, expectedBytes, () -> runHandler(() -> sendQuery(query, expectedBytes, handler)));
+            query,
+            expectedBytes,
+            () -> runHandler(() -> sendQuery(query, expectedBytes, pending.removeDelegate())));
   }
 
   /** Repeats {@code query} if its response arrives while the output memory has no room for it. */
@@ -494,6 +563,10 @@ public final class HttpExchange {
                 scheduleQuery(query, sizeBytes, handler);
               }
             }));
+  }
+
+  public OutputBudget getOutputBudget() {
+    return gateway.getOutputBudget();
   }
 
   public void reserveOutputUntilFinished(long sizeBytes) {

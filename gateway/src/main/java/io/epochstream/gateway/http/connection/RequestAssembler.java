@@ -128,6 +128,9 @@ final class RequestAssembler {
           gateway
               .getAccessPolicy()
               .findAuthenticationFailure(request, gateway.getLoop().currentTimeMillis());
+      if (failure == null) {
+        account.setCredentialHash(MemoryAccount.hashCredential(request.getCredential()));
+      }
     } catch (RefusalException e) {
       failure = e.getRefusal();
     }

@@ -10,7 +10,6 @@ import com.google.common.collect.Range;
 import com.google.common.io.BaseEncoding;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.JsonReplies;
-import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
@@ -118,9 +117,7 @@ public final class AdminEndpoint {
   }
 
   public static void closeStream(HttpExchange exchange) {
-    JsonFields fields =
-        JsonBody.parseObject(
-            exchange.getRequest().getBody(), List.of("stream", "incarnation", "reason"));
+    JsonFields fields = exchange.parseBody(List.of("stream", "incarnation", "reason"));
     sendDescription(
         exchange,
         new Command.Close(
@@ -131,9 +128,7 @@ public final class AdminEndpoint {
 
   public static void trimStream(HttpExchange exchange) {
     JsonFields fields =
-        JsonBody.parseObject(
-            exchange.getRequest().getBody(),
-            List.of("stream", "offset", "incarnation", "conversation"));
+        exchange.parseBody(List.of("stream", "offset", "incarnation", "conversation"));
     String stream = fields.getString("stream");
     sendDescription(
         exchange,

@@ -8,7 +8,6 @@ import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.FeedFormat;
 import io.epochstream.gateway.http.request.IncomingRequest;
-import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.gateway.http.sse.SseContext;
@@ -22,17 +21,27 @@ public final class FeedEndpoint {
   /** The estimated size of a cursor's decoded ranges, for each character of its text. */
   private static final int BYTES_PER_CURSOR_CHARACTER = 32;
 
+  /** Fits the longest encoding of the most ranges that a cursor can have. */
+  private static final int MAX_CURSOR_LENGTH = 2 << 20;
+
   private FeedEndpoint() {}
 
   public static void readFeed(HttpExchange exchange, SseContext sseContext) {
     String prefix = Strings.nullToEmpty(exchange.getRequest().getParameter("prefix"));
     exchange.checkAccess(new Access(Access.Action.READ, prefix, /* isPrefix= */ true));
     boolean isLive = !exchange.getRequest().getChoiceParameter("live", "sse").isEmpty();
-    FeedRequest request = parseRequest(exchange.getRequest(), prefix, isLive);
+    FeedRequest request = parseRequest(exchange, prefix, isLive);
+    if (request.cursor().length() > MAX_CURSOR_LENGTH) {
+      throw RefusalException.limitExceeded(
+          "the cursor has %d characters, the limit is %d",
+          request.cursor().length(), MAX_CURSOR_LENGTH);
+    }
     exchange.reserveStateBytes((long) BYTES_PER_CURSOR_CHARACTER * request.cursor().length());
-    FeedReader reader = new FeedReader(exchange.getLoop(), exchange::forwardAuthorizedQuery);
+    FeedPageBudget budget = new FeedPageBudget(exchange);
+    FeedReader reader =
+        new FeedReader(exchange.getLoop(), exchange::forwardAuthorizedQuery, budget);
     if (isLive) {
-      new FeedSseResponse(exchange, sseContext, reader, request).start();
+      new FeedSseResponse(exchange, sseContext, reader, budget, request).start();
     } else {
       reader.readPage(
           request,
@@ -43,11 +52,12 @@ public final class FeedEndpoint {
     }
   }
 
-  private static FeedRequest parseRequest(IncomingRequest request, String prefix, boolean isLive) {
+  private static FeedRequest parseRequest(HttpExchange exchange, String prefix, boolean isLive) {
+    IncomingRequest request = exchange.getRequest();
     FeedRequest unpartitioned =
         new FeedRequest(
             prefix,
-            parseCursor(request, isLive),
+            parseCursor(exchange, isLive),
             (int)
                 request.getIntegerParameter(
                     "limit", FeedRequest.MAX_LIMIT, 1, FeedRequest.MAX_LIMIT),
@@ -72,7 +82,8 @@ public final class FeedEndpoint {
         partitionCount);
   }
 
-  private static String parseCursor(IncomingRequest request, boolean isLive) {
+  private static String parseCursor(HttpExchange exchange, boolean isLive) {
+    IncomingRequest request = exchange.getRequest();
     // An EventSource repeats its first URL when it reconnects.
     String lastEventId = isLive ? request.getHeader("Last-Event-ID") : null;
     if (!Strings.isNullOrEmpty(lastEventId)) {
@@ -85,7 +96,6 @@ public final class FeedEndpoint {
     if (parameter != null) {
       throw RefusalException.invalidRequest("a POST takes cursor in its body");
     }
-    return JsonBody.parseObject(request.getBody(), List.of("cursor"))
-        .getString("cursor", FeedRequest.EARLIEST);
+    return exchange.parseBody(List.of("cursor")).getString("cursor", FeedRequest.EARLIEST);
   }
 }

@@ -10,6 +10,7 @@ import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.sse.SseContext;
 import io.epochstream.gateway.http.sse.SseWriter;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.Cancellable;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +34,7 @@ final class FeedSseResponse {
   private final HttpExchange exchange;
   private final SseWriter writer;
   private final FeedReader reader;
+  private final FeedPageBudget budget;
   private FeedRequest request;
   private Cancellable timer = () -> {};
   private long pollNanos = MIN_POLL_NANOS;
@@ -42,7 +44,12 @@ final class FeedSseResponse {
   private boolean bodyStarted;
 
   FeedSseResponse(
-      HttpExchange exchange, SseContext sseContext, FeedReader reader, FeedRequest request) {
+      HttpExchange exchange,
+      SseContext sseContext,
+      FeedReader reader,
+      FeedPageBudget budget,
+      FeedRequest request) {
+    this.budget = budget;
     this.exchange = exchange;
     this.writer = new SseWriter(exchange, sseContext);
     this.reader = reader;
@@ -65,10 +72,20 @@ final class FeedSseResponse {
     reader.readPage(
         request,
         page -> exchange.runHandler(() -> onPage(page)),
-        refusal -> exchange.runHandler(() -> exchange.abort(refusal)));
+        refusal -> exchange.runHandler(() -> onRefusal(refusal)));
+  }
+
+  private void onRefusal(Response.Refused refusal) {
+    budget.releasePage();
+    if (bodyStarted && refusal.equals(ResponseSize.BUFFERS_FULL)) {
+      schedulePoll(MAX_POLL_NANOS);
+    } else {
+      exchange.abort(refusal);
+    }
   }
 
   private void onPage(FeedPage page) {
+    budget.releasePage();
     request = request.withCursor(page.nextCursor());
     long nowNanos = exchange.getLoop().nanoTime();
     if (!page.items().isEmpty()

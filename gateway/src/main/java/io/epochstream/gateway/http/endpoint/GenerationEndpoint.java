@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.request.IncomingRequest;
-import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.TextValues;
 import io.epochstream.protocol.AttemptId;
@@ -25,8 +24,7 @@ public final class GenerationEndpoint {
   private GenerationEndpoint() {}
 
   public static void supersedeStream(HttpExchange exchange) {
-    JsonFields fields =
-        JsonBody.parseObject(exchange.getRequest().getBody(), List.of("stream", "next"));
+    JsonFields fields = exchange.parseBody(List.of("stream", "next"));
     exchange.forwardRequest(
         new Command.Supersede(fields.getString("stream"), fields.getString("next")),
         Response.Superseded.class,
@@ -41,8 +39,7 @@ public final class GenerationEndpoint {
 
   public static void seedStream(HttpExchange exchange) {
     JsonFields fields =
-        JsonBody.parseObject(
-            exchange.getRequest().getBody(),
+        exchange.parseBody(
             List.of(
                 "stream",
                 "predecessor",
@@ -73,8 +70,7 @@ public final class GenerationEndpoint {
 
   public static void redirectStream(HttpExchange exchange) {
     JsonFields fields =
-        JsonBody.parseObject(
-            exchange.getRequest().getBody(),
+        exchange.parseBody(
             List.of("stream", "next", "ownerProducer", "producerPrefix", "runOffset"));
     sendCommand(
         exchange,

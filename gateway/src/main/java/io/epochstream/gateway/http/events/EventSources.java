@@ -10,7 +10,6 @@ import io.epochstream.client.tail.TailPosition;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.IncomingRequest;
-import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.gateway.http.request.TextValues;
@@ -33,6 +32,11 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
   private static final int POST_LIMIT_FACTOR = 10;
 
   /**
+   * The estimated size of the entries for one attempt that a reader holds, without its producer.
+   */
+  private static final int HELD_ATTEMPT_BYTES = 320;
+
+  /**
    * @param name what the events call the stream
    * @param stream the stream to follow
    * @param entryIndex the stream's index in {@code eventId}
@@ -45,7 +49,28 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
       int entryIndex,
       EventId.Entry start,
       boolean isResumed,
-      @Nullable Map<AttemptKey, HeldRecords> provisionalCounts) {}
+      @Nullable Map<AttemptKey, HeldRecords> provisionalCounts) {
+    /** Returns the size of {@link #provisionalCounts}, and of the cursor's copy. */
+    long estimateCountsBytes() {
+      return provisionalCounts == null
+          ? 0
+          : provisionalCounts.keySet().stream()
+              .mapToLong(key -> HELD_ATTEMPT_BYTES + 2L * key.producer().length())
+              .sum();
+    }
+  }
+
+  /** What an event id states. {@code position} is null if the id has none. */
+  private record ParsedId(List<EventId.Entry> entries, @Nullable ProvisionalPosition position) {
+    static ParsedId parseText(HttpExchange exchange, EventId eventId, String text) {
+      List<String> parts = Splitter.on(ProvisionalPosition.ID_SEPARATOR).limit(2).splitToList(text);
+      return new ParsedId(
+          eventId.parseEntries(parts.get(0)),
+          parts.size() == 1
+              ? null
+              : ProvisionalPosition.parseIdSuffix(parts.get(1), exchange::reserveParsedBytes));
+    }
+  }
 
   static EventSources parseRequest(HttpExchange exchange, boolean followsConversations) {
     return exchange.getRequest().getMethod().equals(HttpMethod.POST)
@@ -62,17 +87,14 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
     String header = Strings.emptyToNull(request.getHeader("Last-Event-ID"));
     String lastEventId =
         header != null ? header : Strings.emptyToNull(request.getParameter("lastEventId"));
-    List<String> idParts =
-        Splitter.on(ProvisionalPosition.ID_SEPARATOR)
-            .limit(2)
-            .splitToList(Strings.nullToEmpty(lastEventId));
-    List<EventId.Entry> entries = lastEventId == null ? null : eventId.parseEntries(idParts.get(0));
+    ParsedId resumed =
+        lastEventId == null ? null : ParsedId.parseText(exchange, eventId, lastEventId);
     // An EventSource repeats the parameter when it reconnects with a later id in the header.
     String parameter = header == null ? request.getParameter("provisional") : null;
     ProvisionalPosition position =
         parameter != null
-            ? ProvisionalPosition.parseJson(parameter.getBytes(UTF_8))
-            : idParts.size() > 1 ? ProvisionalPosition.parseIdSuffix(idParts.get(1)) : null;
+            ? ProvisionalPosition.parseJson(parameter.getBytes(UTF_8), exchange::reserveParsedBytes)
+            : resumed == null ? null : resumed.position();
     List<Source> sources = new ArrayList<>(names.size());
     for (int index = 0; index < names.size(); index++) {
       sources.add(
@@ -81,8 +103,8 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
               streams.get(index),
               eventId,
               index,
-              entries == null ? initialEntry : entries.get(index),
-              entries != null,
+              resumed == null ? initialEntry : resumed.entries().get(index),
+              resumed != null,
               position == null ? null : position.getCounts(names.get(index))));
     }
     return new EventSources(sources, /* areIndependent= */ false, lastEventId);
@@ -93,7 +115,7 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
     if (!request.getParameters("stream").isEmpty() || request.getParameter("lastEventId") != null) {
       throw RefusalException.invalidRequest("a POST takes stream and lastEventId in its body");
     }
-    JsonFields body = JsonBody.parseObject(request.getBody(), List.of("streams", "lastEventId"));
+    JsonFields body = exchange.parseBody(List.of("streams", "lastEventId"));
     List<JsonFields> elements = body.getObjects("streams");
     List<String> streams =
         checkStreams(
@@ -102,21 +124,26 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
             POST_LIMIT_FACTOR,
             followsConversations);
     List<String> sortedStreams = streams.stream().sorted().toList();
-    List<EventId.Entry> sharedEntries =
+    ParsedId sharedId =
         body.hasField("lastEventId")
-            ? new EventId(sortedStreams).parseEntries(body.getString("lastEventId"))
+            ? ParsedId.parseText(
+                exchange, new EventId(sortedStreams), body.getString("lastEventId"))
             : null;
     TailPosition defaultStart = TextValues.parseStart(request);
     List<Source> sources = new ArrayList<>(streams.size());
     for (int index = 0; index < streams.size(); index++) {
       JsonFields element = elements.get(index);
       EventId eventId = new EventId(List.of(streams.get(index)));
+      boolean hasOwnId = element.hasField("lastEventId");
+      ParsedId id =
+          hasOwnId
+              ? ParsedId.parseText(exchange, eventId, element.getString("lastEventId"))
+              : sharedId;
       EventId.Entry resumed =
-          element.hasField("lastEventId")
-              ? eventId.parseEntries(element.getString("lastEventId")).get(0)
-              : sharedEntries == null
-                  ? null
-                  : sharedEntries.get(sortedStreams.indexOf(streams.get(index)));
+          id == null
+              ? null
+              : id.entries().get(hasOwnId ? 0 : sortedStreams.indexOf(streams.get(index)));
+      ProvisionalPosition position = id == null ? null : id.position();
       TailPosition start =
           element.hasField("offset")
               ? TextValues.parseOffset(element.getString("offset"))
@@ -133,7 +160,7 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
               resumed != null,
               element.hasField("provisional") || element.hasObjects()
                   ? ProvisionalPosition.parseCounts(element.getObjects("provisional"))
-                  : null));
+                  : position == null ? null : position.getCounts(streams.get(index))));
     }
     if (sources.stream().map(Source::name).distinct().count() < sources.size()) {
       throw RefusalException.invalidRequest("two elements of streams have the same name");

@@ -2,6 +2,7 @@ package io.epochstream.gateway.http.events;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
@@ -29,7 +30,9 @@ import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,9 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   /** The estimated size of an attempt's entries in the cursor. */
   private static final int ATTEMPT_BYTES = 192;
 
+  /** The estimated size of a {@link ProvisionalPosition} without attempts. */
+  private static final int POSITION_BYTES = 384;
+
   /** The refusals that concern one stream, and that no resume would change. */
   private static final Set<ErrorCode> STREAM_FAILURES =
       Set.of(
@@ -78,8 +84,8 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   private final boolean isMovable;
   private final List<StreamListener> listeners = new ArrayList<>(1);
 
-  /** The position that each id includes, or null unless the request has {@code provisionalIds}. */
-  private @Nullable ProvisionalPosition idPosition;
+  /** With {@code provisionalIds}, the position that each id includes. Otherwise empty. */
+  private final Map<EventId, ProvisionalPosition> idPositions;
 
   private boolean bodyStarted;
   private int openStreamCount;
@@ -108,9 +114,35 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     this.acceptsEarlyHeaders = isFlagSet("earlyHeaders");
     this.isMovable =
         isFlagSet("movable") && !request.areIndependent() && request.sources().size() == 1;
-    if (isFlagSet("provisionalIds") && !request.areIndependent()) {
-      idPosition = new ProvisionalPosition();
+    this.idPositions = isFlagSet("provisionalIds") ? createIdPositions(request) : Map.of();
+    reserveMemory();
+  }
+
+  private static Map<EventId, ProvisionalPosition> createIdPositions(EventSources request) {
+    Map<EventId, ProvisionalPosition> positions = new HashMap<>(2);
+    request
+        .sources()
+        .forEach(
+            source ->
+                positions.computeIfAbsent(source.eventId(), unused -> new ProvisionalPosition()));
+    return positions;
+  }
+
+  /** Charges everything that the response retains of its request. */
+  private void reserveMemory() {
+    long sizeBytes =
+        Strings.nullToEmpty(request.lastEventId()).length()
+            + (long) POSITION_BYTES * idPositions.size();
+    for (Source source : request.sources()) {
+      sizeBytes +=
+          STREAM_BYTES
+              + DESCRIPTION_BYTES
+              + source.estimateCountsBytes()
+              + (long) BYTES_PER_NAME_CHARACTER
+                  * Math.max(source.name().length(), source.stream().length());
     }
+    exchange.releaseParsedBytes();
+    exchange.reserveStateBytes(sizeBytes);
   }
 
   private boolean isFlagSet(String name) {
@@ -125,15 +157,6 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     List<Source> sources = request.sources();
     TextValues.checkNoLimit(exchange.getRequest());
     tails.checkCapacity();
-    exchange.reserveStateBytes(
-        sources.stream()
-            .mapToLong(
-                source ->
-                    STREAM_BYTES
-                        + DESCRIPTION_BYTES
-                        + (long) BYTES_PER_NAME_CHARACTER
-                            * Math.max(source.name().length(), source.stream().length()))
-            .sum());
     if (sources.size() > 1) {
       // One feed is part of a connection's fixed size.
       tails.reserveFeeds(exchange, sources.stream().skip(1).map(Source::stream).toList(), view);
@@ -247,6 +270,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   }
 
   private void writeId(EventId eventId) {
+    ProvisionalPosition idPosition = idPositions.isEmpty() ? null : idPositions.get(eventId);
     if (idPosition == null) {
       writer.writeBytes(eventId.getEncodedField());
     } else {
@@ -295,6 +319,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     private final EventId eventId;
     private final TailCursor cursor;
     private final byte[] quotedName;
+    private final @Nullable ProvisionalPosition idPosition;
     private boolean started;
 
     /** The stream's own failure, while the response has not started. */
@@ -308,6 +333,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     StreamListener(Source source, TailRegistry tails) {
       this.source = source;
       eventId = source.eventId();
+      idPosition = idPositions.get(eventId);
       quotedName = new JsonOutput(0).writeSingleLineString(source.name()).toByteArray();
       EventId.Entry start = source.start();
       cursor =
@@ -359,7 +385,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
     private void updateIdPosition() {
       if (idPosition != null) {
-        idPosition.setCounts(source.name(), cursor.getProvisionalCounts());
+        idPosition.setCounts(source.stream(), cursor.getProvisionalCounts());
       }
     }
 
@@ -437,7 +463,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
     private boolean tryUpdateCharge() {
       long sizeBytes =
-          cursor.estimateAttemptBytes(ATTEMPT_BYTES)
+          cursor.estimateAttemptBytes(idPosition == null ? ATTEMPT_BYTES : 2 * ATTEMPT_BYTES)
               + (unreportedContentType == null ? 0 : 2L * unreportedContentType.length());
       long addedBytes = Math.max(0, sizeBytes - unchargedBytesPerStream) - chargedBytes;
       if (addedBytes != 0 && !exchange.tryAddStateBytes(addedBytes)) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,9 +39,9 @@ final class ProvisionalPosition {
   private final Map<String, Map<AttemptKey, HeldRecords>> countsByStream = new HashMap<>();
   private final Set<String> unknownStreams = new HashSet<>();
 
-  static ProvisionalPosition parseJson(byte[] json) {
+  static ProvisionalPosition parseJson(byte[] json, LongConsumer reservation) {
     ProvisionalPosition position = new ProvisionalPosition();
-    for (JsonFields fields : JsonBody.parseObjects(json, FIELD_NAMES)) {
+    for (JsonFields fields : JsonBody.parseObjects(json, FIELD_NAMES, reservation)) {
       position
           .countsByStream
           .computeIfAbsent(fields.getString("stream"), stream -> new LinkedHashMap<>())
@@ -68,9 +69,9 @@ final class ProvisionalPosition {
     return counts;
   }
 
-  static ProvisionalPosition parseIdSuffix(String suffix) {
+  static ProvisionalPosition parseIdSuffix(String suffix, LongConsumer reservation) {
     try {
-      return parseJson(Base64.getUrlDecoder().decode(suffix));
+      return parseJson(Base64.getUrlDecoder().decode(suffix), reservation);
     } catch (IllegalArgumentException e) {
       throw RefusalException.invalidRequest(
           "Last-Event-ID has the malformed provisional position \"%s\"", suffix);

@@ -9,14 +9,20 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.FeedEntry;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.protocol.wire.FeedCodec;
 import java.util.List;
 
 /** The JSON form of a {@link FeedPage}, on a single line. */
 public final class FeedFormat {
+  /** Covers the names and numbers of an item's fields. */
+  private static final int FIELD_BYTES = 256;
+
   private FeedFormat() {}
 
   public static byte[] encodePage(FeedPage page) {
-    JsonOutput output = new JsonOutput(0).writeRaw("{\"commits\":[".getBytes(UTF_8));
+    // An array that grows would double, and be up to three times as large as the page meanwhile.
+    JsonOutput output =
+        new JsonOutput(estimateBytes(page)).writeRaw("{\"commits\":[".getBytes(UTF_8));
     for (int index = 0; index < page.items().size(); index++) {
       if (index > 0) {
         output.writeAscii(',');
@@ -27,6 +33,19 @@ public final class FeedFormat {
     startField(output, "nextCursor").writeString(page.nextCursor());
     startField(output, "upToDate").writeRaw(JsonReplies.serialize(page.upToDate()));
     return output.writeAscii('}').toByteArray();
+  }
+
+  private static int estimateBytes(FeedPage page) {
+    long sizeBytes = FIELD_BYTES + page.nextCursor().length();
+    for (FeedItem item : page.items()) {
+      sizeBytes +=
+          FIELD_BYTES + FeedCodec.estimateBytes(item.entry()) + item.contentType().length();
+      if (item.records() != null) {
+        sizeBytes +=
+            RecordFormats.estimateArraySize(item.records(), ContentKind.of(item.contentType()));
+      }
+    }
+    return Math.toIntExact(sizeBytes);
   }
 
   private static void writeItem(JsonOutput output, FeedItem item) {

@@ -57,6 +57,16 @@ public final class RecordFormats {
     output.replaceLineBreaks(startIndex);
   }
 
+  /** Returns about as many bytes as {@link #writeRecordsField} writes. */
+  public static long estimateArraySize(RecordBatch records, ContentKind kind) {
+    if (kind == ContentKind.JSON) {
+      return records.getSizeBytes();
+    }
+    return kind == ContentKind.TEXT && records.allMatch(Utf8::isWellFormed)
+        ? computeTextArraySize(records)
+        : records.getSizeBytes() * 4L / 3 + 5L * records.getRecordCount();
+  }
+
   /** Returns the number of bytes that {@link #writeSingleLineArray} writes for text records. */
   private static int computeTextArraySize(RecordBatch records) {
     int[] byteCount = {2 + Math.max(0, records.getRecordCount() - 1)};

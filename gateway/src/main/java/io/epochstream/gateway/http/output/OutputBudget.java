@@ -51,6 +51,10 @@ public final class OutputBudget implements OutputMemory {
   private final IdentityHashMap<byte[], Integer> referenceCounts = new IdentityHashMap<>();
 
   private long usedBytes;
+
+  /** Not part of {@link #usedBytes}, because such a page may wait for a read that those delay. */
+  private long partialPageBytes;
+
   private int unloggedEvictionCount;
   private boolean overrunEvictionScheduled;
 
@@ -107,6 +111,18 @@ public final class OutputBudget implements OutputMemory {
           });
     }
     return false;
+  }
+
+  /**
+   * Reserves memory for a page that is collected from several responses, unless such pages already
+   * hold a quarter of the limit without the {@code ownBytes} of this one.
+   */
+  public boolean tryAddPartialPageBytes(long byteCount, long ownBytes) {
+    if (byteCount > 0 && partialPageBytes - ownBytes >= limitBytes / 4) {
+      return false;
+    }
+    partialPageBytes += byteCount;
+    return true;
   }
 
   public void addHolder(Holder holder) {

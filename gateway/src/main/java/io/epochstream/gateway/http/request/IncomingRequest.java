@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.base.Utf8;
 import io.epochstream.protocol.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -31,6 +33,7 @@ public final class IncomingRequest {
   private static final int BYTES_PER_URL_CHARACTER = 4;
 
   private static final QueryStringDecoder DISCARDED_TARGET = new QueryStringDecoder("/");
+  private static final String BEARER_PREFIX = "Bearer ";
   private static final byte[] EMPTY_BODY = {};
 
   private HttpRequest head;
@@ -98,6 +101,17 @@ public final class IncomingRequest {
 
   public @Nullable String getHeader(CharSequence name) {
     return head.headers().get(name);
+  }
+
+  /** Returns the token in the {@code Authorization} header or in the URL of a GET, or "". */
+  public String getCredential() {
+    String header = getHeader(HttpHeaderNames.AUTHORIZATION);
+    if (header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+      return header.substring(BEARER_PREFIX.length()).strip();
+    }
+    return getMethod().equals(HttpMethod.GET)
+        ? Strings.nullToEmpty(getParameter("access_token"))
+        : "";
   }
 
   public List<String> getParameters(String name) {

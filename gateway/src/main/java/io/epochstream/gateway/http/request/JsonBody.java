@@ -1,5 +1,7 @@
 package io.epochstream.gateway.http.request;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
@@ -21,6 +23,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * Parses a JSON request body in one pass. Records are copied as byte ranges and never become trees,
@@ -31,7 +34,15 @@ public final class JsonBody {
   private static final int MAX_OPERATION_COUNT = 10_000;
 
   /** Bounds the values outside records, each of which becomes an object. */
-  private static final int MAX_SCALAR_COUNT = 1 << 18;
+  private static final int MAX_VALUE_COUNT = 1 << 18;
+
+  /** The estimated size of an object or array, or of a scalar with its name and map entry. */
+  private static final int VALUE_BYTES = 160;
+
+  private static final int VALUES_PER_RESERVATION = 64;
+
+  /** The values of a longer text must have a reservation. */
+  private static final int MAX_UNRESERVED_TEXT_BYTES = 64 << 10;
 
   /** The fields of the objects in each array of objects. No array can contain itself. */
   private static final Map<String, List<String>> ELEMENT_FIELD_NAMES =
@@ -86,22 +97,40 @@ public final class JsonBody {
 
   private final byte[] bytes;
   private final JsonParser parser;
-  private int scalarCount;
+  private final LongConsumer reservation;
+  private int valueCount;
 
-  private JsonBody(byte[] bytes, JsonParser parser) {
+  private JsonBody(byte[] bytes, JsonParser parser, LongConsumer reservation) {
     this.bytes = bytes;
     this.parser = parser;
+    this.reservation = reservation;
   }
 
-  /** Parses an object, whose fields must be among {@code fieldNames}. */
-  public static JsonFields parseObject(byte[] body, List<String> fieldNames) {
-    return parseBody(body, json -> json.readObject(fieldNames, true));
+  /**
+   * Parses an object, whose fields must be among {@code fieldNames}. {@code reservation} gets the
+   * size of the values as they are created, and throws to refuse them.
+   */
+  public static JsonFields parseObject(
+      byte[] body, List<String> fieldNames, LongConsumer reservation) {
+    return parseBody(body, reservation, json -> json.readObject(fieldNames, true));
   }
 
-  /** Parses an array of objects, whose fields must be among {@code fieldNames}. */
-  public static List<JsonFields> parseObjects(byte[] body, List<String> fieldNames) {
+  /** Like {@link #parseObject}, for at most 64 KiB whose values the caller does not retain. */
+  public static JsonFields parseSmallObject(byte[] text, List<String> fieldNames) {
+    checkArgument(
+        text.length <= MAX_UNRESERVED_TEXT_BYTES,
+        "text has %s bytes, the limit is %s",
+        text.length,
+        MAX_UNRESERVED_TEXT_BYTES);
+    return parseObject(text, fieldNames, byteCount -> {});
+  }
+
+  /** Like {@link #parseObject}, for an array of objects. */
+  public static List<JsonFields> parseObjects(
+      byte[] body, List<String> fieldNames, LongConsumer reservation) {
     return parseBody(
         body,
+        reservation,
         json -> {
           if (!json.parser.isExpectedStartArrayToken()) {
             throw RefusalException.invalidRequest(
@@ -114,10 +143,10 @@ public final class JsonBody {
 
   /** Returns the elements of an array as records, or any other value as one record. */
   public static RecordBatch parseRecords(byte[] body) {
-    return parseBody(body, JsonBody::readRecords);
+    return parseBody(body, byteCount -> {}, JsonBody::readRecords);
   }
 
-  private static <T> T parseBody(byte[] body, ValueReader<T> reader) {
+  private static <T> T parseBody(byte[] body, LongConsumer reservation, ValueReader<T> reader) {
     boolean hasMark = Arrays.equals(body, 0, Math.min(3, body.length), BYTE_ORDER_MARK, 0, 3);
     byte[] bytes = hasMark ? Arrays.copyOfRange(body, 3, body.length) : body;
     if (bytes.length >= 2 && (bytes[0] == 0 || bytes[1] == 0 || (bytes[0] & 0xFE) == 0xFE)) {
@@ -128,7 +157,7 @@ public final class JsonBody {
       if (parser.nextToken() == null) {
         throw RefusalException.invalidRequest("the body is empty, expected JSON");
       }
-      T value = reader.readValue(new JsonBody(bytes, parser));
+      T value = reader.readValue(new JsonBody(bytes, parser, reservation));
       if (parser.nextToken() != null) {
         throw RefusalException.invalidRequest(
             "the body has a second JSON value at byte %d",
@@ -151,6 +180,7 @@ public final class JsonBody {
     if (!parser.isExpectedStartObjectToken()) {
       throw RefusalException.invalidRequest("expected a JSON object at byte %d", getTokenOffset());
     }
+    countValue();
     Map<String, JsonNode> values = new HashMap<>();
     RecordBatch records = null;
     List<JsonFields> operations = null;
@@ -163,6 +193,7 @@ public final class JsonBody {
       if (parser.nextToken() != JsonToken.START_ARRAY) {
         value = readScalar();
       } else if (name.equals("records")) {
+        countValue();
         records = readRecords();
       } else if (name.equals("operations") && isRoot) {
         operations =
@@ -170,9 +201,9 @@ public final class JsonBody {
       } else if (ELEMENT_FIELD_NAMES.containsKey(name)) {
         List<String> elementFieldNames = ELEMENT_FIELD_NAMES.get(name);
         operations =
-            readArray(name, MAX_SCALAR_COUNT, json -> json.readObject(elementFieldNames, false));
+            readArray(name, MAX_VALUE_COUNT, json -> json.readObject(elementFieldNames, false));
       } else {
-        value = new ArrayNode(NODES, readArray(name, MAX_SCALAR_COUNT, JsonBody::readScalar));
+        value = new ArrayNode(NODES, readArray(name, MAX_VALUE_COUNT, JsonBody::readScalar));
       }
       if (values.put(name, value) != null) {
         throw RefusalException.invalidRequest("field %s appears twice", name);
@@ -183,6 +214,7 @@ public final class JsonBody {
 
   private <T> List<T> readArray(String name, int maxLength, ValueReader<T> reader)
       throws IOException {
+    countValue();
     List<T> elements = new ArrayList<>();
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (elements.size() == maxLength) {
@@ -193,12 +225,19 @@ public final class JsonBody {
     return elements;
   }
 
+  private void countValue() {
+    if (++valueCount > MAX_VALUE_COUNT) {
+      throw RefusalException.limitExceeded(
+          "the body has more than %d values outside its records", MAX_VALUE_COUNT);
+    }
+    if (valueCount % VALUES_PER_RESERVATION == 0) {
+      reservation.accept(VALUES_PER_RESERVATION * VALUE_BYTES);
+    }
+  }
+
   /** Reads a value. No field accepts a container here, so its content is skipped. */
   private JsonNode readScalar() throws IOException {
-    if (++scalarCount > MAX_SCALAR_COUNT) {
-      throw RefusalException.limitExceeded(
-          "the body has more than %d values outside its records", MAX_SCALAR_COUNT);
-    }
+    countValue();
     JsonToken token = parser.currentToken();
     parser.skipChildren();
     if (token == JsonToken.VALUE_NUMBER_INT && parser.getTextLength() <= MAX_LONG_DIGITS) {
