@@ -11,6 +11,7 @@ import io.epochstream.gateway.http.attempt.AttemptRecordsEndpoint;
 import io.epochstream.gateway.http.attempt.BatchPacer;
 import io.epochstream.gateway.http.attempt.ContentKindCache;
 import io.epochstream.gateway.http.attempt.ResolverEndpoint;
+import io.epochstream.gateway.http.attempt.SocketEndpoint;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.GatewayContext;
 import io.epochstream.gateway.http.connection.Http2Session;
@@ -37,6 +38,8 @@ import io.epochstream.gateway.http.sse.SseContext;
 import io.epochstream.gateway.http.sse.TailRegistry;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
+import io.epochstream.runtime.Connection;
+import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
@@ -48,6 +51,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -63,6 +67,8 @@ public final class HttpGateway {
   private final SseContext sseContext;
   private final Map<String, Map<HttpMethod, Consumer<HttpExchange>>> routes = new HashMap<>();
   private final ReplicaRedirector redirector = new ReplicaRedirector();
+  private final ClusterChannel channel;
+  private BooleanSupplier areSocketsDrained = () -> true;
 
   public HttpGateway(
       EventLoop loop,
@@ -72,6 +78,7 @@ public final class HttpGateway {
       ClusterChannel tailChannel,
       HttpSettings settings) {
     context = new GatewayContext(loop, channel, settings, this::routeRequest);
+    this.channel = channel;
     OutputBudget outputBudget = context.getOutputBudget();
     TailRegistry tails =
         new TailRegistry(
@@ -150,6 +157,14 @@ public final class HttpGateway {
         });
   }
 
+  /** Serves the writers' WebSocket, with sessions that relay through this gateway's channel. */
+  public void enableSockets(BiFunction<Channel, Connection, ConnectionHandler> sessionFactory) {
+    SocketEndpoint sockets =
+        new SocketEndpoint(sessionFactory, channel, context.getIsolationGuard()::isIsolated);
+    areSocketsDrained = sockets::drainSockets;
+    addRoute(HttpMethod.GET, SocketEndpoint.PATH, Access.Action.NONE, sockets::upgradeConnection);
+  }
+
   /** Replaces the default policy, which allows everything. */
   public void setAccessPolicy(Access.Policy accessPolicy) {
     context.setAccessPolicy(accessPolicy);
@@ -225,7 +240,7 @@ public final class HttpGateway {
    * connections, and {@link #drainTails} makes each response the last of its connection.
    */
   public void awaitRequests(Runnable callback) {
-    context.awaitRequests(callback);
+    context.awaitRequests(areSocketsDrained, callback);
   }
 
   /** Ends all tails and closes all connections, so that readers move to another node. */

@@ -1,6 +1,7 @@
 package io.epochstream.gateway.session;
 
 import com.google.common.collect.Lists;
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.TailReader;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.protocol.AttemptId;
@@ -75,6 +76,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
 
   private final SessionGroup group;
   private final Connection connection;
+  private final @Nullable ClusterChannel relayChannel;
   private final ClientMessageDecoder decoder;
   private final SessionOutput output;
   private final MemoryAccount account;
@@ -106,7 +108,11 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
   }
 
   ClientSession(
-      SessionGroup group, Connection connection, Function<String, Permissions> authenticator) {
+      SessionGroup group,
+      Connection connection,
+      @Nullable ClusterChannel relayChannel,
+      Function<String, Permissions> authenticator) {
+    this.relayChannel = relayChannel;
     this.authenticator = authenticator;
     this.group = group;
     this.connection = connection;
@@ -115,7 +121,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
     this.output =
         new SessionOutput(
             group, connection, new FrameWriter(connection::allocateFrame, this::sendFrame));
-    this.requests = new SessionRequests(group, output, UNAUTHENTICATED);
+    this.requests = new SessionRequests(group, output, relayChannel, UNAUTHENTICATED);
   }
 
   /**
@@ -192,7 +198,7 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
       connection.close();
       return;
     }
-    requests = new SessionRequests(group, output, granted);
+    requests = new SessionRequests(group, output, relayChannel, granted);
     connection.setMaxFrameBytes(WireProtocol.getMaxFrameBytes(group.limits));
     closeTimer.cancel();
     if (granted.getExpiresAtMs() != Permissions.NO_EXPIRY) {

@@ -9,7 +9,6 @@ import io.epochstream.gateway.flush.FlushScheduler;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
-import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.wire.BatchingAdvice;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
@@ -63,14 +62,11 @@ public final class SessionGroup {
   final Executor toIoLoop;
   final InputClock inputClock;
 
-  private volatile @Nullable HostAndPort ownAddress;
-
   // Owned by the I/O loop.
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
   private @Nullable RoutingTable table;
-  private ShardRoute[] ledRoutes = {};
 
   /** May be called on any thread. The group lives as long as its loops. */
   public SessionGroup(
@@ -106,32 +102,10 @@ public final class SessionGroup {
     return new LocalReplicaChannel(this, leaderChannel);
   }
 
-  /** Returns whether this node last knew itself to lead the shard of {@code hash}. */
-  public boolean leadsHash(long hash) {
-    for (ShardRoute route : ledRoutes) {
-      if (route.containsHash(hash)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void updateLedRoutes(RoutingTable routes) {
-    ledRoutes =
-        routes.listRoutes().stream()
-            .filter(route -> isOwnNode(routes, leaders.get(route.id())))
-            .toArray(ShardRoute[]::new);
-  }
-
-  private boolean isOwnNode(RoutingTable routes, @Nullable ShardLeader leader) {
-    return leader != null
-        && routes.nodes().stream()
-            .anyMatch(node -> node.id() == leader.nodeId() && node.address().equals(ownAddress));
-  }
-
   /** Returns the handler for a trusted connection. Must be called on the I/O loop. */
   public ConnectionHandler acceptConnection(Connection connection) {
-    return new ClientSession(this, connection, credential -> Permissions.UNRESTRICTED);
+    return new ClientSession(
+        this, connection, relayChannel, credential -> Permissions.UNRESTRICTED);
   }
 
   /**
@@ -140,7 +114,18 @@ public final class SessionGroup {
    */
   public ConnectionHandler acceptConnection(
       Connection connection, Function<String, Permissions> authenticator) {
-    ClientSession session = new ClientSession(this, connection, authenticator);
+    return acceptConnection(connection, authenticator, relayChannel);
+  }
+
+  /**
+   * Like {@link #acceptConnection(Connection, Function)}, with the {@code channel} that sends the
+   * connection's relayed requests to their leaders.
+   */
+  public ConnectionHandler acceptConnection(
+      Connection connection,
+      Function<String, Permissions> authenticator,
+      @Nullable ClusterChannel channel) {
+    ClientSession session = new ClientSession(this, connection, channel, authenticator);
     session.limitHandshake();
     return session;
   }
@@ -217,7 +202,7 @@ public final class SessionGroup {
    * accepted.
    */
   public void enableRelay(Network network, HostAndPort ownAddress) {
-    this.ownAddress = ownAddress;
+
     relayChannel = RoutingChannel.createForRelay(ioLoop, network, ownAddress, RELAY_OPTIONS);
   }
 
@@ -247,7 +232,7 @@ public final class SessionGroup {
             table = update;
             leaders.clear();
             currentLeaders.forEach(leader -> leaders.put(leader.shardId(), leader));
-            updateLedRoutes(update);
+
             sessions.forEach(session -> session.pushRoutes(update, currentLeaders));
           });
     }
@@ -258,9 +243,7 @@ public final class SessionGroup {
           () -> {
             ShardLeader previous = leaders.put(leader.shardId(), leader);
             RoutingTable current = table;
-            if (current != null) {
-              updateLedRoutes(current);
-            }
+
             if (current != null && leader.nodeId() != 0) {
               // The interruption of a term tells clients that a partition may have ended.
               List<ShardLeader> update =

@@ -68,6 +68,24 @@ class ContentTypeChangeTest extends HttpConnectionFixture {
     assertThat(readText()).contains("FENCED");
   }
 
+  @Test
+  void batchIgnoresTheContentTypeOfTheAlias() {
+    String attempt = "\"stream\":\"s\",\"epoch\":[0,1,1],\"writer\":\"w\"";
+    String body =
+        "{\"operations\":[{\"op\":\"open\",%s,\"startedAtMs\":1},{\"op\":\"append\",%s,\"sequence\":0,\"records\":[\"123\"]}]}"
+            .formatted(attempt, attempt);
+    sendText(
+        "POST /v1/attempts/batch HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(body.length(), body));
+
+    cluster.sendResponse(
+        new Response.Described(
+            new StreamInfo(
+                "s\u001Fg", 1, "text/plain", 0, 0, false, null, Expiry.NEVER, "", 1, 0)));
+
+    assertThat(getSentRecords()).isEqualTo(RecordBatch.ofStrings("\"123\""));
+  }
+
   private void sendAppend(StreamInfo description) {
     String body =
         "{\"stream\":\"s\",\"epoch\":[0,1,2],\"writer\":\"w\",\"sequence\":0,\"records\":[\"a\"]}";

@@ -1,5 +1,7 @@
 package io.epochstream.gateway.http;
 
+import io.epochstream.client.cluster.BindingGuard;
+import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -15,6 +17,7 @@ import java.util.function.Consumer;
 public final class ScriptedCluster extends ManualLoop implements ClusterChannel {
   final ArrayDeque<Consumer<Response>> callbacks = new ArrayDeque<>();
   final List<Request> requests = new ArrayList<>();
+  final List<Caller> callers = new ArrayList<>();
   final List<Subscriber> subscribers = new ArrayList<>();
   Consumer<Request> requestListener = request -> {};
 
@@ -27,6 +30,18 @@ public final class ScriptedCluster extends ManualLoop implements ClusterChannel 
     requests.add(request);
     callbacks.add(callback);
     requestListener.accept(request);
+  }
+
+  @Override
+  public void send(Request request, Caller caller, Consumer<Response> callback) {
+    // The order key of an HTTP request is its exchange, which this list must not retain.
+    callers.add(caller.withOrderKey(this).withGuard(BindingGuard.NONE));
+    send(request, callback);
+  }
+
+  @Override
+  public Caller createCaller() {
+    return Caller.issuedAt(nanoTime());
   }
 
   @Override

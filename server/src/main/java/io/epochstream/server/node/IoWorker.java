@@ -3,7 +3,6 @@ package io.epochstream.server.node;
 import com.google.common.net.HostAndPort;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.gateway.http.HttpGateway;
-import io.epochstream.gateway.http.attempt.SocketEndpoint;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.Http2UnavailableResponder;
 import io.epochstream.gateway.http.connection.HttpSettings;
@@ -36,6 +35,10 @@ final class IoWorker implements AutoCloseable {
 
   /** The memory for a node's unsent HTTP output. Its binary connections get as much again. */
   private static final long NODE_OUTPUT_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  /** A request that has just been accepted gets its whole timeout. */
+  private static final long REQUEST_WAIT_SECONDS =
+      HttpSettings.CHANNEL_OPTIONS.requestTimeout().toSeconds() + 1;
 
   private static final long CLOSE_TIMEOUT_SECONDS = 2;
   private static final long DRAIN_TIMEOUT_SECONDS = 9;
@@ -99,13 +102,9 @@ final class IoWorker implements AutoCloseable {
         "/metrics",
         Access.Action.ADMIN,
         new MetricsEndpoint(node, shardLoop, options.dataDirectory, security)::sendMetrics);
-    SocketEndpoint sockets =
-        new SocketEndpoint(
-            (socket, connection) ->
-                sessions.acceptConnection(connection, security.getAuthenticator(socket)),
-            sessions::leadsHash);
-    gateway.addRoute(
-        HttpMethod.GET, SocketEndpoint.PATH, Access.Action.NONE, sockets::upgradeConnection);
+    gateway.enableSockets(
+        (socket, connection) ->
+            sessions.acceptConnection(connection, security.getAuthenticator(socket), channel));
     new NodeEndpoints(node, shardLoop, options.dataDirectory).addRoutes(gateway);
   }
 
@@ -179,11 +178,15 @@ final class IoWorker implements AutoCloseable {
     return drained.completeOnTimeout(false, DRAIN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  @Override
-  public void close() {
+  /** Completes once every accepted request has its response. The port must be closed. */
+  CompletableFuture<Boolean> awaitRequests() {
     CompletableFuture<Boolean> answered = new CompletableFuture<>();
     loop.execute(() -> gateway.awaitRequests(() -> answered.complete(true)));
-    answered.completeOnTimeout(false, CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+    return answered.completeOnTimeout(false, REQUEST_WAIT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void close() {
     // A stopping loop may close its sockets before it runs queued tasks, so wait for the tails to
     // end.
     CompletableFuture.runAsync(

@@ -14,7 +14,6 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
-import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -220,14 +219,14 @@ public final class AttemptEndpoint {
     private void sendCommand(Step step) {
       try {
         if (step.command() instanceof Command.Append append) {
-          if (step.cachedKind() == null && isDescribedAsNotOpen(append.attempt())) {
-            refuseAppend(step, append);
-            return;
-          }
           ContentKind kind =
               step.cachedKind() != null
                   ? step.cachedKind().getKind()
-                  : getDescribedKind(append.attempt());
+                  : findDescribedKind(append.attempt());
+          if (kind == null) {
+            refuseAppend(step, append);
+            return;
+          }
           exchange.forwardRequest(
               AttemptCommandParser.decodeRecords(append, kind),
               response -> setResult(step, kind, response));
@@ -237,12 +236,6 @@ public final class AttemptEndpoint {
       } catch (RefusalException e) {
         setResult(step, null, e.getRefusal());
       }
-    }
-
-    private boolean isDescribedAsNotOpen(AttemptId attempt) {
-      return !openedKinds.containsKey(attempt)
-          && descriptions.get(attempt.stream()) instanceof Response.Described described
-          && described.stream().undecidedAttemptCount() == 0;
     }
 
     /**
@@ -261,20 +254,17 @@ public final class AttemptEndpoint {
               setResult(step, null, response instanceof Response.Refused ? response : notOpen));
     }
 
-    private ContentKind getDescribedKind(AttemptId attempt) {
+    /** Returns null if the attempt is not open, and this batch does not open it. */
+    private @Nullable ContentKind findDescribedKind(AttemptId attempt) {
       Response response = requireNonNull(descriptions.get(attempt.stream()));
       // If the attempt is not open yet, its append succeeds only after this batch's open has.
       ContentKind openedKind = openedKinds.get(attempt);
-      if (response instanceof Response.Refused refusal) {
-        if (openedKind == null || refusal.code() != ErrorCode.STREAM_NOT_FOUND) {
-          throw new RefusalException(refusal);
-        }
-        return openedKind;
+      if (response instanceof Response.Refused refusal
+          && (openedKind == null || refusal.code() != ErrorCode.STREAM_NOT_FOUND)) {
+        throw new RefusalException(refusal);
       }
-      StreamInfo stream = ((Response.Described) response).stream();
-      return openedKind != null && stream.undecidedAttemptCount() == 0
-          ? openedKind
-          : ContentKind.of(stream.contentType());
+      String contentType = ContentKindCache.findContentType(attempt, response);
+      return contentType == null ? openedKind : ContentKind.of(contentType);
     }
 
     private void setResult(Step step, @Nullable ContentKind kind, Response response) {

@@ -99,4 +99,17 @@ public final class ContentKindCache {
   void describeStream(String stream, Caller caller, Consumer<Response> callback) {
     channel.send(new Query.Describe(stream), caller, callback);
   }
+
+  /**
+   * Returns the content type in {@code description}, or null unless that shows a stream in which
+   * {@code attempt} may be open. A plain name without a stream is described by its alias, to which
+   * no attempt's operation goes.
+   */
+  static @Nullable String findContentType(AttemptId attempt, Response description) {
+    return description instanceof Response.Described described
+            && described.stream().name().equals(attempt.stream())
+            && described.stream().undecidedAttemptCount() > 0
+        ? described.stream().contentType()
+        : null;
+  }
 }

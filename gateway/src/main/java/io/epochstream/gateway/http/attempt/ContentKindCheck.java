@@ -10,6 +10,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.RequestOptions;
 import io.epochstream.protocol.wire.RequestSize;
 import io.epochstream.runtime.MemoryAccount;
 import java.util.HashMap;
@@ -30,10 +31,11 @@ final class ContentKindCheck {
 
   /** Sends a request whose response has the id {@code index}. */
   interface Sender {
-    void sendRequest(long index, Request request);
+    void sendRequest(long index, Request request, RequestOptions options);
   }
 
-  private record HeldAppend(Command.Append append, ContentKind kind, long sizeBytes) {}
+  private record HeldAppend(
+      Command.Append append, ContentKind kind, RequestOptions options, long sizeBytes) {}
 
   private final MemoryAccount account;
   private final Sender sender;
@@ -66,8 +68,12 @@ final class ContentKindCheck {
     kinds.remove(attempt);
   }
 
-  /** Returns false if {@code append} may be sent now. Otherwise this object sends it later. */
-  boolean holdIfUnverified(long index, Command.Append append, ContentKind kind) {
+  /**
+   * Returns false if {@code append} may be sent now. Otherwise this object sends it later, with the
+   * issue time and the deadline in {@code options}.
+   */
+  boolean holdIfUnverified(
+      long index, Command.Append append, ContentKind kind, RequestOptions options) {
     if (kinds.get(append.attempt()) == kind) {
       return false;
     }
@@ -75,8 +81,8 @@ final class ContentKindCheck {
     if (!account.tryAddBytes(sizeBytes)) {
       throw new RefusalException(HttpConnection.MEMORY_EXHAUSTED);
     }
-    heldAppends.put(index, new HeldAppend(append, kind, sizeBytes));
-    sender.sendRequest(index, new Query.Describe(append.stream()));
+    heldAppends.put(index, new HeldAppend(append, kind, options, sizeBytes));
+    sender.sendRequest(index, new Query.Describe(append.stream()), options);
     return true;
   }
 
@@ -103,15 +109,17 @@ final class ContentKindCheck {
       account.releaseBytes(held.sizeBytes());
       return refusal;
     }
-    if (!(response instanceof Response.Described described)
-        || described.stream().undecidedAttemptCount() == 0) {
+    String contentType = ContentKindCache.findContentType(append.attempt(), response);
+    if (contentType == null) {
       emptiedAppends.put(index, held);
       sender.sendRequest(
-          index, new Command.Append(append.attempt(), append.sequence(), RecordBatch.EMPTY));
+          index,
+          new Command.Append(append.attempt(), append.sequence(), RecordBatch.EMPTY),
+          held.options());
       return null;
     }
     account.releaseBytes(held.sizeBytes());
-    String contentType = described.stream().contentType();
+
     if (ContentKind.of(contentType) != held.kind()) {
       return new Response.Refused(
           ErrorCode.STREAM_CONFLICT,
@@ -123,7 +131,7 @@ final class ContentKindCheck {
       kindBytes += sizeBytes;
       kinds.put(append.attempt(), held.kind());
     }
-    sender.sendRequest(index, append);
+    sender.sendRequest(index, append, held.options());
     return null;
   }
 

@@ -26,8 +26,9 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +57,7 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
 
   private final EventLoop loop;
   private final MemoryAccount account;
+  private final BooleanSupplier isolationCheck;
   private final OperationTranscoder transcoder;
   private @Nullable ChannelHandlerContext context;
   private @Nullable ByteBuf fragments;
@@ -64,17 +66,20 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
   private long pendingBytes;
   private boolean hasRecentInput;
   private boolean hasRecentOutput;
+  private boolean draining;
 
   OperationSocket(
       EventLoop loop,
       MemoryAccount account,
       Function<Connection, ConnectionHandler> sessionFactory,
-      LongPredicate leadsHash,
+      LongSupplier arrivalClock,
+      BooleanSupplier isolationCheck,
       RefusalCounts refusalCounts) {
     this.loop = loop;
     this.account = account;
+    this.isolationCheck = isolationCheck;
     transcoder =
-        new OperationTranscoder(loop, this, account, sessionFactory, leadsHash, refusalCounts);
+        new OperationTranscoder(loop, this, account, sessionFactory, arrivalClock, refusalCounts);
   }
 
   WebSocketFrameDecoder createDecoder() {
@@ -122,7 +127,7 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
       message.writeBytes(content);
       fragments = isLast ? null : message;
     }
-    if (isLast) {
+    if (isLast && !draining) {
       transcoder.handleMessage(ByteBufUtil.getBytes(message));
     }
   }
@@ -140,12 +145,12 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
     }
   }
 
-  /** Lets a client tell a slow shard or a slow upload from a failed node. */
+  /** Lets a client tell a slow shard or a slow upload from a failed or isolated node. */
   private void sendKeepAliveIfSilent() {
     boolean isClientWaiting = hasRecentInput || transcoder.hasUnansweredOperations();
     keepAliveTimer =
         isClientWaiting ? loop.schedule(KEEP_ALIVE_NANOS, this::sendKeepAliveIfSilent) : null;
-    if (isClientWaiting && !hasRecentOutput) {
+    if (isClientWaiting && !hasRecentOutput && !isolationCheck.getAsBoolean()) {
       sendMessage(KEEP_ALIVE);
     }
     hasRecentInput = false;
@@ -174,6 +179,15 @@ final class OperationSocket extends SimpleChannelInboundHandler<WebSocketFrame>
           pendingBytes -= sizeBytes;
           account.releaseBytes(sizeBytes);
         });
+  }
+
+  /**
+   * Ignores further messages, which the client resends after the close, and returns whether all
+   * accepted operations have their results.
+   */
+  boolean drainOperations() {
+    draining = true;
+    return !transcoder.hasUnansweredOperations() && pendingBytes == 0;
   }
 
   @Override

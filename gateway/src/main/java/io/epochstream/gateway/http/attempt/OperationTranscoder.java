@@ -12,7 +12,6 @@ import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
-import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
@@ -36,12 +35,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
 /**
  * Converts lines of JSON operations to the relayed requests of a binary session, and that session's
- * responses to lines of results. The session checks the token, bounds the memory, forwards to the
- * leaders and batches the results. Owned by the I/O loop.
+ * responses to lines of results. The session checks the token, bounds the memory and batches the
+ * results. It sends each request through the channel of the HTTP requests, which resends it and
+ * waits out its unanswered copies. Owned by the I/O loop.
  */
 final class OperationTranscoder implements Connection {
   /** Bounds the output that one message of invalid lines causes. */
@@ -52,12 +52,6 @@ final class OperationTranscoder implements Connection {
 
   private static final List<String> GREETING_FIELD_NAMES = List.of("token");
   private static final long TIMEOUT_MS = HttpSettings.CHANNEL_OPTIONS.requestTimeout().toMillis();
-  private static final RequestOptions DIRECT =
-      RequestOptions.of(/* relayed= */ false, RequestOptions.NO_TIME, RequestOptions.NO_TIME, null);
-  private static final Response LEADER_CHANGED =
-      new Response.Refused(
-          ErrorCode.UNAVAILABLE,
-          "the shard's leader has changed; the append may have taken effect");
   private static final Response DONE = new Response.Done();
   private static final byte[] WELCOME = "{\"status\":200}\n".getBytes(UTF_8);
   private static final byte[] INTERVAL = "{\"intervalMs\":".getBytes(UTF_8);
@@ -75,7 +69,7 @@ final class OperationTranscoder implements Connection {
   private final Transport transport;
   private final MemoryAccount account;
   private final RefusalCounts refusalCounts;
-  private final LongPredicate leadsHash;
+  private final LongSupplier arrivalClock;
   private final AppendTemplates templates;
   private final ContentKindCheck kindCheck;
   private final ConnectionHandler session;
@@ -89,12 +83,13 @@ final class OperationTranscoder implements Connection {
   private boolean hasGreeting;
   private boolean closed;
 
+  /** {@code arrivalClock} returns the earliest time at which the current input can have arrived. */
   OperationTranscoder(
       EventLoop loop,
       Transport transport,
       MemoryAccount account,
       Function<Connection, ConnectionHandler> sessionFactory,
-      LongPredicate leadsHash,
+      LongSupplier arrivalClock,
       RefusalCounts refusalCounts) {
     this.loop = loop;
     this.transport = transport;
@@ -102,7 +97,7 @@ final class OperationTranscoder implements Connection {
     this.refusalCounts = refusalCounts;
     startNanos = loop.nanoTime();
     templates = new AppendTemplates(account, startNanos);
-    this.leadsHash = leadsHash;
+    this.arrivalClock = arrivalClock;
     kindCheck = new ContentKindCheck(account, this::sendCheckedRequest, startNanos);
     session = sessionFactory.apply(this);
     encoder = new ClientMessageEncoder(new FrameWriter(this::allocateFrame, this::deliverFrame));
@@ -171,8 +166,15 @@ final class OperationTranscoder implements Connection {
   }
 
   private RequestOptions createRelayOptions(long nowNanos) {
-    long deadlineMs = TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) + TIMEOUT_MS;
-    return RequestOptions.of(/* relayed= */ true, RequestOptions.NO_TIME, deadlineMs, null);
+    return RequestOptions.of(
+        /* relayed= */ true,
+        toSessionMs(arrivalClock.getAsLong()),
+        toSessionMs(nowNanos) + TIMEOUT_MS,
+        null);
+  }
+
+  private long toSessionMs(long timeNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(timeNanos - startNanos);
   }
 
   private void encodeOperation(
@@ -189,24 +191,21 @@ final class OperationTranscoder implements Connection {
       kindCheck.removeKind(open.attempt());
     }
     if (!(command instanceof Command.Append append
-        && kindCheck.holdIfUnverified(index, append, kind))) {
+        && kindCheck.holdIfUnverified(index, append, kind, relayOptions))) {
       long hash = template == null ? command.getRoutingHash() : template.routingHash();
       encodeRequest(index, command, hash, relayOptions);
     }
   }
 
-  /** An append for this node's own shard skips the relay, which costs about 4 µs. */
   private void encodeRequest(long index, Request request, long hash, RequestOptions relayOptions) {
-    boolean isLocal = request instanceof Command.Append && leadsHash.test(hash);
     // The encoder has no size limit here, so it writes every request.
     boolean unused =
-        encoder.writeRequest(
-            index, request, hash, WireProtocol.NO_PREDECESSOR, isLocal ? DIRECT : relayOptions);
+        encoder.writeRequest(index, request, hash, WireProtocol.NO_PREDECESSOR, relayOptions);
   }
 
   /** The session may be sending a frame now, so it gets the request in a later task. */
-  private void sendCheckedRequest(long index, Request request) {
-    encodeRequest(index, request, request.getRoutingHash(), createRelayOptions(loop.nanoTime()));
+  private void sendCheckedRequest(long index, Request request, RequestOptions relayOptions) {
+    encodeRequest(index, request, request.getRoutingHash(), relayOptions);
     loop.execute(encoder::flush);
   }
 
@@ -307,9 +306,7 @@ final class OperationTranscoder implements Connection {
 
     @Override
     public void onResponse(long requestId, Response response) {
-      Response result =
-          kindCheck.filterResponse(
-              requestId, response instanceof Response.NotLeader ? LEADER_CHANGED : response);
+      Response result = kindCheck.filterResponse(requestId, response);
       if (result == null) {
         return;
       }

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.http.attempt;
 
+import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.http.connection.HttpConnection;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.RefusalException;
@@ -15,21 +16,46 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 
 /** Serves {@code GET /v1/attempts/socket}, which turns its connection into a WebSocket. */
 public final class SocketEndpoint {
   public static final String PATH = "/v1/attempts/socket";
 
   private final BiFunction<Channel, Connection, ConnectionHandler> sessionFactory;
-  private final LongPredicate leadsHash;
+  private final ClusterChannel clusterChannel;
+  private final BooleanSupplier isolationCheck;
+  private final Set<OperationSocket> sockets = new LinkedHashSet<>();
 
-  /** {@code sessionFactory} returns a session of the binary protocol, which checks the token. */
+  /**
+   * {@code sessionFactory} returns a session of the binary protocol, which checks the token and
+   * sends relayed requests through {@code clusterChannel}.
+   */
   public SocketEndpoint(
-      BiFunction<Channel, Connection, ConnectionHandler> sessionFactory, LongPredicate leadsHash) {
-    this.leadsHash = leadsHash;
+      BiFunction<Channel, Connection, ConnectionHandler> sessionFactory,
+      ClusterChannel clusterChannel,
+      BooleanSupplier isolationCheck) {
     this.sessionFactory = sessionFactory;
+    this.clusterChannel = clusterChannel;
+    this.isolationCheck = isolationCheck;
+  }
+
+  /**
+   * Accepts no further operation, closes the sockets that have all their results, and returns
+   * whether none is left.
+   */
+  public boolean drainSockets() {
+    for (OperationSocket socket : List.copyOf(sockets)) {
+      if (socket.drainOperations()) {
+        sockets.remove(socket);
+        socket.close();
+      }
+    }
+    return sockets.isEmpty();
   }
 
   public void upgradeConnection(HttpExchange exchange) {
@@ -44,9 +70,12 @@ public final class SocketEndpoint {
             exchange.getLoop(),
             exchange.getAccount(),
             connection -> sessionFactory.apply(channel, connection),
-            leadsHash,
+            () -> clusterChannel.createCaller().issuedNanos(),
+            isolationCheck,
             exchange.getRefusalCounts());
     channel.pipeline().replace(HttpConnection.class, null, socket);
+    sockets.add(socket);
+    channel.closeFuture().addListener(closed -> sockets.remove(socket));
     new WebSocketServerHandshaker13(PATH, null, OperationSocket.DECODER_CONFIG) {
       @Override
       protected WebSocketFrameDecoder newWebsocketDecoder() {

@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
@@ -64,13 +65,17 @@ public final class GatewayContext {
     refusalCounts = counts;
   }
 
-  /** Runs {@code callback} once no request is in progress. */
-  public void awaitRequests(Runnable callback) {
+  /**
+   * Runs {@code callback} once {@code areSocketsDrained} returns true, and no request is in
+   * progress.
+   */
+  public void awaitRequests(BooleanSupplier areSocketsDrained, Runnable callback) {
     loop.schedule(
         REQUEST_POLL_NANOS,
         () -> {
-          if (connections.stream().anyMatch(HttpConnection::isBusy)) {
-            awaitRequests(callback);
+          if (!areSocketsDrained.getAsBoolean()
+              || connections.stream().anyMatch(HttpConnection::isBusy)) {
+            awaitRequests(areSocketsDrained, callback);
           } else {
             callback.run();
           }

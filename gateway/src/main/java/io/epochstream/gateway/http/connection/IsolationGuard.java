@@ -122,6 +122,10 @@ public final class IsolationGuard {
     return tailCount.get();
   }
 
+  public boolean isIsolated() {
+    return isolationCheck.getAsBoolean();
+  }
+
   public boolean isDraining() {
     return draining;
   }

@@ -38,12 +38,18 @@ class OperationSocketTest {
   private long limitBytes = 1 << 20;
   private long chargedBytes;
   private int sessionCloseCount;
+  private boolean isIsolated;
 
   @BeforeEach
   void sendGreeting() {
     OperationSocket socket =
         new OperationSocket(
-            loop, this::tryCharge, this::createSession, hash -> false, new RefusalCounts());
+            loop,
+            this::tryCharge,
+            this::createSession,
+            loop::nanoTime,
+            () -> isIsolated,
+            new RefusalCounts());
     channel.pipeline().addLast(socket.createDecoder(), socket);
     sendFrame(new TextWebSocketFrame("{}"));
   }
@@ -116,6 +122,16 @@ class OperationSocketTest {
     results.flush();
     advanceTime(4_000);
     assertThat(readMessages()).containsExactly("{\"index\":0,\"status\":200}\n");
+  }
+
+  @Test
+  void isolatedNodeSendsNoKeepAlive() {
+    isIsolated = true;
+    sendFrame(new TextWebSocketFrame(COMMIT));
+
+    advanceTime(4_000);
+
+    assertThat(readMessages()).isEmpty();
   }
 
   private boolean tryCharge(long byteCount) {
