@@ -183,6 +183,19 @@ async def test_reads_backward_by_attempt(client, stream):
     assert page.events[0].committed_at_ms > 0
 
 
+async def test_page_of_a_later_execution_is_refused(client, stream):
+    await commit_records(client, f"{stream}\x1f1", ["first 1"], task=1)
+    await commit_records(client, f"{stream}\x1f1", ["first 2"], task=2, close=True)
+    state = await read_state(client, stream, last_attempts=1)
+    await commit_records(client, f"{stream}\x1f2", ["second 1"], task=1)
+
+    page = await client.read_history(stream, last_attempts=1, before=1)
+
+    with pytest.raises(EpochStreamError, match="incarnation"):
+        state.prepend_history(page)
+    assert state.get_committed_records() == ["first 2"]
+
+
 async def test_earlier_page_lacks_records_that_a_later_fork_has_discarded(cluster, client, stream):
     first, second = f"{stream}\x1f1", f"{stream}\x1f2"
     await commit_records(client, first, ["kept"], task=1)

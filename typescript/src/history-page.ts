@@ -67,6 +67,10 @@ export async function readHistory<T>(
   };
 }
 
+export function getPageIncarnation({ startOffset }: HistoryPage<unknown>): number {
+  return Number(startOffset.slice(0, TOKEN_FIELD_LENGTH));
+}
+
 /** Incarnation 0 means the current one. */
 function formatToken(offset: number): string {
   return [0, offset].map((field) => String(field).padStart(TOKEN_FIELD_LENGTH, "0")).join("_");

@@ -72,6 +72,13 @@ export class ReadPosition {
   }
 }
 
+/** Returns the incarnation in which `event` is, unless its id is not a reader's. */
+export function findIncarnation({ id, stream }: { id: string; stream: string }): number | undefined {
+  const eventId = id?.startsWith("[") ? parseId(id).find(({ name }) => name === stream)?.eventId : id;
+  const digits = /^\w+~(\w+)\.[^~]*$/.exec(eventId ?? "")?.[1];
+  return digits === undefined ? undefined : parseInt(digits, 36);
+}
+
 function parseId(id: string): StreamPosition[] {
   try {
     return (JSON.parse(id) as StreamPosition[]).map(({ name, eventId, next }) => ({ name, eventId, next }));

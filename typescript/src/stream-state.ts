@@ -1,5 +1,7 @@
+import { EpochStreamError } from "./error.js";
 import { type AttemptId, type CommittedAttempt, getAttemptKey, type StreamEvent } from "./events.js";
-import type { HistoryPage } from "./history-page.js";
+import { getPageIncarnation, type HistoryPage } from "./history-page.js";
+import { findIncarnation } from "./read-position.js";
 
 /** The contents of one stream or conversation, built from its events in either view. */
 export class StreamState<T = unknown> {
@@ -16,6 +18,8 @@ export class StreamState<T = unknown> {
   /** What the `superseded` events have discarded, which an earlier page may still contain. */
   readonly #discardedRanges: [from: number, to: number][] = [];
   readonly #attemptsByRecords = new WeakMap<T[], AttemptId>();
+  /** The incarnation to which the offsets refer. */
+  #incarnation: number | undefined;
 
   /** Returns the committed records, followed by the provisional ones. */
   getRecords(): T[] {
@@ -38,11 +42,19 @@ export class StreamState<T = unknown> {
     return attempts;
   }
 
-  /** Puts the records of a page of `readHistory` before the committed ones. */
+  /** Puts the records of a page of `readHistory` before the committed ones, unless it is of another incarnation. */
   prependHistory(page: HistoryPage<T>): void {
     const earlier = new StreamState<T>();
     page.events.forEach((event) => earlier.applyEvent(event));
     earlier.#discardRecords([...this.#discardedRanges, [this.#offsets[0] ?? Infinity, Infinity]]);
+    const incarnation = getPageIncarnation(page);
+    if (earlier.committed.length > 0 && incarnation !== (this.#incarnation ??= incarnation)) {
+      throw new EpochStreamError({
+        status: 410,
+        code: "STREAM_REPLACED",
+        detail: `the page has incarnation ${incarnation}, but the state has ${this.#incarnation}; pass a page's startOffset as before, or read the generation by its full name`,
+      });
+    }
     this.#discardedRanges.push(...earlier.#discardedRanges);
     this.#offsets = earlier.#offsets.concat(this.#offsets);
     this.#committedAttempts = earlier.#committedAttempts.concat(this.#committedAttempts);
@@ -70,6 +82,7 @@ export class StreamState<T = unknown> {
         break;
       }
       case "records": {
+        this.#incarnation = this.#offsets.length === 0 ? findIncarnation(event) : this.#incarnation;
         const { producer, epoch, committedAtMs } = event;
         const attempt = { producer, epoch, ...(committedAtMs !== undefined && { committedAtMs }) };
         event.records.forEach((record, index) => {

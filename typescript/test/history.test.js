@@ -156,3 +156,18 @@ test.for([
   const response = await fetch(`${urls[0]}/v1/${target}`);
   expect(await response.json()).toMatchObject({ status: 400, detail: expect.stringContaining(detail) });
 });
+
+test.for([false, true])("a page of a later execution is refused, with a set: %s", async (isSet) => {
+  const name = crypto.randomUUID();
+  await writeAttempts(`${name}\u001f1`, 3);
+  const state = new StreamState();
+  const events = await readUntilCaughtUp(isSet ? [name] : name, { lastAttempts: 1 });
+  events.forEach((event) => state.applyEvent(event));
+  state.prependHistory(await client.readHistory(name, { lastAttempts: 1, before: 3 }));
+  await writeAttempts(`${name}\u001f2`, 3);
+
+  const page = await client.readHistory(name, { lastAttempts: 1, before: 1 });
+
+  expect(() => state.prependHistory(page)).toThrow("incarnation");
+  expect(state.committed).toEqual(["2.0", "2.1", "3.0", "3.1", "3.2"]);
+});

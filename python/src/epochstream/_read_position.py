@@ -1,5 +1,6 @@
 import functools
 import json
+import re
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -102,6 +103,16 @@ class ReadPosition:
             ]
         except (ValueError, TypeError, KeyError):
             raise ValueError(f"last_event_id {event_id!r} is not an event id") from None
+
+
+def find_incarnation(event: events.Event) -> int | None:
+    """Returns the incarnation in which `event` is, unless its id is not a reader's."""
+    event_id = event.id
+    if event_id.startswith("["):
+        ids_by_name = {item["name"]: item.get("eventId", "") for item in json.loads(event_id)}
+        event_id = ids_by_name.get(event.stream, "")
+    match = re.fullmatch(r"\w+~([0-9a-z]+)\.[^~]*", event_id)
+    return int(match[1], 36) if match else None
 
 
 def _format_id(history: list[StreamPosition], length: int) -> str:

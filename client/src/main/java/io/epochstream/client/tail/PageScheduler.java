@@ -10,7 +10,9 @@ import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,12 +41,23 @@ public final class PageScheduler {
   /** An older read gives up its share, so that an unavailable shard does not block the others. */
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** About 2 ms of encoding. */
+  private static final int MAX_EVENTS_PER_POLL = 4096;
+
+  /** A page with so few events never waits, because a reader at the tail may need it. */
+  private static final int MAX_UNQUEUED_EVENTS = 16;
+
+  private static final long MAX_UNDELIVERED_BYTES = 8 << 20;
+
   private final EventLoop loop;
   private final OutputMemory memory;
   private final ReadQueue mediumReads;
   private final ReadQueue largeReads;
   private final Set<RunningRead> runningReads = new LinkedHashSet<>();
   private final DelayLog delayLog = new DelayLog();
+  private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+  private long undeliveredBytes;
+  private int deliveredEventCount;
   private boolean tickScheduled;
   private boolean startScheduled;
 
@@ -112,6 +125,41 @@ public final class PageScheduler {
         });
   }
 
+  /**
+   * Runs {@code consumers}, each of which handles the {@code eventCount} events of one page. Those
+   * beyond a poll's share run after later polls, so that the loop serves its other streams
+   * meanwhile.
+   */
+  void deliverPage(int eventCount, long sizeBytes, List<Runnable> consumers) {
+    if (eventCount <= MAX_UNQUEUED_EVENTS || undeliveredBytes >= MAX_UNDELIVERED_BYTES) {
+      consumers.forEach(Runnable::run);
+      return;
+    }
+    deliveries.add(new Delivery(eventCount, sizeBytes, consumers.iterator()));
+    undeliveredBytes += sizeBytes;
+    runDeliveries();
+  }
+
+  private void runDeliveries() {
+    while (!deliveries.isEmpty() && deliveredEventCount < MAX_EVENTS_PER_POLL) {
+      if (deliveredEventCount == 0) {
+        loop.executeAfterPoll(
+            () -> {
+              deliveredEventCount = 0;
+              runDeliveries();
+            });
+      }
+      Delivery delivery = deliveries.element();
+      Runnable consumer = delivery.consumers().next();
+      if (!delivery.consumers().hasNext()) {
+        deliveries.remove();
+        undeliveredBytes -= delivery.sizeBytes();
+      }
+      deliveredEventCount += delivery.eventCount();
+      consumer.run();
+    }
+  }
+
   /** Starts, in a later task, the queued reads that then fit. */
   public void onMemoryReleased() {
     if (!startScheduled && hasQueuedReads()) {
@@ -161,6 +209,8 @@ public final class PageScheduler {
       scheduleTick();
     }
   }
+
+  private record Delivery(int eventCount, long sizeBytes, Iterator<Runnable> consumers) {}
 
   private record QueuedRead(Query query, long startNanos, Runnable starter) {}
 

@@ -209,7 +209,10 @@ final class StreamFeed implements ClusterChannel.Subscriber {
           response -> {
             pendingReads.remove(query);
             Page page = createPage(readNumber, query, response);
-            callbacks.forEach(waiting -> waiting.accept(page));
+            pageScheduler.deliverPage(
+                page.events().size(),
+                page.sizeBytes(),
+                Lists.transform(callbacks, waiting -> () -> waiting.accept(page)));
           });
     }
   }

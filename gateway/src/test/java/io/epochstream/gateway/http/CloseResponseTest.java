@@ -2,6 +2,7 @@ package io.epochstream.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
@@ -22,6 +23,17 @@ class CloseResponseTest extends HttpConnectionFixture {
     assertThat(closeStream(null, 1))
         .containsIgnoringCase("Stream-Closed: true")
         .doesNotContainIgnoringCase("Stream-Next-Offset:");
+  }
+
+  @Test
+  void refusalOfAClosedStreamShowsAProducerNoGap() {
+    sendText(
+        "POST /v1/stream/s HTTP/1.1\r\nContent-Type: application/json\r\nProducer-Id: p\r\nProducer-Epoch: 0\r\nProducer-Seq: 7\r\nContent-Length: 1\r\n\r\n1");
+    cluster.sendResponse(new Response.Refused(ErrorCode.STREAM_CLOSED, "closed"));
+
+    assertThat(readText())
+        .startsWith("HTTP/1.1 409")
+        .containsIgnoringCase("Producer-Expected-Seq: 7");
   }
 
   private String closeStream(@Nullable String endReason, int preparedCount) {

@@ -15,6 +15,7 @@ import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpMethod;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -348,5 +349,37 @@ class HttpConnectionTest extends HttpConnectionFixture {
             new Access(Access.Action.WRITE, "b"),
             new Access(Access.Action.ADMIN, null));
     assertThat(cluster.callbacks).isEmpty();
+  }
+
+  @Test
+  void readIsAnsweredAfterTheClientsShutdown() {
+    sendText("HEAD /v1/stream/s HTTP/1.1\r\n\r\n");
+    assertThat(shutDownInput()).isTrue();
+
+    cluster.sendResponse(new Response.Described(STREAM));
+
+    assertThat(readText()).startsWith("HTTP/1.1 200");
+    assertThat(socket.isOpen()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "GET /v1/events?stream=s HTTP/1.1\r\n\r\n",
+        "DELETE /v1/stream/s HTTP/1.1\r\n\r\n",
+        "GET /v1/"
+      })
+  void clientsShutdownClosesAnyOtherConnection(String request) {
+    sendText(request);
+
+    assertThat(shutDownInput()).isFalse();
+  }
+
+  /** Returns whether the connection stays open. */
+  private boolean shutDownInput() {
+    socket.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    socket.runPendingTasks();
+    return socket.isOpen();
   }
 }

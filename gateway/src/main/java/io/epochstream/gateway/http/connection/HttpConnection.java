@@ -11,10 +11,13 @@ import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.netty.ConnectionBudget;
 import io.epochstream.runtime.netty.ReceiveReservation;
 import io.epochstream.runtime.netty.UnavailableResponder;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
@@ -67,6 +70,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   private boolean dispatching;
   private boolean closing;
 
+  /** Whether the client has shut down its sending side, or closed the connection. */
+  private boolean inputEnded;
+
   /** Whether a {@link LingeringClose} discards the input, so that reads must stay enabled. */
   private boolean lingering;
 
@@ -103,6 +109,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     this.context = context;
+    setHalfClosureAllowed(true);
     account = ConnectionBudget.getAccount(context.channel());
     assembler.setAccount(account);
     restartTimeout();
@@ -112,6 +119,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     closing = true;
+    setHalfClosureAllowed(false);
     gateway.removeConnection(this);
     releaseReservation();
     if (exchange != null) {
@@ -127,6 +135,38 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
     }
     assembler.addMessage(message);
     dispatchRequests();
+  }
+
+  private void setHalfClosureAllowed(boolean allowed) {
+    if (!isHttp2Stream() && getContext().channel().isOpen()) {
+      getContext().channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, allowed);
+    }
+  }
+
+  /**
+   * A shutdown cannot be told from a close, so only a read that ends by itself gets its response. A
+   * write could otherwise take effect after its client's later requests.
+   */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof ChannelInputShutdownEvent)) {
+      context.fireUserEventTriggered(event);
+      return;
+    }
+    inputEnded = true;
+    queuedRequests.clear();
+    if (exchange == null) {
+      closing = true;
+      context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    } else if (exchange.isFiniteRead()) {
+      exchange.getRequest().disableKeepAlive();
+    } else {
+      context.close();
+    }
+  }
+
+  boolean hasInputEnded() {
+    return inputEnded;
   }
 
   private void enqueueRequest(IncomingRequest request) {
@@ -206,6 +246,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   }
 
   private void startLingeringClose() {
+    if (inputEnded) {
+      getContext().close();
+      return;
+    }
+    setHalfClosureAllowed(false);
     lingering = true;
     LingeringClose.closeChannel(getContext().channel());
   }

@@ -93,6 +93,7 @@ public final class HttpExchange {
   private Consumer<Response.Refused> abortHandler = this::abortBeforeResponse;
   private boolean finished;
   private boolean hasDeadline;
+  private boolean isTail;
   private boolean hasCredentialHash;
   private boolean admittedToCluster;
   private int unansweredRequestCount;
@@ -254,9 +255,7 @@ public final class HttpExchange {
 
   /** Returns whether a command of this exchange can still reach its leader after the response. */
   boolean hasUnresolvedWrite() {
-    return unansweredRequestCount > 0
-        && !request.getMethod().equals(HttpMethod.GET)
-        && !request.getMethod().equals(HttpMethod.HEAD);
+    return unansweredRequestCount > 0 && !isRead();
   }
 
   private void setConnectionHeader() {
@@ -484,7 +483,21 @@ public final class HttpExchange {
 
   /** Marks this exchange as a tail, which an isolated node refuses or aborts. */
   public void admitAsTail() {
+    isTail = true;
+    if (connection.hasInputEnded()) {
+      throw RefusalException.invalidRequest(
+          "the client has shut down its sending side, which a live read needs open");
+    }
     gateway.getIsolationGuard().admitTail(this);
+  }
+
+  boolean isFiniteRead() {
+    return !isTail && isRead();
+  }
+
+  private boolean isRead() {
+    return request.getMethod().equals(HttpMethod.GET)
+        || request.getMethod().equals(HttpMethod.HEAD);
   }
 
   /** See {@link IsolationGuard#failTail}. */

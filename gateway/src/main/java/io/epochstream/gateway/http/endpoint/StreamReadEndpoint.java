@@ -198,7 +198,8 @@ public final class StreamReadEndpoint {
     boolean isCompressed =
         body.length >= GzipBody.MIN_COMPRESSED_BYTES
             && ContentKind.of(contentType) != ContentKind.BINARY
-            && GzipBody.isAccepted(exchange.getRequest());
+            && GzipBody.isAccepted(exchange.getRequest())
+            && sseContext.compressionBudget.tryCompress(body.length);
     exchange.sendBytes(
         200,
         contentType,

@@ -166,6 +166,9 @@ public final class StreamWriteEndpoint {
           .getResponseHeaders()
           .set("Producer-Expected-Seq", accepted.sequence() + 1)
           .set("Producer-Received-Seq", sent.sequence());
+    } else if (sent != null && refusal.code() == ErrorCode.STREAM_CLOSED) {
+      // The stock client takes a 409 without this header for a gap, and waits or resends forever.
+      exchange.getResponseHeaders().set("Producer-Expected-Seq", sent.sequence());
     }
     exchange.sendRefusal(status, refusal);
   }

@@ -6,6 +6,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -28,6 +29,7 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,17 +37,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One response of {@code /v1/events}. Its headers wait until every stream's start position is
  * checked and resolved, so that a bad one can get its HTTP status and the first id is complete.
+ * Independent streams wait only briefly for each other, and an unavailable one is retried while the
+ * others continue.
  */
 public final class EventsResponse implements ReaderMover.MovableReader {
   private static final int RECONNECT_DELAY_MS = 250;
 
   /** Shorter than the delay after which a reader also sends its request to another node. */
   private static final long QUEUE_NOTICE_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+
+  /** How long the first independent stream that is ready waits for the others. */
+  private static final long START_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** The estimated size of a stream's listener and cursor, without its name. */
   private static final int STREAM_BYTES = 560;
@@ -88,9 +98,19 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   private final Map<EventId, ProvisionalPosition> idPositions;
 
   private boolean bodyStarted;
+  private boolean eventsStarted;
   private int openStreamCount;
   private int readyCount;
   private int endedCount;
+
+  /**
+   * The streams whose last cursor has failed with {@code UNAVAILABLE}, and has no running
+   * successor.
+   */
+  private int unavailableCount;
+
+  /** The refusal of the latest of those. */
+  private Response.@Nullable Refused outage;
 
   public EventsResponse(HttpExchange exchange, SseContext sseContext, EventEncoder encoder) {
     IncomingRequest head = exchange.getRequest();
@@ -229,12 +249,31 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   }
 
   private void onStreamReady() {
-    if (++readyCount < openStreamCount) {
+    if (++readyCount == openStreamCount) {
+      boolean unused =
+          exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * request.sources().size());
+      startEvents();
+    } else if (readyCount == 1 && request.areIndependent()) {
+      exchange.cancelOnFinish(
+          exchange
+              .getLoop()
+              .schedule(START_WAIT_NANOS, () -> exchange.runHandler(this::startEvents)));
+    }
+  }
+
+  private void startEvents() {
+    if (eventsStarted) {
       return;
     }
+    eventsStarted = true;
     List<Source> sources = request.sources();
-    boolean unused = exchange.tryAddStateBytes(-(long) DESCRIPTION_BYTES * sources.size());
-    startBody(listeners.stream().map(listener -> listener.cursor).toList());
+    List<StreamListener> readyListeners =
+        listeners.stream().filter(StreamListener::isReady).toList();
+    startBody(
+        readyListeners.stream()
+            .filter(listener -> !listener.isUnavailable)
+            .map(listener -> listener.cursor)
+            .toList());
     Source first = sources.get(0);
     if (isMovable) {
       exchange.cancelOnFinish(shared.mover.addReader(this, StreamHash.hashName(first.stream())));
@@ -245,7 +284,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
       sources.stream()
           .filter(source -> source.start().ended())
           .forEach(source -> writeStart(source, source.start().position()));
-      listeners.forEach(StreamListener::writeFirstEvent);
+      readyListeners.forEach(StreamListener::writeFirstEvent);
     } else {
       writeId(first.eventId());
     }
@@ -311,16 +350,32 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   private void onStreamEnded() {
     if (++endedCount == openStreamCount) {
       writer.finish();
+    } else {
+      failIfAllUnavailable();
+    }
+  }
+
+  /** Sends the reader to another node if this one serves none of its streams. */
+  private void failIfAllUnavailable() {
+    Response.Refused refusal = outage;
+    if (refusal != null && unavailableCount + endedCount == openStreamCount) {
+      exchange.failTail(refusal, () -> exchange.runHandler(() -> sendFailure(null, refusal)));
     }
   }
 
   private final class StreamListener implements TailListener {
     private final Source source;
     private final EventId eventId;
-    private final TailCursor cursor;
+    private final TailRegistry tails;
     private final byte[] quotedName;
     private final @Nullable ProvisionalPosition idPosition;
+    private TailCursor cursor;
+
+    /** Ends the cursor, or the wait for the next one. */
+    private Cancellable release = () -> {};
+
     private boolean started;
+    private boolean isUnavailable;
 
     /** The stream's own failure, while the response has not started. */
     private Response.@Nullable Refused earlyFailure;
@@ -335,24 +390,69 @@ public final class EventsResponse implements ReaderMover.MovableReader {
       eventId = source.eventId();
       idPosition = idPositions.get(eventId);
       quotedName = new JsonOutput(0).writeSingleLineString(source.name()).toByteArray();
+      this.tails = tails;
+      cursor = openCursor(this::createFirstCursor);
+      exchange.cancelOnFinish(() -> release.cancel());
+    }
+
+    private TailCursor createFirstCursor(TailHub hub, TailListener listener) {
       EventId.Entry start = source.start();
-      cursor =
-          tails.openCursor(
-              exchange,
+      return source.isResumed()
+          ? hub.resumeCursor(
               source.stream(),
-              request.sources().size(),
-              this,
-              (hub, listener) ->
-                  source.isResumed()
-                      ? hub.resumeCursor(
-                          source.stream(),
-                          view,
-                          start.position(),
-                          source.provisionalCounts(),
-                          start.maxDeletedIncarnation(),
-                          listener)
-                      : hub.openCursor(source.stream(), view, start.position(), listener));
-      cursor.pause();
+              view,
+              start.position(),
+              source.provisionalCounts(),
+              start.maxDeletedIncarnation(),
+              listener)
+          : hub.openCursor(source.stream(), view, start.position(), listener);
+    }
+
+    /** Continues where the failed cursor has stopped, as the reader's resume would. */
+    private TailCursor createNextCursor(TailHub hub, TailListener listener) {
+      return started
+          ? hub.resumeCursor(
+              source.stream(),
+              view,
+              cursor.getPosition(),
+              cursor.getProvisionalCounts(),
+              cursor.getMaxDeletedIncarnation(),
+              listener)
+          : createFirstCursor(hub, listener);
+    }
+
+    private TailCursor openCursor(BiFunction<TailHub, TailListener, TailCursor> factory) {
+      TailRegistry.OpenCursor opened =
+          tails.openSetCursor(exchange, source.stream(), request.sources().size(), this, factory);
+      release = opened.release();
+      opened.cursor().pause();
+      return opened.cursor();
+    }
+
+    private void scheduleRetry(Response.Refused refusal) {
+      if (bodyStarted) {
+        writer.removeCursor(cursor);
+      }
+      release.cancel();
+      release =
+          exchange
+              .getLoop()
+              .schedule(
+                  RETRY_DELAY_NANOS,
+                  () -> exchange.runHandler(() -> cursor = openCursor(this::createNextCursor)));
+      outage = refusal;
+      setUnavailable(true);
+      failIfAllUnavailable();
+    }
+
+    private void setUnavailable(boolean value) {
+      unavailableCount += Boolean.compare(value, isUnavailable);
+      isUnavailable = value;
+    }
+
+    /** Returns whether the stream's first event is known. */
+    boolean isReady() {
+      return started || earlyFailure != null;
     }
 
     void writeFirstEvent() {
@@ -373,14 +473,28 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
     @Override
     public void onStart(@Nullable StreamInfo stream) {
+      boolean isFirstStart = !started;
       started = true;
+      setUnavailable(false);
       updateEventId(/* ended= */ false);
       updateIdPosition();
       if (stream != null) {
         onCreated(stream);
       }
       // Does nothing if onCreated has refused the request.
-      exchange.runHandler(EventsResponse.this::onStreamReady);
+      exchange.runHandler(
+          () -> {
+            if (eventsStarted) {
+              if (isFirstStart) {
+                writeFirstEvent();
+              }
+              writer.addCursor(cursor);
+              writer.requestFlush(FlushPriority.URGENT);
+            }
+            if (isFirstStart) {
+              onStreamReady();
+            }
+          });
     }
 
     private void updateIdPosition() {
@@ -475,12 +589,18 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
     @Override
     public void onFailure(Response.Refused refusal) {
-      if (!request.areIndependent() || !STREAM_FAILURES.contains(refusal.code())) {
+      if (request.areIndependent()
+          && refusal.code() == ErrorCode.UNAVAILABLE
+          && openStreamCount > 1) {
+        exchange.runHandler(() -> scheduleRetry(refusal));
+      } else if (!request.areIndependent() || !STREAM_FAILURES.contains(refusal.code())) {
         exchange.failTail(refusal, () -> sendFailure(source.name(), refusal));
-      } else if (readyCount == openStreamCount) {
-        exchange.runHandler(() -> endWithFailure(refusal));
       } else {
+        setUnavailable(false);
         earlyFailure = refusal;
+        if (eventsStarted) {
+          exchange.runHandler(() -> endWithFailure(refusal));
+        }
         if (!started) {
           exchange.runHandler(EventsResponse.this::onStreamReady);
         }

@@ -29,6 +29,7 @@ public final class SseContext {
   public final ReaderAdmission resumes;
   public final ReaderAdmission newReaders;
   public final ReaderMover mover;
+  public final CompressionBudget compressionBudget;
   final ObjectPool<ByteQueue.Node> outputBuffers = ByteQueue.createPool();
   public final Deflater deflater = new Deflater(Deflater.BEST_SPEED, /* nowrap= */ true);
   private final CpuPressure pressure;
@@ -51,6 +52,7 @@ public final class SseContext {
     this.newReaders =
         new ReaderAdmission(loop, deferralShare, ReaderAdmission.MIN_NEW_READERS_PER_SECOND);
     this.mover = new ReaderMover(loop);
+    this.compressionBudget = new CompressionBudget(loop);
     this.provisionalDelay = new ProvisionalDelay(pressure, loop.nanoTime());
     this.keepAlives = new KeepAliveTable(loop);
     this.timers = new CoarseTimers(loop, TIMER_SLOT_NANOS);

@@ -18,6 +18,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.unix.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -124,7 +125,7 @@ public final class SseWriter extends FlushTarget
       gzipBody = GzipBody.begin(exchange, shared.deflater);
     }
     chunked = exchange.beginStreamingResponse();
-    cursors = pausedCursors;
+    cursors = new ArrayList<>(pausedCursors);
     keepAliveDeadlineNanos = loop.nanoTime() + keepAliveNanos;
     shared.keepAlives.addEntry(this, keepAliveDeadlineNanos);
     exchange.cancelOnFinish(() -> shared.keepAlives.removeEntry(keepAliveIndex));
@@ -133,9 +134,21 @@ public final class SseWriter extends FlushTarget
 
   /** Runs {@code pausedCursors} in a response that has started without cursors. */
   public void attachCursors(List<TailCursor> pausedCursors) {
-    cursors = pausedCursors;
+    cursors = new ArrayList<>(pausedCursors);
     cursorsPaused = true;
     requestFlush(FlushPriority.URGENT);
+  }
+
+  /** Runs {@code pausedCursor} beside the others of a response that has started. */
+  public void addCursor(TailCursor pausedCursor) {
+    cursors.add(pausedCursor);
+    if (!cursorsPaused) {
+      pausedCursor.resume();
+    }
+  }
+
+  public void removeCursor(TailCursor cursor) {
+    cursors.remove(cursor);
   }
 
   /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
@@ -311,7 +324,10 @@ public final class SseWriter extends FlushTarget
     ByteBuffer input = shared.getWriteBuffer();
     output.moveBytes(input, Math.min(maxBytes, GzipBody.MAX_PART_BYTES));
     ByteBuffer encoded = shared.getGzipBuffer();
-    body.writePart(input.flip(), hasBacklog, encoded);
+    body.writePart(
+        input.flip(),
+        hasBacklog && shared.compressionBudget.tryCompress(input.remaining()),
+        encoded);
     if (output.getSizeBytes() == 0) {
       hasBacklog = hasBacklog && !cursors.stream().allMatch(TailCursor::isAtTail);
       if (isTrailerDue()) {

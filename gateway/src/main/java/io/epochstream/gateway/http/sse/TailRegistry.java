@@ -114,11 +114,16 @@ public final class TailRegistry {
       String stream,
       TailListener listener,
       BiFunction<TailHub, TailListener, TailCursor> factory) {
-    return openCursor(exchange, stream, /* streamCount= */ 1, listener, factory);
+    OpenCursor opened = openSetCursor(exchange, stream, /* streamCount= */ 1, listener, factory);
+    exchange.cancelOnFinish(opened.release());
+    return opened.cursor();
   }
 
+  /** A cursor, and what its owner must cancel once, at the latest when its exchange finishes. */
+  public record OpenCursor(TailCursor cursor, Cancellable release) {}
+
   /** Opens the cursor of one of the {@code streamCount} streams of {@code exchange}. */
-  public TailCursor openCursor(
+  public OpenCursor openSetCursor(
       HttpExchange exchange,
       String stream,
       int streamCount,
@@ -127,14 +132,14 @@ public final class TailRegistry {
     DetachableListener detachable =
         new DetachableListener(listener, exchange.getAccount(), computeUnchargedBytes(streamCount));
     TailCursor cursor = factory.apply(hub, detachable);
-    exchange.cancelOnFinish(
+    return new OpenCursor(
+        cursor,
         () -> {
           cursor.cancel();
           detachable.delegate = null;
           detachable.account = null;
           chargeCancelledCursor(stream);
         });
-    return cursor;
   }
 
   /** Any unanswered request of {@code stream} may retain the cursor, so the newest one counts. */
