@@ -384,11 +384,7 @@ class Program:
                     {name: data[name] for name in data if name.startswith("leaf")}
                 )
             case "values":
-                return (
-                    [f"{depth} {data['labels']}"]
-                    if data and "__interrupt__" not in data
-                    else []
-                )
+                return [f"{depth} {data['labels']}"] if data and "__interrupt__" not in data else []
             case "tasks" if "input" in data:
                 return [f"{data['name']} started"]
             case "tasks":
