@@ -95,7 +95,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} cannot read or write offloaded records."
+          summary: "{{ $labels.instance }} cannot read or write offloaded records, or delete expired objects."
       - alert: EpochstreamClockOffset
         expr: abs(epochstream_clock_offset_seconds) > 2
         for: 1m

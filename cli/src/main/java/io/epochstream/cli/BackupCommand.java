@@ -4,6 +4,7 @@ import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.backup.BackupVerifier;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
+import java.time.Instant;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,8 +52,12 @@ final class BackupCommand {
     private static String describeReport(BackupVerifier.Report report) {
       String summary =
           report.problems().isEmpty()
-              ? "is complete: %d shards in %d objects with %d bytes."
-                  .formatted(report.shardCount(), report.objectCount(), report.storedBytes())
+              ? "is complete as of %s: %d shards in %d objects with %d bytes."
+                  .formatted(
+                      Instant.ofEpochMilli(report.timeMs()),
+                      report.shardCount(),
+                      report.objectCount(),
+                      report.storedBytes())
               : "is incomplete or damaged:";
       return "The backup of cluster %s %s".formatted(report.clusterId(), summary);
     }

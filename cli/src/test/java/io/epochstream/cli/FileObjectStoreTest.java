@@ -2,13 +2,16 @@ package io.epochstream.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,23 @@ class FileObjectStoreTest extends ObjectStoreContract {
         .hasMessageContaining("no longer exists");
     Files.move(root.resolveSibling("unmounted"), root);
     assertThat(store.listKeys("a/", "")).containsExactly("a/b");
+  }
+
+  @Test
+  void runningClusterDeletesTheFileOfAnInterruptedWrite() throws IOException {
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(
+            directory.resolve("interrupted"),
+            1,
+            "--object-store=" + getUrl("interrupted"),
+            "--erasure-deadline-ms=60000")) {
+      assertThat(cluster.getUrls()).hasSize(1);
+      Path root = directory.resolve("stores/interrupted");
+      await().atMost(Duration.ofMinutes(2)).until(() -> Files.exists(root.resolve("cluster.json")));
+      Path file = Files.writeString(root.resolve(".tmp/abandoned"), "deleted record");
+
+      await().atMost(Duration.ofMinutes(2)).until(() -> Files.notExists(file));
+    }
   }
 
   @ParameterizedTest

@@ -1,27 +1,29 @@
 package io.epochstream.server.backup;
 
-import io.epochstream.protocol.StreamHash;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What a backup can restore, as its heads and listings showed it. Every method blocks. */
 final class BackupCatalog {
-  private final BackupStore store;
-  private final long untilMs;
+  final BackupStore store;
+  final String url;
+  final long untilMs;
+  final List<BaseId> bases;
   private final NavigableMap<Integer, ShardHead> heads = new TreeMap<>();
-  private final List<BaseId> bases;
 
   /**
    * Reads the heads before any listing, so that the listings have all objects that those name.
    *
+   * @param url where the nodes find {@code store}
    * @param untilMs the time of the requested state, or {@link Long#MAX_VALUE} for the latest
    */
-  BackupCatalog(BackupStore store, long untilMs) {
+  BackupCatalog(BackupStore store, String url, long untilMs) {
+    this.url = url;
     this.store = store;
     this.untilMs = untilMs;
     for (int shardId : store.listShardIds()) {
@@ -35,62 +37,34 @@ final class BackupCatalog {
     return heads.values();
   }
 
-  /** Returns the chains within {@code [startHash, endHash)} in hash order. They may omit hashes. */
-  List<LogChain> listChains(long startHash, long endHash, LogChain.ObjectFilter filter) {
-    List<LogChain> chains = new ArrayList<>();
-    for (long nextHash = startHash; nextHash < endHash; ) {
-      long hash = nextHash;
-      LogChain chain = LogChain.findChain(store, bases, hash, untilMs, filter);
-      if (chain != null) {
-        chains.add(chain);
-      }
-      nextHash =
-          chain != null
-              ? chain.endHash()
-              : bases.stream()
-                  .mapToLong(BaseId::startHash)
-                  .filter(start -> start > hash)
-                  .reduce(endHash, Math::min);
-    }
-    return chains;
+  /** Returns the chain from the latest usable base that has {@code hash}, or null. */
+  @Nullable LogChain findChain(long hash, LogChain.ObjectFilter filter) {
+    return LogChain.findChain(store, bases, hash, untilMs, filter);
   }
 
-  /**
-   * Returns the chains of all hashes, or throws a {@link BackupException} if objects are missing.
-   */
-  List<LogChain> listCompleteChains() {
-    long horizonMs = store.readHorizonMs();
-    if (untilMs < horizonMs) {
+  /** Throws a {@link BackupException} if objects that continue {@code chain} are missing. */
+  void checkComplete(LogChain chain) {
+    if (endsAtLostObject(chain)) {
       throw new BackupException(
-          "the backup retains only the states since " + Instant.ofEpochMilli(horizonMs));
+              "the log object of shard %d with index %d is missing"
+                  .formatted(chain.shardId(), chain.getLastPosition().index() + 1))
+          .withLastIntactTime(chain.getTimeMs());
     }
-    List<LogChain> chains = listChains(0, StreamHash.END, LogChain.ObjectFilter.ALL);
-    long nextHash = 0;
-    for (LogChain chain : chains) {
-      if (chain.startHash() == nextHash) {
-        nextHash = chain.endHash();
-        if (endsAtLostObject(chain)) {
-          throw new BackupException(
-                  "the log object of shard %d with index %d is missing"
-                      .formatted(chain.shardId(), chain.getLastPosition().index() + 1))
-              .withLastIntactTime(chain.getTimeMs());
-        }
-        Optional<String> lostSuccessor = describeLostSuccessor(chain);
-        if (lostSuccessor.isPresent()) {
-          throw new BackupException(lostSuccessor.get()).withLastIntactTime(chain.getTimeMs());
-        }
-      }
+    Optional<String> lostSuccessor = describeLostSuccessor(chain);
+    if (lostSuccessor.isPresent()) {
+      throw new BackupException(lostSuccessor.get()).withLastIntactTime(chain.getTimeMs());
     }
-    if (nextHash < StreamHash.END) {
-      throw new BackupException(
-          "the backup has no base for the hashes from %d on%s"
-              .formatted(
-                  nextHash,
-                  untilMs == Long.MAX_VALUE
-                      ? ""
-                      : " from before " + Instant.ofEpochMilli(untilMs)));
-    }
-    return chains;
+  }
+
+  /** Returns the index through which no restore applies the log of the shard {@code shardId}. */
+  long getUnusedIndex(int shardId) {
+    ShardHead head = heads.get(shardId);
+    return head == null
+        ? 0
+        : bases.stream()
+            .filter(base -> base.shardId() <= shardId && base.containsHash(head.startHash()))
+            .mapToLong(BaseId::index)
+            .reduce(Long.MAX_VALUE, Math::min);
   }
 
   /** Returns whether {@code chain} lacks entries that were uploaded. */
@@ -132,39 +106,25 @@ final class BackupCatalog {
                     .formatted(successor.shardId(), chain.shardId()));
   }
 
-  /** Describes those of {@code chains} whose end no head confirms. */
-  List<String> describeUnconfirmedChains(List<LogChain> chains) {
-    return chains.stream()
-        .filter(chain -> !heads.containsKey(chain.shardId()) && chain.getTimeMs() < untilMs)
-        .map(
-            chain ->
-                "the head of shard %d is missing or damaged, so its commits after %s may be missing too"
-                    .formatted(chain.shardId(), Instant.ofEpochMilli(chain.getTimeMs())))
-        .toList();
+  /** Describes {@code chain} if no head confirms its end. */
+  Optional<String> describeUnconfirmedChain(LogChain chain) {
+    return heads.containsKey(chain.shardId()) || chain.getTimeMs() >= untilMs
+        ? Optional.empty()
+        : Optional.of(
+            "the head of shard %d is missing or damaged, so its commits after %s may be missing too"
+                .formatted(chain.shardId(), Instant.ofEpochMilli(chain.getTimeMs())));
   }
 
-  /** Describes those of {@code chains} whose hashes have later commits, which await a base. */
-  List<String> describeStaleChains(List<LogChain> chains) {
-    List<String> descriptions = new ArrayList<>();
-    for (LogChain chain : chains) {
-      long lastIndex = chain.getLastPosition().index();
-      boolean isStale =
-          heads.tailMap(chain.shardId(), true).values().stream()
-              .anyMatch(
-                  head ->
-                      head.shardId() == chain.shardId()
-                          ? head.getStoredIndex() > lastIndex
-                          : head.startHash() >= chain.startHash()
-                              && head.startHash() < chain.endHash());
-      if (isStale && chain.getTimeMs() < untilMs) {
-        descriptions.add(
-            "the hashes %d to %d are restorable only until %s, because their later log has no base"
-                .formatted(
-                    chain.startHash(),
-                    chain.endHash() - 1,
-                    Instant.ofEpochMilli(chain.getTimeMs())));
-      }
-    }
-    return descriptions;
+  /** Returns whether the hashes of {@code chain} have later commits, which await a base. */
+  boolean isStale(LogChain chain) {
+    long lastIndex = chain.getLastPosition().index();
+    return chain.getTimeMs() < untilMs
+        && heads.tailMap(chain.shardId(), true).values().stream()
+            .anyMatch(
+                head ->
+                    head.shardId() == chain.shardId()
+                        ? head.getStoredIndex() > lastIndex
+                        : head.startHash() >= chain.startHash()
+                            && head.startHash() < chain.endHash());
   }
 }

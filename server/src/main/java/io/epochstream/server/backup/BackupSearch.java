@@ -9,6 +9,7 @@ import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.BackupSourceFinder;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.server.backup.ChainSelector.Selection;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -18,7 +19,10 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the sources of a rebuild in the node's own object store. Owned by the shard loop. */
+/**
+ * Finds the sources of a rebuild in the node's object store and its previous prefixes. Owned by the
+ * shard loop.
+ */
 public final class BackupSearch implements BackupSourceFinder {
   /** An older result is from a rebuild that was abandoned. */
   private static final long MAX_RESULT_AGE_NANOS = 10_000_000_000L;
@@ -72,20 +76,36 @@ public final class BackupSearch implements BackupSourceFinder {
   private Result searchBackup(
       RangeSet<Long> hashes, Predicate<BackupSource> isUseful, DamageFilter filter) {
     store.claimStore();
-    BackupCatalog catalog = new BackupCatalog(store, Long.MAX_VALUE);
+    try (PreviousStores previous = new PreviousStores(environment.storeOpener())) {
+      ChainSelector selector =
+          new ChainSelector(
+              new BackupCatalog(store, requireNonNull(environment.url()), Long.MAX_VALUE));
+      selector.addPreviousPrefixes(previous, environment.previousUrls());
+      return selectSources(selector, hashes, isUseful, filter);
+    }
+  }
+
+  private static Result selectSources(
+      ChainSelector selector,
+      RangeSet<Long> hashes,
+      Predicate<BackupSource> isUseful,
+      DamageFilter filter) {
     List<BackupSource> sources = new ArrayList<>();
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(selector.describeUnreadablePrefixes());
     for (Range<Long> range : hashes.asRanges()) {
-      for (LogChain listed :
-          catalog.listChains(
+      for (Selection listed :
+          selector.listChains(
               range.lowerEndpoint(), range.upperEndpoint(), LogChain.ObjectFilter.ALL)) {
-        boolean isRead = isUseful.test(toSource(listed, CommitHistory.EMPTY));
-        List<LogChain> chains =
+        boolean isRead = isUseful.test(listed.toSource(CommitHistory.EMPTY));
+        List<Selection> selections =
             isRead
-                ? catalog.listChains(listed.startHash(), listed.endHash(), filter)
+                ? selector.listChains(listed.chain().startHash(), listed.chain().endHash(), filter)
                 : List.of(listed);
-        for (LogChain chain : chains) {
-          sources.add(toSource(chain, isRead ? chain.readHistory(store) : CommitHistory.EMPTY));
+        for (Selection selection : selections) {
+          BackupCatalog catalog = selection.catalog();
+          LogChain chain = selection.chain();
+          sources.add(
+              selection.toSource(isRead ? chain.readHistory(catalog.store) : CommitHistory.EMPTY));
           if (catalog.endsAtLostObject(chain)) {
             notes.add(
                 "the log of shard %d is usable only until %s, because the object with index %d is missing or damaged"
@@ -94,7 +114,7 @@ public final class BackupSearch implements BackupSourceFinder {
                         Instant.ofEpochMilli(chain.getTimeMs()),
                         chain.getLastPosition().index() + 1));
           } else {
-            notes.addAll(catalog.describeStaleChains(List.of(chain)));
+            notes.addAll(selector.describeStaleChains(List.of(selection)));
             catalog.describeLostSuccessor(chain).ifPresent(notes::add);
           }
         }
@@ -104,22 +124,18 @@ public final class BackupSearch implements BackupSourceFinder {
     return new Result(sources, notes, null);
   }
 
-  private BackupSource toSource(LogChain chain, CommitHistory history) {
-    return chain.toSource(requireNonNull(environment.url()), Long.MAX_VALUE, history);
-  }
-
   /** Reads each intact object once for all rounds of a rebuild. One search at a time uses it. */
-  private final class DamageFilter implements LogChain.ObjectFilter {
+  private static final class DamageFilter implements LogChain.ObjectFilter {
     private final Set<Record> intactObjects = new HashSet<>();
     private final Set<String> problems = new LinkedHashSet<>();
 
     @Override
-    public boolean isUsable(BaseId base) {
+    public boolean isUsable(BackupStore store, BaseId base) {
       return isIntact(base, () -> RestorePlanner.readBase(store, base, /* readsObjects= */ true));
     }
 
     @Override
-    public boolean isUsable(LogObject object) {
+    public boolean isUsable(BackupStore store, LogObject object) {
       return isIntact(
           object,
           () -> {

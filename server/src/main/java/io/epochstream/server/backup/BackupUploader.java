@@ -5,6 +5,7 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.replica.CommittedLog;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.state.ShardCounters;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -47,12 +48,13 @@ public final class BackupUploader {
       ControlContext control,
       BackupEnvironment environment,
       BackupStore store,
+      ShardCounters counters,
       NodeTier tier,
       IntFunction<@Nullable ShardReplica> shards) {
     this.control = control;
     this.shards = shards;
     this.tier = tier;
-    context = new UploadContext(control, environment, store);
+    context = new UploadContext(control, environment, store, counters);
     collectionDueNanos = control.loop().nanoTime();
     control.loop().execute(this::runTick);
   }
@@ -211,6 +213,7 @@ public final class BackupUploader {
     SuccessorRecorder successors = new SuccessorRecorder(context.store(), control.map());
     context.submit(
         () -> {
+          context.store().objects.deleteAbandonedWrites(context.settings().getErasureStep());
           successors.recordSuccessors();
           new BackupCollector(context.store()).deleteExpiredObjects(horizonMs);
           return true;
@@ -219,7 +222,10 @@ public final class BackupUploader {
           collecting = false;
           recordedRebuildCount = rebuildCount;
         },
-        () -> collecting = false);
+        () -> {
+          collecting = false;
+          collectionDueNanos = context.recordCollectionFailure(collectionDueNanos);
+        });
   }
 
   /** Holds at most one pinned snapshot. */

@@ -48,13 +48,16 @@ public final class BackupVerifier {
   private final Set<String> storedKeys = new HashSet<>();
   private long storedBytes;
 
-  /** The record objects that the log's entries name for the first time. */
-  private final Set<ObjectId> loggedObjects = ConcurrentHashMap.newKeySet();
+  /** The record objects that the log's entries name for the first time, with each entry. */
+  private final Set<LoggedObject> loggedObjects = ConcurrentHashMap.newKeySet();
+
+  private record LoggedObject(ObjectId id, int shardId, long index) {}
 
   /**
    * The result of a verification.
    *
    * @param shardCount the number of shards that a restore creates
+   * @param timeMs the time before which a restore has all commits, or 0 if none is possible
    * @param problems empty only if the backup is complete and intact
    */
   public record Report(
@@ -62,6 +65,7 @@ public final class BackupVerifier {
       int shardCount,
       long objectCount,
       long storedBytes,
+      long timeMs,
       List<String> problems) {}
 
   /** The size of an object, which is -1 if it was deleted meanwhile, and its damage if any. */
@@ -74,12 +78,19 @@ public final class BackupVerifier {
   }
 
   public Report verifyBackup() {
-    BackupCatalog catalog = new BackupCatalog(store, Long.MAX_VALUE);
+    BackupCatalog catalog = new BackupCatalog(store, "", Long.MAX_VALUE);
     int shardCount = 0;
+    long timeMs = 0;
     try {
-      List<LogChain> chains = catalog.listCompleteChains();
-      problems.addAll(catalog.describeStaleChains(chains));
-      shardCount = chains.size();
+      ChainSelector selector = new ChainSelector(catalog);
+      List<ChainSelector.Selection> selections = selector.listCompleteChains();
+      problems.addAll(selector.describeStaleChains(selections));
+      shardCount = selections.size();
+      timeMs =
+          selections.stream()
+              .mapToLong(selection -> selection.chain().getTimeMs())
+              .min()
+              .orElseThrow();
     } catch (BackupException e) {
       problems.add(String.valueOf(e.getMessage()));
     }
@@ -110,7 +121,7 @@ public final class BackupVerifier {
             checkHead(headIds, base.shardId());
           }
         });
-    checkLoggedObjects(new RecordRetention(store, horizon));
+    checkLoggedObjects(catalog, new RecordRetention(store, horizon));
     ListMultimap<Integer, LogObject> logs = Multimaps.index(log, LogObject::shardId);
     for (ShardHead head : catalog.getHeads()) {
       Optional.ofNullable(head.base()).ifPresent(namedBases::add);
@@ -124,7 +135,12 @@ public final class BackupVerifier {
         .filter(shardId -> !headIds.contains(shardId) && !store.listLog(shardId, 0).isEmpty())
         .forEach(shardId -> checkHead(headIds, shardId));
     return new Report(
-        store.getClusterId(), shardCount, storedKeys.size(), storedBytes, List.copyOf(problems));
+        store.getClusterId(),
+        shardCount,
+        storedKeys.size(),
+        storedBytes,
+        timeMs,
+        List.copyOf(problems));
   }
 
   /** Verifies the checksums of one kind, and returns the parsed names of its intact objects. */
@@ -171,13 +187,25 @@ public final class BackupVerifier {
     try {
       List<byte[]> blocks =
           BlockFormat.decodeObject(kind == Kind.RECORDS ? store.getPath(kind, key) : key, contents);
-      if (kind == Kind.LOG) {
-        BackupStore.splitEntries(blocks)
-            .forEach(entry -> EntryReferences.collectObjects(entry, loggedObjects));
+      LogObject log = kind == Kind.LOG ? LogObject.parsePath(store.getPath(kind, key)) : null;
+      if (log != null) {
+        collectLoggedObjects(log, BackupStore.splitEntries(blocks));
       }
       return new ReadResult(key, contents.length, null);
     } catch (BackupException e) {
       return new ReadResult(key, contents.length, e.getMessage());
+    }
+  }
+
+  private void collectLoggedObjects(LogObject log, List<byte[]> entries) {
+    long index = log.firstIndex();
+    for (byte[] entry : entries) {
+      Set<ObjectId> ids = new HashSet<>();
+      EntryReferences.collectObjects(entry, ids);
+      for (ObjectId id : ids) {
+        loggedObjects.add(new LoggedObject(id, log.shardId(), index));
+      }
+      index++;
     }
   }
 
@@ -210,11 +238,15 @@ public final class BackupVerifier {
                         .formatted(head.shardId(), index)));
   }
 
-  /** An object that precedes the starting bases is needed only if a manifest names it. */
-  private void checkLoggedObjects(RecordRetention retention) {
-    for (ObjectId object : loggedObjects) {
-      String key = store.getKey(Kind.RECORDS, RecordObjects.formatName(object));
-      if (!storedKeys.contains(key) && retention.isProtectedByLog(object)) {
+  /**
+   * An object that precedes the first or the starting bases is needed only if a manifest names it.
+   */
+  private void checkLoggedObjects(BackupCatalog catalog, RecordRetention retention) {
+    for (LoggedObject object : loggedObjects) {
+      String key = store.getKey(Kind.RECORDS, RecordObjects.formatName(object.id()));
+      if (!storedKeys.contains(key)
+          && object.index() > catalog.getUnusedIndex(object.shardId())
+          && retention.isProtectedByLog(object.id())) {
         checkStored(key);
       }
     }

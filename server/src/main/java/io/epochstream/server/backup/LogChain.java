@@ -32,11 +32,11 @@ public record LogChain(
   interface ObjectFilter {
     ObjectFilter ALL = new ObjectFilter() {};
 
-    default boolean isUsable(BaseId base) {
+    default boolean isUsable(BackupStore store, BaseId base) {
       return true;
     }
 
-    default boolean isUsable(LogObject object) {
+    default boolean isUsable(BackupStore store, LogObject object) {
       return true;
     }
   }
@@ -63,7 +63,7 @@ public record LogChain(
       if (object.firstIndex() > index + 1) {
         // A later object may overlap this one, and start earlier.
         nextObject = requireNonNullElse(nextObject, object);
-      } else if (object.lastIndex() > index && filter.isUsable(object)) {
+      } else if (object.lastIndex() > index && filter.isUsable(store, object)) {
         objects.add(object);
         index = object.lastIndex();
         timeMs = object.timeMs();
@@ -86,7 +86,7 @@ public record LogChain(
         bases.stream()
             .filter(other -> other.containsHash(hash))
             .sorted(Comparator.reverseOrder())
-            .filter(filter::isUsable)
+            .filter(other -> filter.isUsable(store, other))
             .findFirst()
             .orElse(null);
     if (base == null) {
@@ -98,7 +98,11 @@ public record LogChain(
             .filter(later -> later.compareTo(base) > 0 && later.startHash() > hash)
             .mapToLong(BaseId::startHash)
             .reduce(chain.endHash, Math::min);
-    return new LogChain(hash, endHash, base, chain.objects, chain.shardId, chain.nextObject);
+    return chain.withEndHash(endHash);
+  }
+
+  LogChain withEndHash(long hash) {
+    return new LogChain(startHash, hash, base, objects, shardId, nextObject);
   }
 
   /** Returns the position of the last entry. Its term is 0 if it is unknown. */

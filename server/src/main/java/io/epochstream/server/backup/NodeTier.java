@@ -7,6 +7,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.core.tier.ObjectId;
 import io.epochstream.server.backup.BackupStore.Kind;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.shard.tier.ObjectTier;
 import io.epochstream.shard.tier.TierSettings;
 import java.time.Duration;
@@ -41,12 +42,15 @@ public final class NodeTier implements ObjectTier {
 
   /** {@code store} is null if the node has no object store of its own. */
   public NodeTier(
-      ControlContext control, BackupEnvironment environment, @Nullable BackupStore store) {
+      ControlContext control,
+      BackupEnvironment environment,
+      @Nullable BackupStore store,
+      ShardCounters counters) {
     this.control = control;
     this.environment = environment;
     objects = new RecordObjects(store, environment);
     origin = store == null ? 0 : RecordObjects.computeOrigin(store.getClusterId());
-    context = store == null ? null : new UploadContext(control, environment, store);
+    context = store == null ? null : new UploadContext(control, environment, store, counters);
     probe =
         context == null || environment.offloadAfter() == null
             ? null
@@ -161,7 +165,10 @@ public final class NodeTier implements ObjectTier {
           collecting = false;
           hasCopiedAll = isComplete;
         },
-        () -> collecting = false);
+        () -> {
+          collecting = false;
+          collectionDueNanos = uploads.recordCollectionFailure(collectionDueNanos);
+        });
   }
 
   /** May be called on any thread, after the loop has stopped. */

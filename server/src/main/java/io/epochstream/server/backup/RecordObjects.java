@@ -10,13 +10,8 @@ import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.core.tier.ObjectId;
 import io.epochstream.server.backup.BackupStore.Kind;
 import io.epochstream.shard.tier.UnreadableBlockException;
-import io.epochstream.storage.object.ObjectStore;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +23,13 @@ import org.jspecify.annotations.Nullable;
 public final class RecordObjects {
   private final @Nullable BackupStore ownStore;
   private final BackupEnvironment environment;
-  private final Map<String, ObjectStore> previousClients = new ConcurrentHashMap<>();
-  private final Map<String, BackupStore> previousStores = new ConcurrentHashMap<>();
-  private final Map<String, List<String>> predecessorUrls = new ConcurrentHashMap<>();
+  private final PreviousStores previousStores;
   private volatile ImmutableList<String> previousUrls;
 
   public RecordObjects(@Nullable BackupStore ownStore, BackupEnvironment environment) {
     this.ownStore = ownStore;
     this.environment = environment;
+    previousStores = new PreviousStores(environment.storeOpener());
     previousUrls = ImmutableList.copyOf(environment.previousUrls());
   }
 
@@ -90,7 +84,7 @@ public final class RecordObjects {
                 store.getKey(Kind.RECORDS, name), location.position(), location.storedBytes());
     byte[] stored = ownStore == null ? null : read.apply(ownStore);
     if (stored == null) {
-      stored = findInPreviousStores(read);
+      stored = previousStores.findFirst(previousUrls, read);
     }
     if (stored == null) {
       throw new UnreadableBlockException(
@@ -107,7 +101,8 @@ public final class RecordObjects {
   /** Copies an object from an earlier prefix. Returns false if none has an intact copy. Blocks. */
   boolean copyObject(String name) {
     byte[] contents =
-        findInPreviousStores(
+        previousStores.findFirst(
+            previousUrls,
             store -> {
               byte[] found = store.objects.getObject(store.getKey(Kind.RECORDS, name));
               if (found != null) {
@@ -126,7 +121,7 @@ public final class RecordObjects {
     List<BackupStore> stores = new ArrayList<>();
     for (String url : environment.previousUrls()) {
       try {
-        BackupStore store = openPreviousStore(url);
+        BackupStore store = previousStores.openStore(url);
         if (store.getClusterId().equals(requireNonNull(ownStore).getClusterId())) {
           stores.add(store);
         }
@@ -137,56 +132,7 @@ public final class RecordObjects {
     return stores;
   }
 
-  /** A cluster may have been restored before its predecessor had copied all objects. */
-  private byte @Nullable [] findInPreviousStores(Function<BackupStore, byte @Nullable []> read) {
-    List<String> urls = new ArrayList<>(previousUrls);
-    UncheckedIOException failure = null;
-    for (int index = 0; index < urls.size(); index++) {
-      try {
-        BackupStore store = openPreviousStore(urls.get(index));
-        byte[] found = read.apply(store);
-        if (found != null) {
-          return found;
-        }
-        listPredecessorUrls(urls.get(index), store).stream()
-            .filter(url -> !urls.contains(url))
-            .forEach(urls::add);
-      } catch (UncheckedIOException e) {
-        failure = e;
-      } catch (BackupException e) {
-        // The prefix is deleted or damaged, and the caller reports the object as missing.
-      }
-    }
-    if (failure != null) {
-      throw failure;
-    }
-    return null;
-  }
-
-  private BackupStore openPreviousStore(String url) {
-    BackupStore store = previousStores.get(url);
-    if (store == null) {
-      store =
-          BackupStore.openExisting(previousClients.computeIfAbsent(url, environment.storeOpener()));
-      previousStores.put(url, store);
-    }
-    return store;
-  }
-
-  private List<String> listPredecessorUrls(String url, BackupStore store) {
-    List<String> urls = predecessorUrls.get(url);
-    if (urls == null) {
-      urls =
-          store.listBases().stream()
-              .max(Comparator.comparingLong(BaseId::timeMs))
-              .map(base -> store.readManifest(base).references().previousUrls())
-              .orElse(List.of());
-      predecessorUrls.put(url, urls);
-    }
-    return urls;
-  }
-
   void closePreviousStores() {
-    previousClients.values().forEach(ObjectStore::close);
+    previousStores.close();
   }
 }

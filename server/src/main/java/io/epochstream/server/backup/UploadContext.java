@@ -3,6 +3,7 @@ package io.epochstream.server.backup;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.shard.state.ShardCounters;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -12,14 +13,21 @@ import org.slf4j.LoggerFactory;
 final class UploadContext {
   private static final Logger LOG = LoggerFactory.getLogger(UploadContext.class);
   private static final long WARNING_INTERVAL_NANOS = 60_000_000_000L;
+  private static final long MAX_COLLECTION_RETRY_NANOS = 60_000_000_000L;
   private static final int RETRIES_PER_INTERVAL = 8;
 
   private final ControlContext control;
   private final BackupEnvironment environment;
   private final BackupStore store;
+  private final ShardCounters counters;
   private long nextWarningNanos;
 
-  UploadContext(ControlContext control, BackupEnvironment environment, BackupStore store) {
+  UploadContext(
+      ControlContext control,
+      BackupEnvironment environment,
+      BackupStore store,
+      ShardCounters counters) {
+    this.counters = counters;
     this.control = control;
     this.environment = environment;
     this.store = store;
@@ -45,6 +53,16 @@ final class UploadContext {
   /** Returns the delay after a failed request, which is also the interval of the node's timer. */
   long getRetryNanos() {
     return settings().uploadInterval().toNanos() / RETRIES_PER_INTERVAL;
+  }
+
+  /**
+   * Returns when to repeat a failed pass of a collector, whose next one was due at {@code
+   * dueNanos}. That is soon enough for a lasting failure to keep its alert firing.
+   */
+  long recordCollectionFailure(long dueNanos) {
+    counters.addCount(ShardCounters.Counter.OBJECT_UPLOAD_FAILURES, 1);
+    long nowNanos = loop().nanoTime();
+    return nowNanos + Math.min(dueNanos - nowNanos, MAX_COLLECTION_RETRY_NANOS);
   }
 
   /** Like {@link BackupEnvironment#submit}, and logs one failure a minute. */

@@ -148,7 +148,13 @@ public final class Node {
             environment.bulkReadExecutor(),
             settings.replica());
     backup =
-        new NodeBackup(salvage, backupEnvironment, restoreFiles, identity.clusterId(), replicas);
+        new NodeBackup(
+            salvage,
+            backupEnvironment,
+            restoreFiles,
+            identity.clusterId(),
+            replicas,
+            shardContext.counters);
     shardContext.setObjectTier(backup.tier);
     erasure =
         new ErasureScheduler(

@@ -9,6 +9,7 @@ import io.epochstream.server.backup.NodeTier;
 import io.epochstream.server.salvage.BackupRestorer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
+import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.storage.object.ObjectStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,13 @@ final class NodeBackup {
       BackupEnvironment environment,
       SalvageFiles restoreFiles,
       String clusterId,
-      LocalReplicas replicas) {
+      LocalReplicas replicas,
+      ShardCounters counters) {
     restorer = new BackupRestorer(salvage, environment, restoreFiles);
     String url = environment.url();
     objects = url == null ? null : environment.storeOpener().apply(url);
     BackupStore store = objects == null ? null : new BackupStore(objects, clusterId);
-    tier = new NodeTier(salvage.context(), environment, store);
+    tier = new NodeTier(salvage.context(), environment, store, counters);
     if (store == null) {
       sourceFinder = BackupSourceFinder.NONE;
       repairSourceFinder = BackupSourceFinder.NONE;
@@ -47,7 +49,9 @@ final class NodeBackup {
     }
     sourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
     repairSourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
-    uploader = new BackupUploader(salvage.context(), environment, store, tier, replicas::findShard);
+    uploader =
+        new BackupUploader(
+            salvage.context(), environment, store, counters, tier, replicas::findShard);
   }
 
   /** Returns {@link BackupUploader#getLag}, or null without an object store. */

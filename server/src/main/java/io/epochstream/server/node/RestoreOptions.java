@@ -60,12 +60,21 @@ public final class RestoreOptions {
     try (ObjectStore objects = ObjectStoreUrl.parse(url).openStore()) {
       RestorePlanner.Plan plan =
           RestorePlanner.planRestore(
-              objects, url, parseUntilMs(), /* readsObjects= */ !skipsVerification, threads);
+              objects,
+              url,
+              previousUrl -> ObjectStoreUrl.parse(previousUrl).openStore(),
+              parseUntilMs(),
+              /* readsObjects= */ !skipsVerification,
+              threads);
       System.out.printf(
-          "Restoring %d shards of cluster %s, as of %s. Streams that were open end with data-lost, and later deletes and trims are undone. The workflow engine must not be older than this state.%n",
-          plan.sources().size(), plan.clusterId(), Instant.ofEpochMilli(plan.timeMs()));
+          "Restoring %d shards of cluster %s, as of %s or later. Streams that were open end with data-lost, and later deletes and trims may be undone. The workflow engine must not be older than %s.%n",
+          plan.sources().size(),
+          plan.clusterId(),
+          Instant.ofEpochMilli(plan.timeMs()),
+          Instant.ofEpochMilli(plan.latestTimeMs()));
       if (until != null && plan.timeMs() < parseUntilMs()) {
-        System.err.println("warning: the backup ends before --until " + until);
+        System.err.println(
+            "warning: the backup of at least one shard ends before --until " + until);
       }
       plan.warnings().forEach(warning -> System.err.println("warning: " + warning));
       return plan.sources();

@@ -308,7 +308,13 @@ class DamagedDirectoryTest {
         .until(
             () -> {
               try (ObjectStore store = ObjectStoreUrl.parse(url).openStore()) {
-                return RestorePlanner.planRestore(store, url, Long.MAX_VALUE, false, Runnable::run);
+                return RestorePlanner.planRestore(
+                    store,
+                    url,
+                    previousUrl -> ObjectStoreUrl.parse(previousUrl).openStore(),
+                    Long.MAX_VALUE,
+                    false,
+                    Runnable::run);
               }
             },
             plan -> !plan.sources().isEmpty());

@@ -46,6 +46,11 @@ final class Offloader {
 
   private static final int CONCURRENT_RECALLS = 8;
 
+  /**
+   * One sweep recalls the archived names of obsolete objects, and the next copies their records.
+   */
+  private static final int SWEEPS_PER_ERASURE = 2;
+
   private final AppliedState state;
   private final ShardContext context;
   private final Leader leader;
@@ -58,12 +63,20 @@ final class Offloader {
    */
   private @Nullable LongSet changedHashes;
 
-  private ImmutableSet<ObjectId> obsoleteObjects = ImmutableSet.of();
+  /**
+   * Null until the term's first sweep has found them. That sweep changes no name, so that it keeps
+   * the recalls of an earlier term's interrupted erasure.
+   */
+  private @Nullable ImmutableSet<ObjectId> obsoleteObjects;
+
+  /** The number of coming sweeps that start without a pause. */
+  private int immediateSweepCount;
 
   /** The store has all extents once it has the entry at this index. */
   private long requiredIndex;
 
   private long nextSweepMs;
+  private long nextPassiveSweepMs;
   private long nextErasureMs;
   private long nextWarningMs;
 
@@ -126,7 +139,7 @@ final class Offloader {
         && latestDeadlineMs != 0) {
       proposer.addWallClockEntry(ShardEntry.NO_WALL_CLOCK);
     }
-    if (settings != null || state.shard.hasArchivedNames()) {
+    if (settings != null || (state.shard.hasArchivedNames() && nowMs >= nextPassiveSweepMs)) {
       sweeping = true;
       new SweepRun(tier, settings, nowMs).startObject();
     }
@@ -154,8 +167,8 @@ final class Offloader {
               state.route,
               nowMs,
               state.shard.getCommitTimeMs() + nowMs - state.shard.getTimeMs(),
-              settings,
-              settings == null ? Set.of() : obsoleteObjects,
+              obsoleteObjects == null ? null : settings,
+              settings == null || obsoleteObjects == null ? Set.of() : obsoleteObjects,
               recaller.pollRequestedNames()::contains);
     }
 
@@ -293,10 +306,33 @@ final class Offloader {
       }
       long nowMs = state.clock.getTimeMs();
       if (settings != null && nowMs >= nextErasureMs) {
-        obsoleteObjects = sweep.listObsoleteObjects();
-        nextErasureMs = obsoleteObjects.isEmpty() ? 0 : nowMs + settings.erasureStepMs();
+        startErasure(settings, nowMs);
       }
-      endSweep(getIntervalMs());
+      boolean isImmediate = immediateSweepCount > 0;
+      immediateSweepCount -= isImmediate ? 1 : 0;
+      endSweep(isImmediate ? 0 : getIntervalMs());
+    }
+
+    /**
+     * A new term starts with the objects that are an erasure step old. So short terms neither
+     * postpone an erasure, nor rewrite the same records each time.
+     */
+    private void startErasure(TierSettings tierSettings, long nowMs) {
+      boolean isFirstSweep = obsoleteObjects == null;
+      long maxDeadlineMs =
+          isFirstSweep
+              ? nowMs + tierSettings.uploadWindowMs() - tierSettings.erasureStepMs()
+              : Long.MAX_VALUE;
+      obsoleteObjects =
+          sweep.listObsoleteObjects().stream()
+              .filter(object -> object.deadlineMs() <= maxDeadlineMs)
+              .collect(ImmutableSet.toImmutableSet());
+      if (obsoleteObjects.isEmpty()) {
+        immediateSweepCount = isFirstSweep ? 1 : 0;
+      } else {
+        immediateSweepCount = SWEEPS_PER_ERASURE;
+        nextErasureMs = nowMs + tierSettings.erasureStepMs();
+      }
     }
 
     private long getIntervalMs() {
@@ -318,7 +354,10 @@ final class Offloader {
 
     private void endSweep(long pauseMs) {
       sweeping = false;
-      nextSweepMs = state.clock.getTimeMs() + pauseMs;
+      // The settings of a restarted node appear after a moment, and must not wait for a passive
+      // pause.
+      nextPassiveSweepMs = state.clock.getTimeMs() + pauseMs;
+      nextSweepMs = settings == null ? 0 : nextPassiveSweepMs;
     }
   }
 }

@@ -24,7 +24,7 @@ public final class ShardCounters {
     OBJECT_READ_FAILURES("Requests that got UNAVAILABLE because of the object store."),
     OBJECT_UPLOADS("Record objects that this node has uploaded."),
     OBJECT_UPLOAD_FAILURES(
-        "Record objects that this node has abandoned. Their records stay local."),
+        "Record objects that this node has abandoned, whose records stay local, and failed passes that delete or copy objects."),
     ARCHIVED_NAMES("Names whose rows this node, as leader, moved to the object store."),
     RECALLED_NAMES("Names whose rows this node, as leader, brought back from the object store.");
 

@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,14 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class FileObjectStore implements ObjectStore {
   private static final String TEMPORARY_DIRECTORY = ".tmp";
 
-  /** An older temporary file is from a process that has crashed. */
-  private static final Duration MAX_WRITE_DURATION = Duration.ofHours(1);
-
   /** The JDK keeps a native buffer of the largest transfer for each thread. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private final Path root;
-  private final AtomicBoolean hasWritten = new AtomicBoolean();
   private volatile boolean hasSeenRoot;
 
   /** The first write creates {@code root}. */
@@ -66,9 +61,6 @@ public final class FileObjectStore implements ObjectStore {
       checkRoot();
       createDirectory(temporaryDirectory);
       hasSeenRoot = true;
-      if (!hasWritten.getAndSet(true)) {
-        deleteAbandonedFiles(temporaryDirectory);
-      }
       createDirectory(directory);
       try {
         writeFile(temporaryFile, contents);
@@ -119,14 +111,19 @@ public final class FileObjectStore implements ObjectStore {
     }
   }
 
-  private static void deleteAbandonedFiles(Path directory) throws IOException {
-    long limitMs = System.currentTimeMillis() - MAX_WRITE_DURATION.toMillis();
-    try (Stream<Path> files = Files.list(directory)) {
+  @Override
+  public void deleteAbandonedWrites(Duration maxAge) {
+    long limitMs = System.currentTimeMillis() - maxAge.toMillis();
+    try (Stream<Path> files = Files.list(root.resolve(TEMPORARY_DIRECTORY))) {
       for (Path file : files.toList()) {
         if (file.toFile().lastModified() < limitMs) {
           Files.deleteIfExists(file);
         }
       }
+    } catch (NoSuchFileException e) {
+      // Nothing was written yet.
+    } catch (IOException e) {
+      throw createFailure("clean", TEMPORARY_DIRECTORY, e);
     }
   }
 

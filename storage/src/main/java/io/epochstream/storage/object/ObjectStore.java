@@ -1,5 +1,6 @@
 package io.epochstream.storage.object;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,12 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Deletes those of {@code keys} that exist, in any order. */
   void deleteObjects(List<String> keys);
+
+  /**
+   * Deletes what interrupted writes have left for over {@code maxAge}, which no listing shows. A
+   * write that is still running by then may fail.
+   */
+  default void deleteAbandonedWrites(Duration maxAge) {}
 
   @Override
   default void close() {}

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -58,6 +59,8 @@ final class S3ObjectStore implements ObjectStore {
   private S3Client createClient(@Nullable URI endpoint, @Nullable String region) {
     S3ClientBuilder builder =
         S3Client.builder()
+            // Some services refuse a deletion that has only the SDK's default checksum.
+            .addPlugin(LegacyMd5Plugin.create())
             .serviceConfiguration(configuration -> configuration.chunkedEncodingEnabled(false))
             .overrideConfiguration(
                 configuration ->

@@ -181,7 +181,12 @@ final class BackupSimulation {
   private void restoreCluster(long untilMs) {
     RestorePlanner.Plan plan =
         RestorePlanner.planRestore(
-            stores.getStore(url), url, untilMs, /* readsObjects= */ true, Runnable::run);
+            stores.getStore(url),
+            url,
+            stores::getStore,
+            untilMs,
+            /* readsObjects= */ true,
+            Runnable::run);
     cluster.trace.printEvent("RESTORE of " + plan);
     cluster.trace.countEvent("backup: a restore ended at a gap", plan.warnings().size());
     cluster.trace.countEvent(

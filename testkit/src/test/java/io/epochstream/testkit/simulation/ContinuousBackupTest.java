@@ -121,6 +121,68 @@ class ContinuousBackupTest {
   }
 
   @Test
+  void restoreNamesTheTimeOfTheShardThatStoppedUploadingFirst() {
+    startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
+    cluster.runFor(Duration.ofSeconds(20));
+    ledger.stop();
+    long outageStartMs = cluster.getWallClockMs();
+    cluster.objectStores.refuseWrites(key -> key.contains("/1/"));
+    cluster.runFor(Duration.ofMinutes(3));
+
+    for (long untilMs : List.of(Long.MAX_VALUE, outageStartMs + 120_000)) {
+      RestorePlanner.Plan plan = planRestore(untilMs);
+      assertThat(plan.timeMs()).isBetween(outageStartMs - 20_000, outageStartMs);
+      assertThat(plan.latestTimeMs()).isGreaterThan(outageStartMs + 100_000);
+      assertThat(plan.warnings()).singleElement().asString().contains("stopped uploading");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDuringAChangeOfThePrefixUsesBothPrefixes(boolean hasUntil) {
+    startCluster(BackupSettings.DEFAULTS, ControllerSettings.DEFAULTS);
+    cluster.runFor(Duration.ofSeconds(15));
+    changePrefixOf(cluster.nodes.get(0));
+    Map<String, Long> counts = ledger.getAcknowledgedCounts();
+    long untilMs = cluster.getWallClockMs();
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+
+    restoreCluster(hasUntil ? untilMs : Long.MAX_VALUE);
+
+    assertRecords(counts);
+  }
+
+  @Test
+  void rebuildDuringAChangeOfThePrefixUsesThePreviousOne() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(2));
+    SimulatedNode survivor = ClusterFixture.getVoter(cluster, 1, 2);
+    survivor.kill();
+    cluster.runFor(Duration.ofSeconds(1));
+    ledger.stop();
+    cluster.runFor(MAX_LOSS);
+    cluster.nodes.stream()
+        .filter(node -> !node.equals(survivor))
+        .forEach(node -> node.replaceStorage(NodeStorage.createEmpty()));
+    changePrefixOf(survivor);
+    cluster.nodes.forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(listSourceKinds(ClusterFixture.rebuildCluster(cluster, survivor)))
+        .containsExactly(Rebuild.SourceKind.BACKUP);
+    assertRecords(ledger.getAcknowledgedCounts());
+  }
+
+  private void changePrefixOf(SimulatedNode node) {
+    cluster.objectStores.setPreviousUrls(List.of(url));
+    url = cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    node.kill();
+    node.start();
+    cluster.runFor(Duration.ofSeconds(30));
+  }
+
+  @Test
   void deadStoreDelaysNoWriteBoundsTheLogAndEndsWithANewBase() {
     startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
     long healthyCount = countAppendsDuring(Duration.ofSeconds(20));
@@ -562,7 +624,12 @@ class ContinuousBackupTest {
 
   private RestorePlanner.Plan planRestore(long untilMs) {
     return RestorePlanner.planRestore(
-        getStore(), url, untilMs, /* readsObjects= */ false, Runnable::run);
+        getStore(),
+        url,
+        cluster.objectStores::getStore,
+        untilMs,
+        /* readsObjects= */ false,
+        Runnable::run);
   }
 
   private void restoreCluster(long untilMs) {

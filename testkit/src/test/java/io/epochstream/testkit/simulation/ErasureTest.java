@@ -10,7 +10,9 @@ import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SequenceRanges;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.server.backup.BackupSettings;
+import io.epochstream.shard.state.ShardCounters.Counter;
 import io.epochstream.storage.Table;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,6 +88,46 @@ class ErasureTest {
     fixture.assertRecords("small", 7);
     fixture.assertRecords("large", 600);
     fixture.assertRecords("rollback", 0);
+  }
+
+  /** Sweeps are 3.75 s apart, so no term has three of those that pause. */
+  @Test
+  void archivedRecordsLeaveTheStoreThroughShortTerms() {
+    Duration offloadAfter = Duration.ofSeconds(16);
+    fixture = new TieringFixture(SETTINGS, offloadAfter);
+    cluster = fixture.cluster;
+    writeStreams();
+    cluster.runFor(offloadAfter.multipliedBy(2));
+    assertThat(fixture.sumCounter(Counter.ARCHIVED_NAMES)).isEqualTo(22);
+    fixture.restartNodes();
+    fixture.sendRequest(new Command.Delete("deleted", 0), Response.Done.class);
+
+    long endMs = cluster.getWallClockMs() + DEADLINE.plus(RETENTION).toMillis();
+    while (cluster.getWallClockMs() < endMs) {
+      cluster.nodes.stream()
+          .filter(node -> node.findStatus(1).orElseThrow().role() == GroupStatus.Role.LEADER)
+          .toList()
+          .forEach(leader -> ClusterFixture.setIsolated(cluster, leader, true));
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster.nodes.forEach(node -> ClusterFixture.setIsolated(cluster, node, false));
+      cluster.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(findRecords(decodeAll(), fixture.getWrittenRecords("deleted"))).isEmpty();
+    IntStream.range(0, 20).forEach(index -> fixture.assertRecords("kept" + index, 0));
+  }
+
+  @Test
+  void failingCollectorIsCountedEveryMinute() {
+    fixture = new TieringFixture(BackupSettings.DEFAULTS, null);
+    cluster = fixture.cluster;
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.sumCounter(Counter.OBJECT_UPLOAD_FAILURES)).isZero();
+
+    cluster.objectStores.setConditions(1, 1_000_000);
+    cluster.runFor(Duration.ofMinutes(15));
+
+    assertThat(fixture.sumCounter(Counter.OBJECT_UPLOAD_FAILURES)).isBetween(5L, 30L);
   }
 
   static List<PlantedBug> listBugs() {

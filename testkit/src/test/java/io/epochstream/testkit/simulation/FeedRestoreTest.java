@@ -125,6 +125,7 @@ class FeedRestoreTest {
         RestorePlanner.planRestore(
                 cluster.objectStores.getStore(backupUrl),
                 backupUrl,
+                cluster.objectStores::getStore,
                 Long.MAX_VALUE,
                 /* readsObjects= */ false,
                 Runnable::run)

@@ -245,7 +245,12 @@ final class TieringFixture implements AutoCloseable {
   void restoreCluster(long untilMs, BackupSettings settings) {
     List<BackupSource> sources =
         RestorePlanner.planRestore(
-                getStore(), url, untilMs, /* readsObjects= */ false, Runnable::run)
+                getStore(),
+                url,
+                cluster.objectStores::getStore,
+                untilMs,
+                /* readsObjects= */ false,
+                Runnable::run)
             .sources();
     url = cluster.objectStores.enableBackup(settings);
     cluster.restoreOnNewNodes(3, sources);

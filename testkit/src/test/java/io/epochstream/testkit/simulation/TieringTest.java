@@ -284,6 +284,7 @@ class TieringTest {
                   RestorePlanner.planRestore(
                       damaged,
                       fixture.url,
+                      cluster.objectStores::getStore,
                       Long.MAX_VALUE,
                       /* readsObjects= */ true,
                       Runnable::run))
@@ -450,6 +451,48 @@ class TieringTest {
     previousStore.deleteObjects(previousStore.listAllKeys());
     fixture.restoreCluster(Long.MAX_VALUE, BackupSettings.DEFAULTS);
     streams.forEach(stream -> fixture.assertRecords(stream, 0));
+  }
+
+  @Test
+  void restoreChecksThePreviousPrefixesForRecordObjects() {
+    startCluster(BackupSettings.DEFAULTS);
+    createArchivedStreams("a", 3);
+    cluster.runFor(Duration.ofSeconds(10));
+    MemoryObjectStore previousStore = fixture.getStore();
+    fixture.restoreCluster(Long.MAX_VALUE, BackupSettings.DEFAULTS);
+    cluster.runFor(Duration.ofSeconds(20));
+    fixture.getStore().deleteObjects(fixture.listRecordKeys());
+    assertThat(planVerifiedRestore().warnings()).isEmpty();
+
+    previousStore.deleteObjects(previousStore.listAllKeys());
+
+    assertThatThrownBy(this::planVerifiedRestore)
+        .hasMessageContaining("objects with offloaded records are missing");
+  }
+
+  private RestorePlanner.Plan planVerifiedRestore() {
+    return RestorePlanner.planRestore(
+        fixture.getStore(),
+        fixture.url,
+        cluster.objectStores::getStore,
+        Long.MAX_VALUE,
+        /* readsObjects= */ true,
+        Runnable::run);
+  }
+
+  @Test
+  void newPrefixNeedsNoObjectThatOnlyEntriesBeforeItsBaseName() {
+    startCluster(BackupSettings.DEFAULTS);
+    String stream = createArchivedStreams("a", 1).get(0);
+    fixture.sendRequest(new Command.Delete(stream, 0), Response.Done.class);
+    cluster.runFor(Duration.ofMinutes(3));
+
+    cluster.objectStores.setPreviousUrls(List.of(fixture.url));
+    fixture.url = cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+    fixture.restartNodes();
+    cluster.runFor(Duration.ofSeconds(20));
+
+    assertThat(listProblems(fixture.getStore())).isEmpty();
   }
 
   private void restartNode(SimulatedNode node) {
