@@ -125,6 +125,7 @@ export async function createWorkflowStream(client, dbos, stream, workflowId) {
       stream,
       epoch: [0, 0, 0],
       startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
+      chainStartedAtMs: workflow.createdAt,
       reference: await createReference(dbos, 0, UNUSED_STEP_ID, workflowId),
     });
     await writer.abort();
@@ -187,6 +188,7 @@ export async function openWorkflowStream(client, dbos, stream) {
       epoch,
       concurrentTasks,
       startedAtMs: workflow.dequeuedAt ?? workflow.createdAt,
+      chainStartedAtMs: workflow.createdAt,
       timeoutMs: ATTEMPT_TIMEOUT_MS,
       reference: await createReference(dbos, epoch[0], stepId, workflowID),
       getOutcome: (attempt) => getPredecessorOutcome(epoch[0], attempt),
