@@ -6,12 +6,16 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.resolver.temporal.format.StartTimes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Creates the generation of a reset or a retry. Thread-safe. Calls block.
@@ -25,11 +29,15 @@ import java.util.function.ToLongFunction;
  * @param attemptDecider delivers the outcome of a prepared attempt, if it has one
  */
 record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
+  /** Names the temporary generation that has the survivors of {@link Fork#earlierStreams}. */
+  private static final String COPY_SUFFIX = ".copy";
+
   /**
    * One fork.
    *
    * @param stream the generation to create
    * @param baseStream the stream that the base run wrote to
+   * @param earlierStreams the streams under other plain names that precede {@code baseStream}
    * @param forkTimes returns the time at which another generation of the execution began
    * @param successorSeeder seeds another generation of the execution that the chain already names
    */
@@ -39,6 +47,7 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
       String reference,
       long createdAtMs,
       Survivors survivors,
+      List<StreamInfo> earlierStreams,
       ToLongFunction<String> forkTimes,
       Consumer<String> successorSeeder) {
     /** After a data loss, the base run writes to a continuation of {@link #baseStream}. */
@@ -67,6 +76,8 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
         current = awaitResult(cluster.admin().supersedeStream(current, fork.stream())).next();
       }
     }
+    // An attempt whose outcome is lost is copied to a side generation, which must still be open.
+    chain.forEach(this::requireEnded);
     // Only a seeded generation has discarded producers.
     String last = StreamNames.getOriginal(chain.get(chain.size() - 1));
     for (String name : chain) {
@@ -74,7 +85,6 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
         supersedeWithContinuations(StreamNames.getSideGeneration(name), fork.stream());
       }
     }
-    chain.forEach(this::requireEnded);
     sendSeed(fork, chain, fork.createdAtMs());
   }
 
@@ -129,7 +139,16 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
         addSideGenerations(StreamNames.getSideGeneration(name), laterStreams);
       }
     }
-    Survivors survivors = fork.survivors();
+    Survivors.Selection selection =
+        fork.survivors().selectOutput(cluster, baseStreams, laterStreams);
+    // A seed reads only streams with its own plain name.
+    Optional<SeedRange> copy = Optional.empty();
+    if (!baseStreams.isEmpty() && !fork.earlierStreams().isEmpty()) {
+      fork.earlierStreams().forEach(stream -> requireEnded(stream.name()));
+      copy =
+          new CommitCopier(cluster, StreamNames.getSideGeneration(fork.stream() + COPY_SUFFIX))
+              .copyCommits(fork.earlierStreams(), fork.survivors()::isSurviving);
+    }
     awaitResult(
         cluster
             .admin()
@@ -137,13 +156,12 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
                 new Command.Seed(
                     fork.stream(),
                     fork.baseStream(),
-                    // A fork of a deleted stream must not bring back its records from other copies.
-                    baseStreams.isEmpty()
-                        ? List.of()
-                        : survivors.selectRanges(cluster, baseStreams, laterStreams),
-                    survivors.listProducerPrefixes(),
+                    Stream.concat(copy.stream(), selection.ranges().stream()).toList(),
+                    selection.producerPrefixes(),
                     ContentKind.DEFAULT_CONTENT_TYPE,
                     fork.reference(),
-                    startedAtMs)));
+                    StartTimes.clampStartTime(startedAtMs))));
+    copy.ifPresent(
+        range -> awaitResult(cluster.admin().deleteStream(range.stream(), range.incarnation())));
   }
 }

@@ -5,14 +5,19 @@ import static io.epochstream.resolver.temporal.Cluster.awaitResult;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.format.StartTimes;
+import io.epochstream.resolver.temporal.format.WorkflowReference;
 import io.epochstream.resolver.temporal.history.ResetPoint;
 import io.epochstream.resolver.temporal.history.Run;
 import io.epochstream.resolver.temporal.history.RunHistories;
 import io.epochstream.resolver.temporal.history.RunOrigin;
+import io.epochstream.resolver.temporal.history.TemporalNamespace;
 import io.epochstream.resolver.temporal.migration.ReleasedChildren;
 import io.epochstream.resolver.temporal.migration.ReleasedStreams;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -96,6 +101,14 @@ final class Generations {
             : Location.createForOwner(name, 0));
   }
 
+  /** Returns whether the run of {@code origin} is known to write to an ancestor's stream. */
+  boolean sharesStream(RunOrigin origin) {
+    RunScope scope = origin.computeScope();
+    return !scope.isOwner()
+        || (origin.parent() != null
+            && findLocation(getFirstRun(scope)).filter(found -> !found.isOwner()).isPresent());
+  }
+
   /** Returns the location of the generation that the run of {@code origin} belongs to. */
   Location locateRun(RunOrigin origin) {
     return locateGeneration(getFirstRun(origin.computeScope()), /* separateChildStreams= */ false);
@@ -121,19 +134,32 @@ final class Generations {
   }
 
   /**
-   * Call it before deciding the generation of {@code firstRun}, which is empty without a history.
-   * The latest reset run has a copy of the earlier reset points, and its seed uses those.
+   * Call it before deciding the generation of {@code firstRun}, which is empty without a history. A
+   * reset run that descends from it has a copy of its reset point, and its seed uses that.
    */
   void seedLatestResetIfDeleted(Run firstRun) {
-    if (!firstRun.runId().isEmpty() && !hasHistoryOrGeneration(firstRun)) {
-      histories
-          .getNamespace()
-          .findDescription(firstRun.withRunId(""))
-          .map(latest -> Run.fromExecution(latest.getWorkflowExecutionInfo().getExecution()))
-          .flatMap(histories::findOrigin)
-          .filter(latest -> latest.computeScope().isOwner() && latest.computeScope().seeded())
-          .ifPresent(this::locateRun);
+    if (firstRun.runId().isEmpty() || hasHistoryOrGeneration(firstRun)) {
+      return;
     }
+    TemporalNamespace temporal = histories.getNamespace();
+    var latest = temporal.findDescription(firstRun.withRunId("")).orElse(null);
+    if (latest == null) {
+      return;
+    }
+    seedGenerationOfRun(latest.getWorkflowExecutionInfo(), /* requiresReset= */ false);
+    if (findLocation(firstRun).isEmpty()) {
+      temporal.listRecentRuns(firstRun.workflowId()).stream()
+          .takeWhile(listed -> findLocation(firstRun).isEmpty())
+          .forEach(listed -> seedGenerationOfRun(listed, /* requiresReset= */ true));
+    }
+  }
+
+  private void seedGenerationOfRun(WorkflowExecutionInfo run, boolean requiresReset) {
+    histories
+        .findOrigin(Run.fromExecution(run.getExecution()))
+        .filter(origin -> !requiresReset || origin.kind() == RunOrigin.Kind.RESET)
+        .filter(origin -> origin.computeScope().isOwner() && origin.computeScope().seeded())
+        .ifPresent(this::locateRun);
   }
 
   /** Has no effect if {@code location} is the generation of {@code firstRun} itself. */
@@ -157,7 +183,7 @@ final class Generations {
                     List.of(),
                     ContentKind.DEFAULT_CONTENT_TYPE,
                     references.apply(run),
-                    startedAtMs)));
+                    StartTimes.clampStartTime(startedAtMs))));
   }
 
   /** Seeds the last generation of the chain from {@code stream}, if a resolver left it unseeded. */
@@ -205,7 +231,10 @@ final class Generations {
       return released;
     }
     Run parent = origin.parent();
-    if (parent != null && !origin.hasScopeHeader() && !separateChildStreams) {
+    if (parent != null
+        && !origin.hasScopeHeader()
+        && !separateChildStreams
+        && !isRegisteredAsSeparate(origin.run())) {
       Optional<Location> shared = findSharedLocation(origin, parent);
       if (shared.isPresent()) {
         return shared;
@@ -216,6 +245,13 @@ final class Generations {
       case SUCCESSOR -> continuePredecessor(origin, separateChildStreams);
       case RETRY, RESET -> forkBaseRun(origin, origin.run(), separateChildStreams);
     };
+  }
+
+  /** Returns whether a lookup by a plugin with {@code separateChildStreams} has named the run. */
+  boolean isRegisteredAsSeparate(Run firstRun) {
+    return WorkflowReference.fromText(cluster.getRegisteredReference(getName(firstRun)))
+        .filter(WorkflowReference::separateChildStreams)
+        .isPresent();
   }
 
   /** An activity without a scope header assumes that its run starts a generation. */
@@ -240,26 +276,53 @@ final class Generations {
             stream -> Location.createForOwner(stream.name(), releasedStreams.getRunNumber(origin)));
   }
 
-  /** A child without a scope header shares its parent's stream, unless it may outlive that. */
+  /** A child without a scope header shares its parent's stream if one with a header would. */
   private Optional<Location> findSharedLocation(RunOrigin child, Run parent) {
-    if (findLocation(child.run().withRunId(child.firstRunId()))
-        .filter(Location::isOwner)
-        .isPresent()) {
+    RunOrigin parentOrigin =
+        histories
+            .findOrigin(parent)
+            .filter(origin -> names.computeName(origin.computeScope().workflowId()).isPresent())
+            .orElse(null);
+    if (parentOrigin == null || continuesOwnStream(child)) {
       return Optional.empty();
     }
+    // The origin is cached, so the parent's history may have expired since.
+    boolean mayOutliveParent =
+        TemporalNamespace.findRetained(() -> releasedChildren.mayOutliveParent(child, parent))
+            .orElse(true);
+    if (mayOutliveParent && releasedChildren.isRunning(child.run())) {
+      return Optional.empty();
+    }
+    Location location = locateActivityWithoutScope(parentOrigin, parentOrigin.computeScope());
+    // Released workers shared the stream with every child. A run that they have begun keeps it.
+    boolean isReleased = StreamNames.isPlain(location.stream());
+    if (isReleased
+        ? child.isFork() && !releasedStreams.hasCommandWithoutScope(child)
+        : child.isFork() || child.mayRepeat() || mayOutliveParent) {
+      return Optional.empty();
+    }
+    // A fork lets the descendants of a surviving child continue by the prefix that they share.
+    // Until
+    // the first fork, a run may have undecided attempts with the producer of a released worker.
+    String producer =
+        ChildProducer.fromProducer(location.redirection().ownerProducer())
+            .filter(ancestor -> !isReleased || cluster.findNext(location.stream()).isPresent())
+            .map(ancestor -> ancestor.prefix() + "/" + child.firstRunId())
+            .orElse(ReleasedChildren.getProducer(child.firstRunId()));
     // The SDK's in-memory server has no task ids.
     long runNumber =
         child.taskId() > 0 ? releasedStreams.getRunNumber(child) : computeRunNumber(child);
-    return histories
-        .findOrigin(parent)
-        .filter(origin -> names.computeName(origin.computeScope().workflowId()).isPresent())
-        .filter(origin -> !releasedChildren.mayOutliveParent(child, parent))
-        .map(
-            origin ->
-                Location.createForChild(
-                    locateRun(origin).stream(),
-                    ReleasedChildren.getProducer(child.firstRunId()),
-                    runNumber));
+    return Optional.of(Location.createForChild(location.stream(), producer, runNumber));
+  }
+
+  private boolean continuesOwnStream(RunOrigin child) {
+    return findLocation(child.run().withRunId(child.firstRunId()))
+            .filter(Location::isOwner)
+            .isPresent()
+        || (child.kind() == RunOrigin.Kind.SUCCESSOR
+            && findPredecessorLocation(child, /* separateChildStreams= */ false)
+                .filter(location -> isNamedAfter(location.stream(), child.run()))
+                .isPresent());
   }
 
   /** Numbers a run that no header has numbered. */
@@ -379,19 +442,23 @@ final class Generations {
             : StreamNames.pinGeneration(
                 StreamNames.getPlainName(base.stream()), fork.runId() + REDIRECTED_FORK_SUFFIX);
     String workflowId = origin.run().workflowId();
+    List<Ancestor> ancestors =
+        new Ancestor(
+                baseRun,
+                histories.findOrigin(baseRun).orElse(null),
+                base,
+                origin,
+                /* isRetried= */ resetPoint == null,
+                resetPoint == null ? List.of() : List.of(resetPoint))
+            .listWithAncestors(histories, this::findLocation);
     forkSeeder.seedFork(
         new ForkSeeder.Fork(
             stream,
             base.stream(),
             references.apply(fork),
             resetPoint == null ? origin.start().startedAtMs() : resetPoint.getResetAtMs(),
-            new Survivors(
-                histories,
-                origin.run(),
-                baseRun.runId(),
-                base,
-                origin.computeScope().run(),
-                resetPoint),
+            new Survivors(histories, ancestors, releasedStreams::getRunNumber),
+            listEarlierReleasedStreams(origin, base.stream()),
             other ->
                 histories
                     .findOrigin(new Run(workflowId, getFirstRunId(other)))
@@ -399,6 +466,18 @@ final class Generations {
                     .orElse(0L),
             other -> seedSuccessor(other, workflowId)));
     return Optional.of(new Location(stream, base.redirection()));
+  }
+
+  /** A released worker gave an ended execution a new stream at each reset, without a copy. */
+  private List<StreamInfo> listEarlierReleasedStreams(RunOrigin origin, String baseStream) {
+    List<StreamInfo> streams =
+        names
+            .applyNamer(origin.run().workflowId())
+            .filter(baseName -> StreamNames.isPlain(baseStream) && !baseName.equals(baseStream))
+            .map(baseName -> releasedStreams.listExecutionStreams(origin, baseName))
+            .orElse(List.of());
+    return streams.subList(
+        0, Math.max(0, streams.stream().map(StreamInfo::name).toList().indexOf(baseStream)));
   }
 
   /** Skips the earlier retries without a generation, which would all get the same seed. */

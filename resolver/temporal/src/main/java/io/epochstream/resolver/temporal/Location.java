@@ -9,6 +9,9 @@ record Location(String stream, Redirection redirection) {
   /** Starts a producer whose name or epochs count runs from the number that follows. */
   static final String RUN_OFFSET_PREFIX = "run/";
 
+  /** Exceeds every task id, and no run that is numbered by its start time is below it. */
+  private static final long MIN_TIME_BASED_RUN_NUMBER = 1_000_000_000_000_000L;
+
   /** Returns the location of a workflow that owns {@code stream}. */
   static Location createForOwner(String stream, long runOffset) {
     return new Location(
@@ -26,6 +29,11 @@ record Location(String stream, Redirection redirection) {
 
   boolean isOwner() {
     return redirection.ownerProducer().equals(DEFAULT_PRODUCER);
+  }
+
+  /** Releases up to 0.3.0 numbered each run by a task id, also a reset run and a retry. */
+  boolean hasReleasedRunNumbers() {
+    return getRunOffset() > 0 && getRunOffset() < MIN_TIME_BASED_RUN_NUMBER;
   }
 
   long getRunOffset() {

@@ -15,6 +15,7 @@ import io.epochstream.resolver.temporal.history.RunEnd;
 import io.epochstream.resolver.temporal.history.RunHistories;
 import io.epochstream.resolver.temporal.history.RunOrigin;
 import io.epochstream.resolver.temporal.history.TemporalNamespace;
+import io.temporal.api.enums.v1.WorkflowExecutionStatus;
 import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import java.time.Duration;
@@ -43,6 +44,10 @@ final class StreamEnds {
   /** What a released TypeScript worker stamped if the attempt wrote nothing. */
   private static final String NO_WRITER = "none";
 
+  /** The identity with which Temporal's server terminates the current run at a reset. */
+  private static final String RESETTER_IDENTITY = "history-resetter";
+
+  private static final Duration MAX_LISTING_LAG = Duration.ofMinutes(2);
   private static final int MAX_CACHED_STREAMS = 20_000;
 
   private final Cluster cluster;
@@ -131,9 +136,45 @@ final class StreamEnds {
       return Optional.of(latest);
     }
     // A later execution has reused the workflow id, or the latest run was deleted.
-    return Optional.ofNullable(latestRuns.getIfPresent(stream))
-        .flatMap(run -> followSuccessors(stream, run))
-        .or(() -> followSuccessors(stream, knownRun));
+    Optional<WorkflowExecutionInfo> last =
+        Optional.ofNullable(latestRuns.getIfPresent(stream))
+            .flatMap(run -> followSuccessors(stream, run))
+            .or(() -> followSuccessors(stream, knownRun));
+    if (latest == null || last.filter(run -> !wasTerminatedByReset(run)).isPresent()) {
+      return last;
+    }
+    // Only the listing leads past an expired run, or to the reset run of an earlier run.
+    Optional<WorkflowExecutionInfo> listed =
+        temporal.listRecentRuns(knownRun.workflowId()).stream()
+            .filter(run -> isInExecutionOf(run, stream, knownRun))
+            .flatMap(
+                run -> followSuccessors(stream, Run.fromExecution(run.getExecution())).stream())
+            .filter(run -> !wasTerminatedByReset(run))
+            .findFirst();
+    if (listed.isEmpty()
+        && last.filter(run -> getElapsedMsSinceClose(run) < MAX_LISTING_LAG.toMillis())
+            .isPresent()) {
+      throw new SeedPendingException(
+          "Temporal has not yet listed the reset run of stream '" + stream + "'");
+    }
+    return listed.or(() -> last);
+  }
+
+  private static long getElapsedMsSinceClose(WorkflowExecutionInfo run) {
+    return System.currentTimeMillis() - Timestamps.toMillis(run.getCloseTime());
+  }
+
+  private boolean wasTerminatedByReset(WorkflowExecutionInfo run) {
+    return run.getStatus() == WorkflowExecutionStatus.WORKFLOW_EXECUTION_STATUS_TERMINATED
+        && TemporalNamespace.findRetained(
+                () -> histories.readEventsInReverse(Run.fromExecution(run.getExecution())).next())
+            .filter(
+                event ->
+                    event
+                        .getWorkflowExecutionTerminatedEventAttributes()
+                        .getIdentity()
+                        .equals(RESETTER_IDENTITY))
+            .isPresent();
   }
 
   private Optional<WorkflowExecutionInfo> followSuccessors(String stream, Run firstRun) {
@@ -217,17 +258,20 @@ final class StreamEnds {
    * one may replace a deleted one, and must then not look like the answer.
    */
   void closeIfEnded(String name, Run run, String namespaceId) {
+    findEndReasonOfNewStream(name, run, namespaceId).ifPresent(reason -> closeStream(name, reason));
+  }
+
+  Optional<String> findEndReasonOfNewStream(String name, Run run, String namespaceId) {
     StreamInfo stream = cluster.findStoredStream(name).orElse(null);
     if (stream == null || !acceptsClose(stream)) {
-      return;
+      return Optional.empty();
     }
-    findEndReason(name, run, namespaceId)
+    return findEndReason(name, run, namespaceId)
         .map(
             reason ->
                 !stream.closed() && stream.nextOffset() == 0 && stream.undecidedAttemptCount() == 0
                     ? findReasonForMissingOutput(name, run).orElse(reason)
-                    : reason)
-        .ifPresent(reason -> closeStream(name, reason));
+                    : reason);
   }
 
   private Optional<String> findReasonForMissingOutput(String stream, Run knownRun) {
@@ -250,9 +294,7 @@ final class StreamEnds {
           .filter(found -> found.nextOffset() == 0 && found.undecidedAttemptCount() == 0)
           .map(found -> REASON_DELETED);
     }
-    boolean mayLackTombstone =
-        System.currentTimeMillis() - Timestamps.toMillis(last.getCloseTime())
-            > MIN_TOMBSTONE_LIFETIME.toMillis();
+    boolean mayLackTombstone = getElapsedMsSinceClose(last) > MIN_TOMBSTONE_LIFETIME.toMillis();
     return mayLackTombstone
             && (origin.kind() != RunOrigin.Kind.FIRST
                 || hasEvent(

@@ -2,6 +2,8 @@ package io.epochstream.resolver.temporal;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.EpochStreamClient;
@@ -60,6 +62,10 @@ public final class TemporalResolverSource implements MigratingSource {
   private final WorkflowIdFinder names;
   private final Generations generations;
   private final StreamEnds ends;
+
+  /** The plain names of which a call may have created a generation that it has yet to close. */
+  private final Multiset<String> namesInCreation = ConcurrentHashMultiset.create();
+
   private volatile String namespaceId = "";
 
   /** {@code streamNamer} must equal that of the namespace's workers. */
@@ -78,7 +84,7 @@ public final class TemporalResolverSource implements MigratingSource {
             histories,
             names,
             new ForkSeeder(cluster, this::decideAttemptBeforeFork),
-            this::formatReference);
+            run -> formatReference(run, /* separateChildStreams= */ false));
     ends = new StreamEnds(cluster, histories, generations);
   }
 
@@ -93,13 +99,9 @@ public final class TemporalResolverSource implements MigratingSource {
     return temporal.getRequestCount();
   }
 
-  private String formatReference(Run run) {
+  private String formatReference(Run run, boolean separateChildStreams) {
     return new WorkflowReference(
-            namespaceId,
-            temporal.getName(),
-            /* separateChildStreams= */ false,
-            run.runId(),
-            run.workflowId())
+            namespaceId, temporal.getName(), separateChildStreams, run.runId(), run.workflowId())
         .toText();
   }
 
@@ -145,24 +147,35 @@ public final class TemporalResolverSource implements MigratingSource {
    * Returns the id of the workflow that {@code stream} is named after, given one of its writers.
    */
   private Optional<String> findOwnerId(String stream, Run writer) {
-    if (names.isNamedAfter(stream, writer.workflowId())) {
+    boolean isNamedAfterWriter = names.isNamedAfter(stream, writer.workflowId());
+    if (isNamedAfterWriter && writer.runId().equals(Generations.getFirstRunId(stream))) {
       return Optional.of(writer.workflowId());
     }
-    return histories.findOrigin(writer).stream()
+    // The name of a child's root can also be a name of the child.
+    Optional<RunOrigin> origin = histories.findOrigin(writer);
+    if (isNamedAfterWriter
+        && origin.filter(found -> !generations.sharesStream(found)).isPresent()) {
+      return Optional.of(writer.workflowId());
+    }
+    return origin.stream()
         .flatMap(
-            origin ->
+            found ->
                 Stream.of(
-                    Generations.getFirstRun(origin.computeScope()), origin.root(), origin.parent()))
+                    Generations.getFirstRun(found.computeScope()), found.root(), found.parent()))
         .flatMap(Stream::ofNullable)
         .map(Run::workflowId)
-        .filter(workflowId -> names.isNamedAfter(stream, workflowId))
+        .filter(id -> !id.equals(writer.workflowId()) && names.isNamedAfter(stream, id))
         .findFirst()
         .or(
             () ->
                 // Without such a workflow, the name comes from workers with another prefix.
                 names
                     .findWorkflowId(StreamNames.getPlainName(stream))
-                    .filter(id -> temporal.findDescription(new Run(id, "")).isPresent()));
+                    .filter(
+                        id ->
+                            id.equals(writer.workflowId())
+                                || temporal.findDescription(new Run(id, "")).isPresent()))
+        .or(() -> Optional.of(writer.workflowId()).filter(id -> isNamedAfterWriter));
   }
 
   @Override
@@ -194,10 +207,24 @@ public final class TemporalResolverSource implements MigratingSource {
     if (attempt.id().epoch().task() == 0) {
       return Outcome.FAILED;
     }
-    return TemporalNamespace.findRetained(
-            () -> new OutcomeReader(histories).findOutcome(getRun(reference), attempt, situation))
-        .orElseGet(
-            () -> temporal.isOnlyCopyOf(reference.namespaceId()) ? Outcome.LOST : Outcome.UNKNOWN);
+    Outcome outcome =
+        TemporalNamespace.findRetained(
+                () ->
+                    new OutcomeReader(histories).findOutcome(getRun(reference), attempt, situation))
+            .orElseGet(
+                () ->
+                    temporal.isOnlyCopyOf(reference.namespaceId())
+                        ? Outcome.LOST
+                        : Outcome.UNKNOWN);
+    if (outcome == Outcome.LOST && attempt.prepared() && !StreamNames.isSideGeneration(stream)) {
+      // The attempt may have completed, so its withdrawal must not delete the only copy.
+      String generation =
+          StreamNames.isPlain(stream) ? StreamNames.pinGeneration(stream, "") : stream;
+      new CommitCopier(cluster, StreamNames.getSideGeneration(generation))
+          .copyPreparedAttempt(
+              attempt, StreamInfo.REASON_OUTCOME_LOST + "/" + attempt.id().writer());
+    }
+    return outcome;
   }
 
   private void decideAttemptBeforeFork(AttemptInfo attempt) {
@@ -214,6 +241,7 @@ public final class TemporalResolverSource implements MigratingSource {
       return;
     }
     Run firstRun = new Run(ownerId, Generations.getFirstRunId(generation));
+    namesInCreation.add(StreamNames.getPlainName(generation));
     try {
       if (StreamNames.isPlain(generation) || !cluster.describeName(generation).isUnused()) {
         generations.finishChain(generation, ownerId);
@@ -231,6 +259,8 @@ public final class TemporalResolverSource implements MigratingSource {
       }
     } catch (SeedPendingException e) {
       LOG.debug("The seed of '{}' has to wait: {}", generation, e.getMessage());
+    } finally {
+      namesInCreation.remove(StreamNames.getPlainName(generation));
     }
   }
 
@@ -254,7 +284,11 @@ public final class TemporalResolverSource implements MigratingSource {
                 id.equals(writer.workflowId())
                     ? writer
                     : new Run(id, Generations.getFirstRunId(stream)))
-        .flatMap(owner -> ends.findEndReason(stream, owner, reference.namespaceId()));
+        .flatMap(
+            owner ->
+                namesInCreation.contains(StreamNames.getPlainName(stream))
+                    ? ends.findEndReasonOfNewStream(stream, owner, reference.namespaceId())
+                    : ends.findEndReason(stream, owner, reference.namespaceId()));
   }
 
   /**
@@ -277,10 +311,16 @@ public final class TemporalResolverSource implements MigratingSource {
     // The close of a stream creates its continuation.
     String stream = StreamNames.getOriginal(awaitedStream);
     String runId = Generations.getFirstRunId(stream);
-    names
-        .findWorkflowId(StreamNames.getPlainName(stream))
-        .filter(workflowId -> StreamNames.isPlain(stream) || !runId.isEmpty())
-        .ifPresent(workflowId -> createAwaitedStream(stream, new Run(workflowId, runId)));
+    String plainName = StreamNames.getPlainName(stream);
+    namesInCreation.add(plainName);
+    try {
+      names
+          .findWorkflowId(plainName)
+          .filter(workflowId -> StreamNames.isPlain(stream) || !runId.isEmpty())
+          .ifPresent(workflowId -> createAwaitedStream(stream, new Run(workflowId, runId)));
+    } finally {
+      namesInCreation.remove(plainName);
+    }
     return false;
   }
 
@@ -318,7 +358,10 @@ public final class TemporalResolverSource implements MigratingSource {
       createGenerationOfRun(origin);
     } else {
       // The run may be deleted before the next check, and long after its lookup.
-      cluster.registerGeneration(stream, formatReference(firstRun));
+      cluster.registerGeneration(
+          stream,
+          formatReference(
+              firstRun, origin.parent() != null && generations.isRegisteredAsSeparate(firstRun)));
     }
   }
 

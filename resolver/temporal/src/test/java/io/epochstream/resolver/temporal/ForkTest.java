@@ -5,11 +5,12 @@ import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.util.Durations;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf(
     value = TemporalDevServer.TEST_CONDITION,
@@ -49,7 +51,7 @@ class ForkTest extends ResolverTestBase {
   @Test
   void retryDiscardsOnlyTheFailedRun() {
     system.startResolver(WITHOUT_SCANS);
-    ScriptedWorkflow workflow = startWorkflowWithRetries();
+    ScriptedWorkflow workflow = system.startWorkflowWithRetries();
     workflow.startChild().write("child of run 0");
     workflow.continueAsNew();
     workflow.write("failed");
@@ -96,6 +98,108 @@ class ForkTest extends ResolverTestBase {
             "grandchild 1",
             "second reset",
             "grandchild 2");
+  }
+
+  /** Temporal does not terminate a child that its parent has inherited through a reset. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void childOfAnEarlierRunContinuesInLaterForks(boolean isRetry, boolean deletesHistory) {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflowWithRetries();
+    ScriptedWorkflow child = root.startChild();
+    ScriptedWorkflow silentChild = deletesHistory ? child : root.startChild();
+    child.write("before");
+    Point point = root.markPoint();
+    ScriptedWorkflow discardedChild = root.startChild();
+    String resetRunId = root.reset(point);
+    root.write("reset run");
+    root.continueAsNew();
+    root.continueAsNew();
+    if (deletesHistory) {
+      root.deleteHistory(resetRunId);
+    }
+
+    for (int index = 0; index < 2; index++) {
+      Point beforeWrite = root.write("discarded");
+      if (isRetry) {
+        root.fail();
+      } else {
+        root.reset(beforeWrite);
+      }
+      assertThat(system.readTexts(root.getStreamName())).doesNotContain("discarded");
+      child.write("after " + index);
+      discardedChild.write("discarded child");
+    }
+    silentChild.write("last");
+
+    assertThat(system.readTexts(root.getStreamName()))
+        .containsExactly("before", "reset run", "after 0", "after 1", "last");
+  }
+
+  @Test
+  void runsWithoutHeadersShareTheFateOfTheirAncestorChild() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild().usePluginInWorkflowTasks(false);
+    ScriptedWorkflow earlyGrandchild = child.startChild().usePluginInWorkflowTasks(false);
+    earlyGrandchild.write("before");
+    Point point = root.markPoint();
+    ScriptedWorkflow discardedChild = root.startChild().usePluginInWorkflowTasks(false);
+    root.reset(point);
+    root.write("root");
+
+    earlyGrandchild.startChild().write("great-grandchild");
+    child.continueAsNew();
+    child.write("successor");
+    child.startChild().write("late grandchild");
+    discardedChild.startChild().write("discarded");
+    root.reset(point);
+
+    assertThat(system.readTexts(root.getStreamName()))
+        .containsExactly("before", "great-grandchild", "successor", "late grandchild");
+  }
+
+  @Test
+  void forksOfAForkDiscardItsActivitiesWithoutHeaders() {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflowWithRetries();
+    workflow.usePluginInWorkflowTasks(false).write("run 0");
+    workflow.usePluginInWorkflowTasks(true).continueAsNew();
+    workflow.usePluginInWorkflowTasks(false);
+    for (int index = 0; index < 3; index++) {
+      workflow.write("failed");
+      workflow.fail();
+    }
+    Point beforeB = workflow.write("a", "b");
+    workflow.reset(workflow.write("discarded"));
+    workflow.write("c");
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("run 0", "a", "b", "c");
+
+    workflow.reset(new Point(workflow.getRunId(), beforeB.eventId()));
+
+    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("run 0", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childWithoutAHeaderThatCannotShareHasItsOwnStream(boolean hasRetries) {
+    system.startResolver(FAST_SCANS);
+    ScriptedWorkflow root = system.startWorkflow().usePluginInWorkflowTasks(false);
+    root.write("root");
+    ScriptedWorkflow child =
+        root.startChild(
+            hasRetries
+                ? ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE
+                : ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON,
+            hasRetries);
+    if (hasRetries) {
+      child.write("failed");
+      child.fail();
+    }
+    child.complete();
+
+    assertThat(system.readToEnd(child.getStreamName())).containsExactly("completed");
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("root");
   }
 
   @Test
@@ -147,6 +251,41 @@ class ForkTest extends ResolverTestBase {
     assertThat(system.readTexts(root.getStreamName())).containsExactlyInAnyOrder("root", "retry");
   }
 
+  /** The activity's timeout of 10 minutes exceeds that of the test. */
+  @Test
+  void deadWorkersAttemptInASurvivingChildDoesNotBlockTheFork() {
+    system.startResolver(FAST_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild();
+    String stream = child.startActivity().write("dead").prepare().getId().stream();
+    root.reset(root.markPoint());
+    CompletableFuture<?> unused = CompletableFuture.runAsync(root::getStreamName);
+    waitUntil("the fork has ended its base", () -> system.describeStream(stream).hasEnded());
+
+    child.pollActivity().write("retry").prepare().complete().commit();
+
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("retry");
+  }
+
+  @Test
+  void completionThatAnActivityResetMakesValidAfterAForkKeepsItsRecords() throws Exception {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild();
+    Activity paused = child.startActivity().write("paused").prepare();
+    paused.retry();
+    root.reset(root.markPoint());
+    root.write("root");
+    child.resetActivities();
+
+    paused.complete();
+
+    KnownIssues.expectFailure(
+        "A fork withdraws an attempt that an activity reset lets complete",
+        "could not find the following element",
+        () -> assertThat(system.readTexts(root.getStreamName())).contains("paused"));
+  }
+
   @Test
   void readerFollowsResetRunsThatNeverWrite() {
     ScriptedWorkflow workflow = system.startWorkflow();
@@ -161,6 +300,22 @@ class ForkTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
 
     assertThat(system.readToEnd(first)).containsExactly("a", "b", "completed");
+  }
+
+  @Test
+  void readerFollowsTheResetOfAnEarlierRunAfterTheIdIsReused() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point point = workflow.write("kept", "discarded");
+    String first = workflow.getStreamName();
+    workflow.continueAsNew();
+    workflow.write("discarded run");
+    workflow.reset(point);
+    workflow.terminate();
+    workflow.start(options -> {});
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(first)).containsExactly("kept", "terminated");
   }
 
   @Test
@@ -250,6 +405,42 @@ class ForkTest extends ResolverTestBase {
   }
 
   @Test
+  void deletedResetRunIsSeededFromARetainedRunOnAnotherBranch() {
+    ScriptedWorkflow root = system.startWorkflow();
+    Point beforeA = root.write("a");
+    Point beforeB = root.write("b");
+    String deletedRunId = root.reset(beforeB);
+    ScriptedWorkflow child = root.startChild();
+    root.reset(root.markPoint());
+    Point inRetainedRun = root.markPoint();
+    root.waitUntilListed();
+    root.reset(beforeA);
+    root.deleteHistory(deletedRunId);
+    system.startResolver(WITHOUT_SCANS);
+    child.write("child");
+
+    root.reset(inRetainedRun);
+
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("a", "child");
+  }
+
+  @Test
+  void resetRunThatIsDeletedBeforeItsSeedKeepsTheSurvivingRecords() throws Exception {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    String resetRunId = workflow.reset(workflow.write("kept", "discarded"));
+    workflow.continueAsNew();
+    workflow.deleteHistory(resetRunId);
+    system.startResolver(WITHOUT_SCANS);
+
+    workflow.write("successor");
+
+    KnownIssues.expectFailure(
+        "The fork of a deleted reset run starts empty",
+        "could not find the following element",
+        () -> assertThat(system.readTexts(workflow.getStreamName())).contains("kept"));
+  }
+
+  @Test
   void cronRunContinuesAfterItsPredecessorsHaveExpired() {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow workflow =
@@ -284,7 +475,7 @@ class ForkTest extends ResolverTestBase {
   }
 
   @Test
-  void resetChildGetsAStreamOfItsOwn() {
+  void resetChildGetsAStreamOfItsOwn() throws Exception {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow root = system.startWorkflow();
     ScriptedWorkflow child = root.startChild();
@@ -293,7 +484,10 @@ class ForkTest extends ResolverTestBase {
     child.write("again");
 
     assertThat(system.readTexts(child.getPlainName())).containsExactly("again");
-    assertThat(system.readTexts(root.getPlainName())).containsExactly("a", "b");
+    KnownIssues.expectFailure(
+        "A reset of a child does not fork its root's stream",
+        "Expecting actual: [\"a\", \"b\"]",
+        () -> assertThat(system.readTexts(root.getPlainName())).containsExactly("a", "again"));
   }
 
   @Test
@@ -362,16 +556,5 @@ class ForkTest extends ResolverTestBase {
     }
 
     assertThat(system.readTexts(workflow.getStreamName())).isEqualTo(expected);
-  }
-
-  private ScriptedWorkflow startWorkflowWithRetries() {
-    return system
-        .createWorkflow()
-        .start(
-            options ->
-                options
-                    .getRetryPolicyBuilder()
-                    .setInitialInterval(Durations.fromMillis(10))
-                    .setBackoffCoefficient(1));
   }
 }

@@ -3,6 +3,7 @@ package io.epochstream.resolver.temporal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.util.Durations;
 import com.google.protobuf.util.Timestamps;
 import io.epochstream.client.AttemptSpec;
@@ -33,6 +34,7 @@ import io.temporal.api.workflowservice.v1.PollActivityTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollActivityTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueRequest;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
+import io.temporal.api.workflowservice.v1.ResetActivityRequest;
 import io.temporal.api.workflowservice.v1.ResetWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedRequest;
@@ -63,6 +65,8 @@ final class ScriptedWorkflow {
 
   /** Null unless the worker acts as one of an earlier release. */
   private @Nullable ReleasedWorker releasedWorker;
+
+  private boolean addsHeaders = true;
 
   /** The id of the WorkflowTaskCompleted event of a run, to which it can be reset. */
   record Point(String runId, long eventId) {}
@@ -153,11 +157,17 @@ final class ScriptedWorkflow {
     return this;
   }
 
+  /** Without the plugin, workflow tasks add no headers. Activities still write. */
+  ScriptedWorkflow usePluginInWorkflowTasks(boolean usesPlugin) {
+    addsHeaders = usesPlugin;
+    return this;
+  }
+
   /** Runs one activity for each text. Returns the point before the last of them. */
   Point write(String... texts) {
     Point point = null;
     for (String text : texts) {
-      point = scheduleActivity(/* hasHeaders= */ true);
+      point = scheduleActivity(addsHeaders);
       prepareActivity(text).complete().commit();
     }
     return point;
@@ -242,12 +252,26 @@ final class ScriptedWorkflow {
   }
 
   ScriptedWorkflow startChild(ParentClosePolicy policy) {
-    ScriptedWorkflow child =
-        new ScriptedWorkflow(system, UUID.randomUUID().toString()).useWorker(releasedWorker);
+    return startChild(policy, /* hasRetries= */ false);
+  }
+
+  ScriptedWorkflow startChild(ParentClosePolicy policy, boolean hasRetries) {
+    return startChild(UUID.randomUUID().toString(), policy, hasRetries);
+  }
+
+  ScriptedWorkflow startChild(String childId, ParentClosePolicy policy, boolean hasRetries) {
+    ScriptedWorkflow child = new ScriptedWorkflow(system, childId).useWorker(releasedWorker);
     completeTask(
         task -> {
           var command = createCommand(CommandType.COMMAND_TYPE_START_CHILD_WORKFLOW_EXECUTION);
-          boolean sharesStream = policy == ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE;
+          boolean sharesStream =
+              policy == ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE && !hasRetries;
+          if (hasRetries) {
+            command
+                .getStartChildWorkflowExecutionCommandAttributesBuilder()
+                .getRetryPolicyBuilder()
+                .setInitialInterval(Durations.fromMillis(10));
+          }
           command
               .getStartChildWorkflowExecutionCommandAttributesBuilder()
               .setNamespace(NAMESPACE)
@@ -325,6 +349,16 @@ final class ScriptedWorkflow {
         .getRunId();
   }
 
+  /** Restarts the attempt counters of the pending activities, as an operator can. */
+  void resetActivities() {
+    temporal.resetActivity(
+        ResetActivityRequest.newBuilder()
+            .setNamespace(NAMESPACE)
+            .setExecution(createExecution(""))
+            .setType("Write")
+            .build());
+  }
+
   void terminate() {
     temporal.terminateWorkflowExecution(
         TerminateWorkflowExecutionRequest.newBuilder()
@@ -342,6 +376,15 @@ final class ScriptedWorkflow {
     TestSystem.waitUntil(
         "the history is deleted",
         () -> TemporalNamespace.findRetained(() -> readHistory(runId)).isEmpty());
+  }
+
+  /** Returns once Temporal's eventually consistent listing has the latest run. */
+  void waitUntilListed() {
+    String query = "RunId = '" + getRunId() + "'";
+    TemporalNamespace namespace = new TemporalNamespace(system.service, NAMESPACE);
+    TestSystem.waitUntil(
+        "the run is listed",
+        () -> namespace.listRuns(query, ByteString.EMPTY).getExecutionsCount() > 0);
   }
 
   String getRunId() {
@@ -447,7 +490,7 @@ final class ScriptedWorkflow {
       PollWorkflowTaskQueueResponse task, Function<RunScope, Payload> encoder) {
     RunScope scope =
         computeScope(task.getWorkflowExecution().getRunId(), task.getHistory().getEvents(0));
-    return releasedWorker != null
+    return releasedWorker != null || !addsHeaders
         ? Header.newBuilder()
         : Header.newBuilder().putFields(RunScope.HEADER_NAME, encoder.apply(scope));
   }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstream.client.Outcome;
 import io.epochstream.client.StreamAdmin;
+import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.resolver.Resolver;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
@@ -15,6 +16,7 @@ import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.ReleasedWorker;
 import io.epochstream.resolver.temporal.format.WorkflowReference;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.api.enums.v1.ParentClosePolicy;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -104,6 +106,7 @@ class TemporalOutcomeTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
 
     assertThat(system.readToEnd(stream)).containsExactly("kept", "outcome-lost");
+    assertThat(system.readTexts(StreamNames.getSideGeneration(stream))).containsExactly("lost");
   }
 
   /** Only the first failure of a workflow task adds an event to the history. */
@@ -196,12 +199,13 @@ class TemporalOutcomeTest extends ResolverTestBase {
     workflow.deleteHistory(firstRunId);
     workflow.complete();
     if (reusesId) {
+      workflow.waitUntilListed();
       workflow.start(options -> {});
     }
 
     system.startResolver(FAST_SCANS);
 
-    assertThat(system.readToEnd(stream)).containsExactly(reusesId ? "unknown" : "completed");
+    assertThat(system.readToEnd(stream)).containsExactly("completed");
   }
 
   @Test
@@ -277,6 +281,50 @@ class TemporalOutcomeTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
 
     assertThat(system.readToEnd(workflow.getStreamName())).containsExactly("deleted");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endOfAChildWhoseIdStartsItsRootsIdDoesNotEndTheStream(boolean deletesChild) {
+    String childId = UUID.randomUUID().toString();
+    ScriptedWorkflow root = new ScriptedWorkflow(system, childId + "~root").start(options -> {});
+    ScriptedWorkflow child =
+        root.startChild(
+            childId, ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE, /* hasRetries= */ false);
+    child.write("child");
+    child.complete();
+    if (deletesChild) {
+      child.deleteHistory(child.getRunId());
+    }
+    var source =
+        new TemporalResolverSource(system.client, system.service, "default", TestSystem.NAMER);
+    String unused = source.getGroup();
+    String stream = root.getStreamName();
+    String reference = system.describeStream(stream).reference();
+
+    assertThat(source.getEndReason(stream, reference)).isEmpty();
+    root.terminate();
+    assertThat(source.getEndReason(stream, reference)).hasValue("terminated");
+  }
+
+  @Test
+  void childThatALookupHasNamedAsSeparateIsNotRedirectedToItsRoot() {
+    ScriptedWorkflow root = system.startWorkflow().usePluginInWorkflowTasks(false);
+    ScriptedWorkflow child = root.startChild();
+    String stream = child.getGenerationName();
+    var reference =
+        new WorkflowReference(
+            system.namespaceId, "default", true, child.getRunId(), child.workflowId);
+    system.client.getAdmin().locateStream(stream, SeedPolicy.IF_PLAIN, reference.toText()).join();
+    var source =
+        new TemporalResolverSource(system.client, system.service, "default", TestSystem.NAMER);
+    String unused = source.getGroup();
+
+    assertThat(source.createStreamIfEnded(stream)).isFalse();
+    child.complete();
+    assertThat(source.createStreamIfEnded(stream)).isFalse();
+
+    assertThat(system.describeStream(stream).endReason()).isEqualTo("completed");
   }
 
   private int countUndecidedAttempts(ScriptedWorkflow workflow) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.protobuf.util.Durations;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
@@ -125,6 +126,16 @@ final class TestSystem implements AutoCloseable {
 
   ScriptedWorkflow startWorkflow() {
     return createWorkflow().start(options -> {});
+  }
+
+  ScriptedWorkflow startWorkflowWithRetries() {
+    return createWorkflow()
+        .start(
+            options ->
+                options
+                    .getRetryPolicyBuilder()
+                    .setInitialInterval(Durations.fromMillis(10))
+                    .setBackoffCoefficient(1));
   }
 
   StreamInfo describeStream(String stream) {

@@ -108,6 +108,116 @@ class UpgradeTest extends ResolverTestBase {
         .containsExactly("kept", "survivor 1", "again", "survivor 2", "kept too", "completed");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkOmitsWhatAResetUnderAReleaseHasDiscarded(boolean deletesBaseRun) {
+    ScriptedWorkflow root = startReleasedWorkflow(2);
+    root.write("run 0");
+    root.continueAsNew();
+    root.startChild().write("kept child");
+    Point beforeB = root.write("a", "b");
+    Point beforeC = root.write("old c");
+    if (!deletesBaseRun) {
+      root.startChild().write("discarded child");
+      root.continueAsNew();
+      root.write("discarded run");
+    }
+    root.reset(beforeC);
+    Point beforeD = root.write("c", "d");
+    if (deletesBaseRun) {
+      root.deleteHistory(beforeC.runId());
+    }
+
+    upgradeWorkers(root);
+    system.startResolver(WITHOUT_SCANS);
+    root.reset(beforeD);
+    assertThat(system.readTexts(root.getStreamName()))
+        .containsExactly("run 0", "kept child", "a", "b", "c");
+    root.reset(new Point(root.getRunId(), beforeB.eventId()));
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("run 0", "kept child", "a");
+  }
+
+  @Test
+  void secondResetOfARunOmitsItsFirstResetUnderARelease() {
+    ScriptedWorkflow root = startReleasedWorkflow(2);
+    root.startChild().write("kept child");
+    Point beforeB = root.write("a", "b");
+    Point beforeC = root.write("c");
+    root.reset(beforeB);
+    root.write("discarded");
+    root.startChild().write("discarded child");
+    root.waitUntilListed();
+
+    upgradeWorkers(root);
+    system.startResolver(WITHOUT_SCANS);
+    root.reset(beforeC);
+
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("kept child", "a", "b");
+  }
+
+  @Test
+  void forkOmitsTheRunsThatFailedUnderARelease() {
+    ScriptedWorkflow root = system.startWorkflowWithRetries();
+    root.useWorker(new ReleasedWorker(2, root.getPlainName())).write("run 0");
+    root.continueAsNew();
+    root.write("failed");
+    root.startChild().write("child of a failed run");
+    root.fail();
+    root.write("run 1");
+    root.continueAsNew();
+    root.write("failed after the upgrade");
+
+    upgradeWorkers(root);
+    system.startResolver(WITHOUT_SCANS);
+    root.fail();
+    root.write("run 2");
+
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("run 0", "run 1", "run 2");
+  }
+
+  @Test
+  void forkHasTheSurvivorsOfEveryReleasedStreamOfItsExecution() {
+    ScriptedWorkflow root = startReleasedWorkflow(2);
+    String suffixedName = root.getPlainName() + "~" + root.getRunId();
+    root.startChild().write("child");
+    Point beforeB = root.write("a", "b");
+    Point beforeC = root.write("old c");
+    completeAndClose(root, root.getPlainName());
+    root.useWorker(new ReleasedWorker(2, suffixedName)).reset(beforeC);
+    Point beforeD = root.write("c", "d");
+    completeAndClose(root, suffixedName);
+
+    upgradeWorkers(root);
+    system.startResolver(WITHOUT_SCANS);
+    root.reset(beforeD);
+    root.write("again");
+    assertThat(system.readTexts(root.getStreamName()))
+        .containsExactly("child", "a", "b", "c", "again");
+    root.reset(new Point(root.getRunId(), beforeB.eventId()));
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("child", "a");
+  }
+
+  @Test
+  void retryOfAReleasedChildHasItsOwnStream() {
+    ScriptedWorkflow root = startReleasedWorkflow(2);
+    root.write("root");
+    ScriptedWorkflow child =
+        root.startChild(ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE, /* hasRetries= */ true);
+    child.write("before the upgrade");
+
+    upgradeWorkers(root, child);
+    system.startResolver(WITHOUT_SCANS);
+    child.write("after the upgrade");
+    child.fail();
+    child.write("retry");
+    child.usePluginInWorkflowTasks(false).continueAsNew();
+    child.write("successor");
+
+    assertThat(system.readTexts(root.getPlainName()))
+        .containsExactly("root", "before the upgrade", "after the upgrade");
+    assertThat(system.readTexts(child.getStreamName())).containsExactly("retry", "successor");
+  }
+
   @Test
   void resetOfAWorkflowWhoseReleasedStreamWasDeletedStartsEmpty() {
     ScriptedWorkflow workflow = startReleasedWorkflow(2);

@@ -28,6 +28,9 @@ public record OutcomeReader(RunHistories histories) {
   /** An activity's attempt number ends with its attempt counter, modulo this. */
   private static final int ATTEMPT_COUNTER_MODULUS = 1000;
 
+  /** A worker completes right after its prepare. The fork's writers wait for twice this time. */
+  private static final long MAX_FORK_WAIT_MS = 15_000;
+
   /** The attempt's situation, which decides what is done about one that may still complete. */
   public enum Situation {
     IDLE,
@@ -37,7 +40,10 @@ public record OutcomeReader(RunHistories histories) {
     BLOCKS_SUCCESSOR,
     /** Another producer waits until it is certain that no completion was recorded. */
     BLOCKS_OTHER_PRODUCER,
-    /** Its retry cannot write until it is decided, so a later attempt counts as its failure. */
+    /**
+     * Its retry cannot write until it is decided, so a later attempt counts as its failure. An
+     * activity's attempt whose worker seems dead is failed, instead of awaiting its timeout.
+     */
     BLOCKS_FORK
   }
 
@@ -96,7 +102,12 @@ public record OutcomeReader(RunHistories histories) {
     boolean hasFailed =
         switch (situation) {
           case REPORTED -> true;
-          case IDLE, BLOCKS_FORK -> hasOtherAttempt;
+          case IDLE -> hasOtherAttempt;
+          case BLOCKS_FORK ->
+              hasOtherAttempt
+                  || (attempt.idleMs() > MAX_FORK_WAIT_MS
+                      && pending.getState() != PendingActivityState.PENDING_ACTIVITY_STATE_SCHEDULED
+                      && histories.getNamespace().failActivityAttempt(run, activityId));
           case BLOCKS_OTHER_PRODUCER -> false;
           case BLOCKS_SUCCESSOR ->
               pending.getState() == PendingActivityState.PENDING_ACTIVITY_STATE_CANCEL_REQUESTED

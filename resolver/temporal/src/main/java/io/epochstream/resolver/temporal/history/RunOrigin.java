@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param firstRunId the first run of the execution, which resets, retries and cron runs keep
  * @param taskId the first event's task id
+ * @param mayRepeat whether the run has a retry policy or a cron schedule
  */
 public record RunOrigin(
     Run run,
@@ -21,7 +22,8 @@ public record RunOrigin(
     @Nullable Run parent,
     long parentInitiatedEventId,
     @Nullable Run root,
-    long taskId) {
+    long taskId,
+    boolean mayRepeat) {
   /** How a run came to be. */
   public enum Kind {
     FIRST,
@@ -68,7 +70,8 @@ public record RunOrigin(
         start.hasParent() && started.hasRootWorkflowExecution()
             ? Run.fromExecution(started.getRootWorkflowExecution())
             : null,
-        event.getTaskId());
+        event.getTaskId(),
+        started.hasRetryPolicy() || !started.getCronSchedule().isEmpty());
   }
 
   /** The workers' option {@code separateChildStreams} changes only {@link RunScope#seeded}. */

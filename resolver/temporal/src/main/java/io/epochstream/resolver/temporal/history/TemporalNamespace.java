@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.temporal.api.history.v1.HistoryEvent;
+import io.temporal.api.workflow.v1.WorkflowExecutionInfo;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceResponse;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
@@ -14,6 +15,7 @@ import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequ
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsRequest;
 import io.temporal.api.workflowservice.v1.ListWorkflowExecutionsResponse;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCanceledByIdRequest;
+import io.temporal.api.workflowservice.v1.RespondActivityTaskFailedByIdRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.internal.retryer.GrpcRetryer;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -32,6 +34,7 @@ public final class TemporalNamespace {
   static final int MAX_PAGE_SIZE = 256;
 
   private static final int LIST_PAGE_SIZE = 1000;
+  private static final int MAX_RECENT_RUNS = 100;
   private static final String IDENTITY = "epochstream-resolver";
 
   private final WorkflowServiceStubs service;
@@ -113,6 +116,16 @@ public final class TemporalNamespace {
         .orElse(ListWorkflowExecutionsResponse.getDefaultInstance());
   }
 
+  /** Returns the latest runs of {@code workflowId}, or none if Temporal cannot search for it. */
+  public List<WorkflowExecutionInfo> listRecentRuns(String workflowId) {
+    String query = "WorkflowId = '" + workflowId.replace("\\", "\\\\").replace("'", "\\'") + "'";
+    return catchStatus(Status.Code.INVALID_ARGUMENT, () -> listRuns(query, ByteString.EMPTY))
+        .stream()
+        .flatMap(page -> page.getExecutionsList().stream())
+        .limit(MAX_RECENT_RUNS)
+        .toList();
+  }
+
   /** Returns false if the activity has closed. Temporal refuses it without a cancel request. */
   boolean cancelActivity(Run run, String activityId) {
     var request =
@@ -124,6 +137,27 @@ public final class TemporalNamespace {
             .setIdentity(IDENTITY)
             .build();
     return findRetained(() -> callService(stub -> stub.respondActivityTaskCanceledById(request)))
+        .isPresent();
+  }
+
+  /** Fails the running attempt retryably. Returns false if the activity has none. */
+  boolean failActivityAttempt(Run run, String activityId) {
+    var request =
+        RespondActivityTaskFailedByIdRequest.newBuilder()
+            .setNamespace(name)
+            .setWorkflowId(run.workflowId())
+            .setRunId(run.runId())
+            .setActivityId(activityId)
+            .setIdentity(IDENTITY);
+    request
+        .getFailureBuilder()
+        .setMessage(
+            "the attempt has prepared its records but not completed, and blocks a fork of its stream")
+        .getApplicationFailureInfoBuilder()
+        .setType("EpochStreamAttemptInDoubt");
+    // A resend could fail the next attempt.
+    requestCount.increment();
+    return findRetained(() -> service.blockingStub().respondActivityTaskFailedById(request.build()))
         .isPresent();
   }
 

@@ -25,7 +25,7 @@ public record ReleasedChildren(RunHistories histories) {
     return RunScope.CHILD_PREFIX + firstRunId;
   }
 
-  /** Returns whether {@code child} is running, and would not end with {@code parent}. */
+  /** Returns whether the parent close policy of {@code child} lets it outlive {@code parent}. */
   public boolean mayOutliveParent(RunOrigin child, Run parent) {
     ParentClosePolicy policy =
         Streams.stream(histories.readEventsInReverse(parent))
@@ -37,13 +37,16 @@ public record ReleasedChildren(RunHistories histories) {
                         .getParentClosePolicy())
             .findFirst()
             .orElse(ParentClosePolicy.PARENT_CLOSE_POLICY_TERMINATE);
-    return (policy == ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON
-            || policy == ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL)
-        && histories
-            .getNamespace()
-            .findDescription(child.run().withRunId(""))
-            .filter(latest -> !latest.getWorkflowExecutionInfo().hasCloseTime())
-            .isPresent();
+    return policy == ParentClosePolicy.PARENT_CLOSE_POLICY_ABANDON
+        || policy == ParentClosePolicy.PARENT_CLOSE_POLICY_REQUEST_CANCEL;
+  }
+
+  public boolean isRunning(Run child) {
+    return histories
+        .getNamespace()
+        .findDescription(child.withRunId(""))
+        .filter(latest -> !latest.getWorkflowExecutionInfo().hasCloseTime())
+        .isPresent();
   }
 
   /** Returns the producers of {@code child} and of its running descendants. */
@@ -85,7 +88,7 @@ public record ReleasedChildren(RunHistories histories) {
     return discardedRunIds;
   }
 
-  private List<Run> listStartedChildren(Run run) {
+  public List<Run> listStartedChildren(Run run) {
     return TemporalNamespace.findRetained(
             () ->
                 Streams.stream(histories.readEventsInReverse(run))

@@ -93,7 +93,7 @@ public record ReleasedStreams(
   }
 
   /** Returns whether a released worker has started an activity or a child for the run. */
-  private boolean hasCommandWithoutScope(RunOrigin origin) {
+  public boolean hasCommandWithoutScope(RunOrigin origin) {
     long firstOwnEventId =
         origin.kind() == RunOrigin.Kind.RESET
             ? histories.findResetPoint(origin.run()).map(ResetPoint::getEventId).orElse(0L)
@@ -115,7 +115,7 @@ public record ReleasedStreams(
   }
 
   /** Returns the streams of the run's execution, oldest first. */
-  private List<StreamInfo> listExecutionStreams(RunOrigin origin, String baseName) {
+  public List<StreamInfo> listExecutionStreams(RunOrigin origin, String baseName) {
     List<StreamInfo> streams = new ArrayList<>();
     boolean isBaseNameValid =
         CharMatcher.javaIsoControl().matchesNoneOf(baseName)
