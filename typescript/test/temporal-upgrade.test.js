@@ -54,18 +54,15 @@ const encodeHeaderVersion3 = (number) => ({
   metadata: { encoding: Buffer.from("json/plain") },
   data: Buffer.from(`"3:${number}:"`),
 });
-const formatReferenceVersion1 = ({ runId, workflowId }) => `temporal1/default/${runId}/${workflowId}`;
-const formatReferenceVersion2 = ({ runId, workflowId }, namespaceId) =>
-  `temporal2/${namespaceId}/default/${runId}/${runId}/${workflowId}`;
+/** The HTTP API refuses the references of release 0.3.0. The resolver's `UpgradeTest` stores those. */
+const formatReference = ({ runId, workflowId }) => `temporal1/default/${runId}/${workflowId}`;
 const FORMATS = {
   "0.1.0": {
     encodeHeader: encodeHeaderVersion2,
-    formatReference: formatReferenceVersion1,
     stampCompletion: stampIdentity,
   },
   "0.3.0": {
     encodeHeader: encodeHeaderVersion3,
-    formatReference: formatReferenceVersion2,
     stampCompletion: stampResult,
   },
 };
@@ -74,11 +71,7 @@ const FORMATS = {
  * Starts `runSteps` with the activity "released" and `laterSteps`, and sends the requests with which a released
  * worker schedules, prepares and completes that activity. The worker dies before its commit.
  */
-async function startReleasedWorkflow(
-  fixture,
-  { encodeHeader, formatReference, stampCompletion },
-  laterSteps,
-) {
+async function startReleasedWorkflow(fixture, { encodeHeader, stampCompletion }, laterSteps) {
   const { temporalClient, testId, baseName, startWorkflow } = fixture;
   const service = temporalClient.workflowService;
   const namespace = "default";
@@ -108,7 +101,7 @@ async function startReleasedWorkflow(
   await scheduleActivity(1, "released");
   const { taskToken } = await pollTask("pollActivityTaskQueue");
   const runNumber = Number((await handle.fetchHistory()).events[0].taskId);
-  const reference = formatReference(run, (await service.describeNamespace({ namespace })).namespaceInfo.id);
+  const reference = formatReference(run);
   const epoch = [runNumber, TASKS_PER_ACTIVITY, Date.now() * 1000 + 1];
   const writer = await stageRecords(plugin.client, baseName, epoch, ["released"], { reference });
   await writer.prepare();

@@ -48,6 +48,16 @@ class AttemptEndpointTest {
         .isEqualTo("[" + String.join(",", records) + "]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"temporal2", "temporal2-claim"})
+  void openOfAnOutdatedTemporalWorkerCreatesNoStream(String tag) {
+    api.sendOperation(
+            "open", "outdated", FIRST, "'reference':'" + tag + "/id/default/run/run/outdated'")
+        .expectProblem(400, "INVALID_REQUEST");
+
+    api.get("/v1/stream/outdated").expectStatus(404);
+  }
+
   @Test
   void refusalsCarryTheirCodeAndThePreparedAttempts() {
     api.stageRecords("refusals", FIRST, "[1]");

@@ -17,6 +17,7 @@ import io.epochstream.protocol.SequenceRanges;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Converts the JSON form of an attempt operation to its command. */
 public final class AttemptCommandParser {
@@ -49,6 +50,9 @@ public final class AttemptCommandParser {
           "ordered",
           "operations");
 
+  private static final Pattern RELEASED_WORKER_REFERENCE =
+      Pattern.compile("temporal2(-claim|-revoked|-index)?/");
+
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private AttemptCommandParser() {}
@@ -67,7 +71,7 @@ public final class AttemptCommandParser {
                   : List.of(),
               fields.getInteger("timeoutMs", 0),
               fields.getString("contentType", ContentKind.DEFAULT_CONTENT_TYPE),
-              fields.getString("reference", ""),
+              parseReference(fields),
               parseSeedPolicy(fields),
               fields.getInteger("chainStartedAtMs", 0));
       case "append" ->
@@ -90,6 +94,17 @@ public final class AttemptCommandParser {
           throw RefusalException.invalidRequest(
               "op is \"%s\", expected one of %s", operation, OPERATION_NAMES);
     };
+  }
+
+  /** Such a worker would write to a stream that no reader of its workflow opens. */
+  private static String parseReference(JsonFields fields) {
+    String reference = fields.getString("reference", "");
+    if (RELEASED_WORKER_REFERENCE.matcher(reference).lookingAt()) {
+      throw RefusalException.invalidRequest(
+          "reference \"%s\" comes from the Temporal plugin of release 0.2.0 or 0.3.0; upgrade this worker",
+          reference);
+    }
+    return reference;
   }
 
   static AttemptId parseAttemptId(JsonFields fields) {
