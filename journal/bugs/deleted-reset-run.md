@@ -13,8 +13,8 @@ the resolver forks from the run that wrote the last of those events. If that run
 
 A request can name the deleted run's own generation first, for example with a write of its child. The resolver then seeds the latest run's generation before that one.
 
-**Limit.** Only the histories record a reset point. If neither the reset run nor the run that starts the latest generation retains it, the surviving records cannot be told from the discarded ones.
-A retained run on another branch could still have a copy, and is not searched. A model-run review by another author agrees. An end reason cannot report the loss either: a deleted
+**Limit.** Only the histories record a reset point. If no retained run has a copy, the surviving records cannot be told from the discarded ones.
+The resolver searches the workflow id's 100 latest runs. An end reason cannot report the loss either: a deleted
 retry leaves the same trace in its successors, and its generation rightly starts empty.
 
-**Tests.** `ForkTest.resetKeepsItsRecordsAfterUnseededResetRunsAreDeleted` and `childOfADeletedResetRunWritesAfterTheSurvivingRecords`.
+**Tests.** `ForkTest.resetKeepsItsRecordsAfterUnseededResetRunsAreDeleted`, `childOfADeletedResetRunWritesAfterTheSurvivingRecords` and `deletedResetRunIsSeededFromARetainedRunOnAnotherBranch`.

@@ -97,6 +97,38 @@ async def resume_from_checkpoint(row_count: int) -> None:
 
 
 @activity.defn
+async def write_pages(page_count: int) -> None:
+    """The last page has no next cursor."""
+    for page in range(restore_checkpoint() or 0, page_count):
+        await write(page)
+        save_checkpoint(page + 1 if page + 1 < page_count else None)
+    if activity.info().attempt == 1:
+        raise RuntimeError("injected failure")
+
+
+@activity.defn
+async def resume_from_heartbeat(row_count: int) -> int:
+    """Writes from the index 2 on, and returns the index at which it has resumed."""
+    first_index = next(iter(activity.info().heartbeat_details), 0)
+    for index in range(first_index, row_count):
+        if index == 4 and activity.info().attempt == 1:
+            raise RuntimeError("injected failure")
+        if index >= 2:
+            await write([index, activity.info().attempt])
+        activity.heartbeat(index + 1)
+    return first_index
+
+
+@activity.defn
+async def keep_partial_answer(_argument: None) -> None:
+    await write(["answer", activity.info().attempt])
+    with contextlib.suppress(asyncio.CancelledError):
+        while activity.info().attempt == 1:
+            activity.heartbeat()
+            await asyncio.sleep(0.05)
+
+
+@activity.defn
 async def save_large_checkpoint() -> str:
     restore_checkpoint()
     await write(secrets.token_urlsafe(300_000))
@@ -121,6 +153,9 @@ class CheckpointWorkflow:
 ACTIVITIES = [
     save_large_checkpoint,
     resume_from_checkpoint,
+    resume_from_heartbeat,
+    write_pages,
+    keep_partial_answer,
     write_threaded_until_canceled,
     write_async,
     write_threaded,
@@ -144,6 +179,8 @@ class StepWorkflow:
             return await workflow.execute_child_workflow(StepWorkflow.run, argument)
         if name == "continue_as_new":
             workflow.continue_as_new(argument)
+        if name == "continue_with_retries":
+            workflow.continue_as_new(argument, retry_policy=RetryPolicy(maximum_attempts=2))
         if name == "sleep":
             return await workflow.sleep(argument)
         if name == "local":

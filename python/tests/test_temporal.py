@@ -10,7 +10,14 @@ from attempts import read_state, read_until
 from step_workflows import ACTIVITIES, CheckpointWorkflow, StepWorkflow
 from temporalio.api.common.v1 import Payload
 from temporalio.common import HeaderCodecBehavior
-from temporalio.converter import DataConverter, PayloadCodec
+from temporalio.converter import (
+    DataConverter,
+    ExternalStorage,
+    PayloadCodec,
+    StorageDriver,
+    StorageDriverClaim,
+    StorageDriverWorkflowInfo,
+)
 from temporalio.plugin import SimplePlugin
 from temporalio.worker import (
     ActivityInboundInterceptor,
@@ -48,10 +55,10 @@ class System:
 @pytest.fixture
 def run_system(temporal_address, temporal_cluster):
     @contextlib.asynccontextmanager
-    async def run_system(worker_options=None, **client_options):
+    async def run_system(worker_options=None, task_queue=None, **client_options):
         client_options.setdefault("plugins", [EpochStreamPlugin(temporal_cluster.urls)])
         temporal_client = await temporalio.client.Client.connect(temporal_address, **client_options)
-        task_queue = str(uuid.uuid4())
+        task_queue = task_queue or str(uuid.uuid4())
         with ThreadPoolExecutor(100) as executor:
             worker = Worker(
                 temporal_client,
@@ -108,6 +115,45 @@ async def test_retry_continues_from_checkpoint_without_rolled_back_records(syste
     assert await system.read_output(handle) == ([[0, 1], [1, 1], [2, 2], [3, 2]], "completed")
 
 
+async def test_checkpoint_without_progress_repeats_no_record(system):
+    handle = await system.start_steps(["write_pages", 3])
+    assert await system.read_output(handle) == ([0, 1, 2], "completed")
+
+
+async def test_child_that_gains_retry_policy_leaves_stream_of_its_root(system):
+    successor = ["continue_with_retries", [["write_async", "own"]]]
+    handle = await system.start_steps(["child", [["write_async", "shared"], successor]])
+    assert await system.read_output(handle) == ([["shared", 2]], "completed")
+
+
+async def test_handle_selects_its_own_execution_after_id_is_reused(system):
+    first = await system.start_steps(["write_async", "first"])
+    await first.result()
+    await (await system.start_steps(["write_async", "second"], workflow_id=first.id)).result()
+    handle = system.temporal_client.get_workflow_handle(
+        first.id, first_execution_run_id=first.result_run_id
+    )
+    assert await system.read_output(handle) == ([["first", 2]], "completed")
+
+
+async def test_retry_resumes_from_heartbeat_details_before_first_write(system):
+    handle = await system.start_steps(["resume_from_heartbeat", 5])
+    assert await system.read_output(handle) == ([[2, 2], [3, 2], [4, 2]], "completed")
+    assert await handle.result() == [2]
+
+
+async def test_activity_that_returns_at_worker_shutdown_is_retried(run_system):
+    options = {"max_cached_workflows": 0}
+    async with run_system(options) as system:
+        handle = await system.start_steps(["keep_partial_answer", None])
+        stream = await get_stream_name(system.temporal_client, handle)
+        reader = system.client.read_events(stream, view="provisional")
+        async with contextlib.aclosing(reader):
+            await read_until(reader, events.Provisional)
+    async with run_system(options, system.task_queue) as system:
+        assert await system.read_output(handle) == ([["answer", 2]], "completed")
+
+
 async def test_thread_writes_while_event_loop_is_blocked(system):
     handle = await system.start_steps(["write_while_blocking_loop", 1000])
     assert await system.read_output(handle) == (list(range(1000)), "completed")
@@ -119,9 +165,39 @@ async def test_keeps_order_under_backpressure(system, name):
     assert [index for index, _ in records] == list(range(50))
 
 
-async def test_resolver_commits_attempt_with_large_result(system):
-    handle = await system.start_steps(["write_and_return_text", 100_000])
-    assert await system.read_output(handle) == (["record"], "completed")
+async def test_commits_attempt_with_large_result_without_resolver(run_system, cluster, client):
+    async with run_system(plugins=[EpochStreamPlugin(cluster.urls)]) as system:
+        handle = await system.start_steps(["write_and_return_text", 100_000])
+        system.client = client
+        assert await system.read_output(handle) == (["record"], "completed")
+
+
+class MemoryStorageDriver(StorageDriver):
+    def __init__(self):
+        self.payloads, self.targets = [], []
+
+    def name(self):
+        return "memory"
+
+    async def store(self, context, payloads):
+        self.targets.append(context.target)
+        indexes = range(len(self.payloads), len(self.payloads) + len(payloads))
+        self.payloads += [Payload.FromString(payload.SerializeToString()) for payload in payloads]
+        return [StorageDriverClaim(claim_data={"index": str(index)}) for index in indexes]
+
+    async def retrieve(self, context, claims):
+        return [self.payloads[int(claim.claim_data["index"])] for claim in claims]
+
+
+async def test_result_reaches_external_storage_with_its_workflow(run_system):
+    driver = MemoryStorageDriver()
+    converter = DataConverter(external_storage=ExternalStorage(drivers=[driver]))
+    async with run_system(data_converter=converter) as system:
+        handle = await system.start_steps(["write_and_return_text", 300_000])
+        assert await system.read_output(handle) == (["record"], "completed")
+    assert driver.targets[0] == StorageDriverWorkflowInfo(
+        namespace="default", id=handle.id, run_id=handle.result_run_id, type="StepWorkflow"
+    )
 
 
 @pytest.mark.parametrize(
@@ -239,7 +315,8 @@ async def test_refuses_to_run_within_other_hooks(
     plugins = [EpochStreamPlugin(temporal_cluster.urls), SimplePlugin("later", **later_plugin)]
     worker = Worker(client, task_queue=str(uuid.uuid4()), workflows=[StepWorkflow], plugins=plugins)
     with pytest.raises(ValueError, match=message):
-        await worker.run()
+        async with worker:
+            await asyncio.Event().wait()
 
 
 async def test_parallel_checkpoints_fail_before_temporal_terminates_the_workflow(system):

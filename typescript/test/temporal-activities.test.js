@@ -1,5 +1,6 @@
-import { EventEmitter } from "node:events";
-import { activityInfo, CompleteAsyncError, heartbeat, sleep } from "@temporalio/activity";
+import { EventEmitter, once } from "node:events";
+import { setTimeout } from "node:timers/promises";
+import { activityInfo, cancellationSignal, CompleteAsyncError, heartbeat, sleep } from "@temporalio/activity";
 import { ExternalStorage } from "@temporalio/common";
 import { MemorySaver } from "@langchain/langgraph";
 import { NativeConnection } from "@temporalio/worker";
@@ -50,6 +51,46 @@ test.concurrent("a retry continues from a checkpoint, without rolled-back record
   };
   const { reader } = await startWorkflow(["model"]);
   await reader.expectTranscript("0 in 1", "1 in 1", "2 in 2", "3 in 2", "end:completed");
+});
+
+test.concurrent.for([
+  ["a bigint", { id: 2n ** 63n + 1n }, { id: 2n ** 63n + 1n }, ["first", "retry"]],
+  ["null", null, undefined, ["retry"]],
+])(
+  "a checkpoint with %s as its progress repeats no record",
+  async ([, saved, restored, records], context) => {
+    const { expect, scripts, startWorkflow } = await createFixture(context);
+    let progress;
+    scripts.model = async (attempt) => {
+      progress = restoreCheckpoint();
+      await write(attempt === 1 ? "first" : "retry");
+      if (attempt === 1) {
+        saveCheckpoint(saved);
+        throw new Error("injected failure");
+      }
+    };
+    const { reader } = await startWorkflow(["model"]);
+    await reader.expectTranscript(...records, "end:completed");
+    expect(progress).toEqual(restored);
+  },
+);
+
+test.concurrent("a retry resumes from the heartbeat details before the first write", async (context) => {
+  const { expect, scripts, startWorkflow } = await createFixture(context);
+  const firstIndexes = [];
+  scripts.model = async (attempt) => {
+    firstIndexes.push(activityInfo().heartbeatDetails ?? 0);
+    for (let index = firstIndexes.at(-1); index < 5; index++) {
+      if (index === 4 && attempt === 1) {
+        throw new Error("injected failure");
+      }
+      await (index >= 2 && write(`${index} in ${attempt}`));
+      heartbeat(index + 1);
+    }
+  };
+  const { reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript("2 in 2", "3 in 2", "4 in 2", "end:completed");
+  expect(firstIndexes).toEqual([0, 2]);
 });
 
 test.concurrent("a retry that resumes a LangGraph graph commits each node once", async (context) => {
@@ -183,8 +224,8 @@ test.concurrent("the plugin calls Temporal once per execution, apart from comple
   expect(proxy.callCounts.RespondActivityTaskCompleted).toBe(3 * names.length);
 });
 
-test.concurrent("a result above 64 KiB commits through the resolver", async (context) => {
-  const { expect, scripts, startWorkflow } = await createFixture(context);
+test.concurrent("a result above 64 KiB commits without a resolver", async (context) => {
+  const { expect, scripts, startWorkflow } = await createFixture(context, "unresolved");
   scripts.model = () => write("record").then(() => "x".repeat(100_000));
   const { handle, reader } = await startWorkflow(["model"]);
   await reader.expectTranscript("record", "end:completed");
@@ -342,6 +383,40 @@ test.concurrent("a worker that shuts down commits its last activity", async (con
   await reader.expectTranscript("last", "end:completed");
 });
 
+test.concurrent.for([
+  ["catches the cancellation from sleep", () => sleep("1m").catch(() => {}), ["retry"]],
+  ["waits for its abort signal", () => once(cancellationSignal(), "abort"), ["retry"]],
+  ["cannot notice the cancellation", undefined, ["first"]],
+])(
+  "at a shutdown, an activity that %s commits the whole output",
+  async ([, waitForStop, records], context) => {
+    const { testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);
+    const [waiting, canceled] = [createLatch(), createLatch()];
+    scripts.model = async (attempt) => {
+      await sleep(1);
+      await write(attempt === 1 ? "first" : "retry");
+      if (attempt === 1) {
+        const stopped = waitForStop?.() ?? canceled;
+        waiting.release();
+        await stopped;
+      }
+    };
+    // The shutdown cancels this activity together with the other one.
+    const observing = createLatch();
+    scripts.observer = (attempt) => {
+      observing.release();
+      return attempt === 1 ? sleep("1m").catch(() => setTimeout(100).then(canceled.release)) : undefined;
+    };
+    const stopWorker = await startWorker();
+    const steps = ["model", "observer"].map((name) => [["activity", name, { taskQueue: testId }]]);
+    const { reader } = await startWorkflow([["parallel", ...steps]]);
+    await Promise.all([waiting, observing]);
+    await stopWorker();
+    await startWorker();
+    await reader.expectTranscript(...records, "end:completed");
+  },
+);
+
 test.concurrent("a write from a local activity is refused", async (context) => {
   const { expect, startWorkflow } = await createFixture(context);
   const { handle } = await startWorkflow([["localActivity", "local"]]);
@@ -366,14 +441,16 @@ test("unsupported uses are refused with their remedy", ({ expect }) => {
   expect(() => plugin.configureWorker({ dataConverter })).toThrow("raise it to 16384");
 });
 
-test.concurrent("a result in external storage commits", async (context) => {
+test.concurrent("a result commits in its workflow's external storage", async (context) => {
   const { expect, server, testId, scripts, startWorker, followExecution } = await createFixture(context);
-  const storedPayloads = [];
+  const [storedPayloads, targets] = [[], []];
   const driver = {
     name: "memory",
     type: "memory",
-    store: async (_, payloads) =>
-      payloads.map((payload) => ({ claimData: { index: `${storedPayloads.push(payload) - 1}` } })),
+    async store({ target }, payloads) {
+      targets.push(target);
+      return payloads.map((payload) => ({ claimData: { index: `${storedPayloads.push(payload) - 1}` } }));
+    },
     retrieve: async (_, claims) => claims.map(({ claimData }) => storedPayloads[claimData.index]),
   };
   const dataConverter = { externalStorage: new ExternalStorage({ drivers: [driver] }) };
@@ -383,6 +460,7 @@ test.concurrent("a result in external storage commits", async (context) => {
     .createClient({ dataConverter })
     .workflow.start("runSteps", { workflowId: testId, taskQueue: testId, args: [["model"]] });
   expect(await handle.result()).toHaveLength(3 << 20);
+  expect(targets[0]).toMatchObject({ id: testId, runId: handle.firstExecutionRunId, type: "runSteps" });
   await (await followExecution(handle)).expectTranscript("record", "end:completed");
 });
 

@@ -1,7 +1,7 @@
 // Resumes from heartbeat details. A retry starts without records, so the details hold them too.
 import { constants, deflateSync, inflateSync } from "node:zlib";
 import { Context } from "@temporalio/activity";
-import { serializeRecord } from "../json.js";
+import { parseJson, serializeRecord } from "../json.js";
 import { getOutput } from "./activity-output.js";
 import { decodePosition, POSITION_HEADER } from "./position.js";
 
@@ -15,6 +15,8 @@ const COMPRESSED_BUDGET_BYTES = 1 << 19;
 interface Checkpoint<Progress> {
   epochstreamCheckpoint: 1;
   progress: Progress;
+  /** Present if `progress` had a `bigint`, which the SDK's JSON would round. */
+  progressJson?: string;
   /** One JSON text per line, in the zlib format and then in base64. */
   records: string;
   /** Names the records that an agent framework must not restore too. */
@@ -23,7 +25,7 @@ interface Checkpoint<Progress> {
 
 /**
  * Writes the records of an earlier attempt's last checkpoint again, and returns its progress, or undefined if
- * there is no checkpoint. Call it before the first write.
+ * there is no checkpoint or its progress is null. Call it before the first write.
  */
 export function restoreCheckpoint<Progress = unknown>(): Progress | undefined {
   const output = getOutput("restoreCheckpoint");
@@ -33,7 +35,8 @@ export function restoreCheckpoint<Progress = unknown>(): Progress | undefined {
   output.hasCheckpoints = true;
   output.retainedRecords ??= new Map();
   const details = Context.current().info.heartbeatDetails as Checkpoint<Progress> | undefined;
-  if (details?.epochstreamCheckpoint !== 1) {
+  // A caller usually starts from the beginning after a null progress, and so writes all records again.
+  if (details?.epochstreamCheckpoint !== 1 || details.progress === null) {
     return undefined;
   }
   for (const json of inflateSync(Buffer.from(details.records, "base64"))
@@ -44,7 +47,9 @@ export function restoreCheckpoint<Progress = unknown>(): Progress | undefined {
     output.appendJson(json).catch(() => {});
   }
   output.restoredTags = new Set(details.tags);
-  return details.progress;
+  return details.progressJson === undefined
+    ? details.progress
+    : (parseJson(details.progressJson) as Progress);
 }
 
 /**
@@ -77,12 +82,21 @@ export function saveCheckpoint(progress: unknown): void {
     );
   }
   // The SDK encodes the details later, when the caller may have changed `progress`.
-  const copy: unknown = JSON.parse(serializeRecord(progress));
+  const progressJson = serializeRecord(progress);
+  const copy: unknown = JSON.parse(progressJson);
   const checkpoint: Checkpoint<unknown> = {
     epochstreamCheckpoint: 1,
     progress: copy,
+    ...(hasBigInt(progress) && { progressJson }),
     records: compressed.toString("base64"),
     ...(tags.size > 0 && { tags: [...tags] }),
   };
   Context.current().heartbeat(checkpoint);
+}
+
+function hasBigInt(value: unknown): boolean {
+  return (
+    typeof value === "bigint" ||
+    (typeof value === "object" && value !== null && Object.values(value).some(hasBigInt))
+  );
 }

@@ -1,3 +1,4 @@
+import { setTimeout } from "node:timers/promises";
 import { CompleteAsyncError, type Info } from "@temporalio/activity";
 import { ApplicationFailure, type Headers } from "@temporalio/common";
 import type { AttemptOptions, AttemptWriter } from "../attempt-writer.js";
@@ -17,6 +18,10 @@ const ATTEMPTS_PER_MILLISECOND = 1_000;
 const ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000;
 /** Temporal answers OK to a result above its limit, and records a failure. No usable limit is below this. */
 const MAX_TRUSTED_RESULT_BYTES = 64 * 1024;
+const FIRST_HISTORY_DELAY_MS = 50;
+const MAX_HISTORY_DELAY_MS = 15_000;
+/** The cluster refuses a start time that is over an hour ahead, as those of a server that skips time can be. */
+const MAX_START_TIME_LEAD_MS = 55 * 60_000;
 /** INVALID_ARGUMENT and NOT_FOUND. After any other error, Temporal may still record the completion. */
 const REFUSAL_CODES: unknown[] = [3, 5];
 
@@ -78,7 +83,9 @@ export class ClusterAttempt implements Attempt {
     if (isReplyFinal) {
       session.startTask(this.#activity, () => writer.commit());
     } else {
-      requestResolution(true);
+      session.startTask(this.#activity, () =>
+        this.#commitIfRecorded(writer, completion.identity!, () => requestResolution(true)),
+      );
     }
     throw new CompleteAsyncError();
   }
@@ -92,6 +99,24 @@ export class ClusterAttempt implements Attempt {
       : error;
   }
 
+  /** Temporal buffers a completion's event while a workflow task runs. All else is left to the resolver. */
+  async #commitIfRecorded(
+    writer: AttemptWriter,
+    identity: string,
+    requestResolution: () => void,
+  ): Promise<void> {
+    for (let delayMs = FIRST_HISTORY_DELAY_MS; delayMs < MAX_HISTORY_DELAY_MS; delayMs *= 2) {
+      if (await this.#session.calls.hasCompletionEvent(this.#activity, identity).catch(() => false)) {
+        await writer.commit();
+        return;
+      }
+      if (delayMs === FIRST_HISTORY_DELAY_MS) {
+        requestResolution();
+      }
+      await setTimeout(delayMs, undefined, { ref: false });
+    }
+  }
+
   async #openWriter(headers: Headers): Promise<AttemptWriter> {
     const { client, calls, options } = this.#session;
     const {
@@ -103,14 +128,15 @@ export class ClusterAttempt implements Attempt {
     const { task, ...position } = computePosition(this.#activity, scope, headers);
     const address = computeAddress(options, await calls.describeNamespace(), run!, scope);
     this.#stream = address.stream;
+    const maxStartedAtMs = Date.now() + MAX_START_TIME_LEAD_MS;
     return client.openAttempt({
       ...address,
       ...position,
       // An activity reset restarts the attempt counter, so the counter only breaks ties.
       epoch: [scope.run, task, startedAtMs * ATTEMPTS_PER_MILLISECOND + (attempt % ATTEMPTS_PER_MILLISECOND)],
       // The SDK hides the attempt's start time. An earlier time can only fence more.
-      startedAtMs,
-      chainStartedAtMs: scope.startedAtMs,
+      startedAtMs: Math.min(startedAtMs, maxStartedAtMs),
+      chainStartedAtMs: Math.min(scope.startedAtMs, maxStartedAtMs),
       timeoutMs: ATTEMPT_TIMEOUT_MS,
     });
   }

@@ -13,6 +13,7 @@ import type {
 import { EpochStreamClient } from "../client.js";
 import type { ClientOptions } from "../node-pool.js";
 import { createOutputInterceptor } from "./activity-output.js";
+import { createContextInterceptor } from "./attempt-context.js";
 import { ClusterAttempt } from "./cluster-attempt.js";
 import { installLangGraphHooks } from "./langgraph/hooks.js";
 import { addStampCodec } from "./migration/result-stamp-codec.js";
@@ -124,6 +125,7 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
         this.#hooksInstalled,
         ({ info }, headers) => new ClusterAttempt(session, info, headers),
       ),
+      createContextInterceptor,
     );
     try {
       await next(worker);

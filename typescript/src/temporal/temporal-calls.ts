@@ -19,6 +19,7 @@ export type NamespaceDescription = Namespace & { maxResultBytes: number };
 const CALL_TIMEOUT_MS = 30_000;
 const NAMESPACE_CACHE_MS = 60_000;
 const FILTER_CLOSE_EVENT = 2;
+const REVERSE_PAGE_SIZE = 16;
 
 /** All calls that the plugin makes to Temporal, for one worker or client. */
 export class TemporalCalls {
@@ -75,6 +76,35 @@ export class TemporalCalls {
     await this.#sendCall((service) => service.respondActivityTaskCompleted(completion));
   }
 
+  /** Returns whether the history has a completion with `identity` since the attempt `activity` was scheduled. */
+  async hasCompletionEvent(activity: Info, identity: string): Promise<boolean> {
+    const request = {
+      namespace: this.#namespace,
+      execution: activity.workflowExecution,
+      maximumPageSize: REVERSE_PAGE_SIZE,
+    };
+    let nextPageToken: Uint8Array | undefined;
+    do {
+      const page = await this.#sendCall((service) =>
+        service.getWorkflowExecutionHistoryReverse({ ...request, nextPageToken }),
+      );
+      for (const event of page.history?.events ?? []) {
+        if (event.activityTaskCompletedEventAttributes?.identity === identity) {
+          return true;
+        }
+        if (
+          event.workflowTaskStartedEventAttributes &&
+          Number(event.eventTime!.seconds) * 1000 + (event.eventTime!.nanos ?? 0) / 1e6 <
+            activity.currentAttemptScheduledTimestampMs
+        ) {
+          return false;
+        }
+      }
+      nextPageToken = page.nextPageToken;
+    } while (nextPageToken?.length);
+    return false;
+  }
+
   async #readEvent({ workflowId, runId }: Run, fields: object): Promise<HistoryEvent | undefined> {
     // Without `skipArchival`, a production server answers INVALID_ARGUMENT for a deleted run.
     const request = {
@@ -110,7 +140,14 @@ export async function encodeCompletion(
   };
   const connection = { workflowService } as unknown as ConnectionLike;
   const { identity, loadedDataConverter: dataConverter, payloadCache } = options;
-  await new AsyncCompletionClient({ connection, namespace, identity, dataConverter, payloadCache }).complete(
+  /** A task token does not name the workflow, which the SDK's worker passes to external storage. */
+  class CompletionEncoder extends AsyncCompletionClient {
+    protected override storageTargetFor() {
+      const { workflowId: id, runId } = workflowExecution!;
+      return { kind: "workflow" as const, namespace, id, runId, type: activity.workflowType };
+    }
+  }
+  await new CompletionEncoder({ connection, namespace, identity, dataConverter, payloadCache }).complete(
     taskToken,
     result,
     {

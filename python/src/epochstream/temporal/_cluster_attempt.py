@@ -1,12 +1,18 @@
 import asyncio
 import contextlib
+import dataclasses
+import time
 from collections.abc import Mapping
 from concurrent.futures import Future
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from temporalio import activity
 from temporalio.api.common.v1 import Payload, Payloads
-from temporalio.converter import ActivitySerializationContext
+from temporalio.converter import (
+    ActivitySerializationContext,
+    StorageDriverStoreContext,
+    StorageDriverWorkflowInfo,
+)
 from temporalio.exceptions import ApplicationError
 from temporalio.service import RPCError, RPCStatusCode
 
@@ -25,6 +31,9 @@ _ATTEMPTS_PER_MILLISECOND = 1_000
 _ATTEMPT_TIMEOUT_MS = 3650 * 86_400_000
 # Temporal answers OK to a result above its limit, and records a failure.
 _MAX_TRUSTED_RESULT_BYTES = 64 * 1024
+_HISTORY_DELAYS_SECONDS = [0.05 * 2**index for index in range(9)]
+# The cluster refuses a start time that is over an hour ahead, as on a server that skips time.
+_MAX_START_TIME_LEAD_MS = 55 * 60_000
 # After any other error, Temporal may still record the completion.
 _DEFINITE_REFUSALS = (RPCStatusCode.INVALID_ARGUMENT, RPCStatusCode.NOT_FOUND)
 
@@ -108,6 +117,7 @@ class ClusterAttempt:
             scheduled_at_ms * _ATTEMPTS_PER_MILLISECOND
             + self._info.attempt % _ATTEMPTS_PER_MILLISECOND
         )
+        max_started_at_ms = time.time_ns() // 1_000_000 + _MAX_START_TIME_LEAD_MS
         return await session.client.open_attempt(
             address.stream,
             seed=address.seed,
@@ -115,8 +125,8 @@ class ClusterAttempt:
             producer=producer,
             epoch=(scope.run, position.task, attempt_number),
             concurrent_tasks=position.concurrent_tasks,
-            started_at_ms=convert_to_unix_ms(self._info.started_time),
-            chain_started_at_ms=scope.started_at_ms,
+            started_at_ms=min(convert_to_unix_ms(self._info.started_time), max_started_at_ms),
+            chain_started_at_ms=min(scope.started_at_ms, max_started_at_ms),
             timeout_ms=_ATTEMPT_TIMEOUT_MS,
         )
 
@@ -173,7 +183,19 @@ class ClusterAttempt:
         if payloads.ByteSize() <= min(_MAX_TRUSTED_RESULT_BYTES, max_result_bytes):
             session.start_task(self._run, writer.commit())
         else:
-            self._request_resolution(writer, reported=True)
+            session.start_task(self._run, self._commit_if_recorded(writer, identity))
+
+    async def _commit_if_recorded(self, writer: AttemptWriter, identity: str) -> None:
+        """Temporal buffers the event while a workflow task runs. The resolver does all else."""
+        calls, scheduled_time = self._session.calls, self._info.current_attempt_scheduled_time
+        for index, delay_seconds in enumerate(_HISTORY_DELAYS_SECONDS):
+            with contextlib.suppress(RPCError):
+                if await calls.has_completion_event(self._run, identity, scheduled_time):
+                    await writer.commit()
+                    return
+            if index == 0:
+                self._request_resolution(writer, reported=True)
+            await asyncio.sleep(delay_seconds)
 
     async def _encode_result(self, result: object) -> Payloads:
         info = self._info
@@ -186,7 +208,22 @@ class ClusterAttempt:
             activity_task_queue=info.task_queue,
             is_local=False,
         )
-        converter = self._session.worker.client.data_converter.with_context(context)
+        target = StorageDriverWorkflowInfo(
+            namespace=info.namespace,
+            id=info.workflow_id,
+            run_id=info.workflow_run_id,
+            type=info.workflow_type,
+        )
+        # The earlier of the supported SDKs have no `namespace` field.
+        values: dict[str, Any] = {"namespace": info.namespace, "target": target}
+        names = {field.name for field in dataclasses.fields(StorageDriverStoreContext)}
+        store_context = StorageDriverStoreContext(
+            **{name: values[name] for name in values.keys() & names}
+        )
+        # The SDK's worker does the same, and has no public form of it.
+        converter = self._session.worker.client.data_converter._with_contexts(
+            context, store_context
+        )
         return await converter.encode_wrapper([result])
 
     async def _finish_forwarding(self) -> AttemptWriter:

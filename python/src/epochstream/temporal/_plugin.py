@@ -15,6 +15,7 @@ from .._node_pool import ClientOptions
 from ._activity_output import OutputInterceptor
 from ._cluster_attempt import ClusterAttempt
 from ._headers import SCOPE_HEADER
+from ._interruptions import InterruptionInterceptor
 from ._langgraph import install_langgraph_hooks
 from ._sandbox import add_passthrough_module
 from ._scope import Run, RunStart, compute_run_scope
@@ -37,7 +38,7 @@ class _SessionInterceptor(temporalio.client.Interceptor, Interceptor):
 
     def intercept_activity(self, next: ActivityInboundInterceptor) -> ActivityInboundInterceptor:
         start_attempt = functools.partial(ClusterAttempt, _current_session.get())
-        return OutputInterceptor(start_attempt).intercept_activity(next)
+        return OutputInterceptor(start_attempt).intercept_activity(InterruptionInterceptor(next))
 
 
 class EpochStreamPlugin(SimplePlugin):
@@ -75,6 +76,7 @@ class EpochStreamPlugin(SimplePlugin):
         calls = self._calls_by_client.setdefault(client, TemporalCalls(lambda: client_proxy))
         if not isinstance(execution, str):
             run_id = run_id or execution.run_id or execution.result_run_id
+            run_id = run_id or execution.first_execution_run_id
             execution = execution.id
         run = Run(execution, run_id or await calls.find_latest_run_id(execution))
         event = await calls.read_first_event(run)
@@ -114,8 +116,13 @@ class EpochStreamPlugin(SimplePlugin):
         return config
 
     async def run_worker(self, worker: Worker, next: Callable[[Worker], Awaitable[None]]) -> None:
-        hooks = _check_final_config(worker.config(active_config=True))
-        session = WorkerSession(worker, self._create_client(), self._naming)
+        try:
+            hooks = _check_final_config(worker.config(active_config=True))
+            session = WorkerSession(worker, self._create_client(), self._naming)
+        except BaseException:
+            # `async with worker` awaits this event before it raises the error.
+            worker._shutdown_complete_event.set()
+            raise
         hooks.on_run_end = session.handle_run_end
         context_token = _current_session.set(session)
         try:

@@ -12,9 +12,9 @@ from .._encoding import encode_record
 from .._savepoint_tree import SavepointNode
 from ._activity_output import current_savepoint, get_output
 from ._headers import POSITION_HEADER
+from ._interruptions import CHECKPOINT_VERSION_FIELD
 from ._position import decode_position
 
-_VERSION_FIELD = "epochstreamCheckpoint"
 _MAX_CHECKPOINT_BYTES = 1 << 20
 # Temporal terminates a workflow whose state exceeds 8 MiB. The n-th oldest of its pending activities
 # had at least n - 1 concurrent ones, so 2,000 shares of this size add up to under 6 MiB in base64.
@@ -66,7 +66,8 @@ def savepoint() -> SavepointBlock:
 def restore_checkpoint() -> Any:
     """Writes the records of an earlier attempt's last checkpoint again, and returns its progress.
 
-    It returns None if there is no checkpoint. Call it before the first write.
+    It returns None and writes nothing if there is no checkpoint, or if its progress is None. Call
+    it before the first write.
     """
     output = get_output("restore_checkpoint")
     if output.has_checkpoints or output.next_sequence > 0 or output.find_savepoint() is not None:
@@ -76,7 +77,10 @@ def restore_checkpoint() -> Any:
     output.has_checkpoints = True
     output.retain_records()
     details = next(iter(activity.info().heartbeat_details), None)
-    if not isinstance(details, dict) or details.get(_VERSION_FIELD) != 1:
+    if not isinstance(details, dict) or details.get(CHECKPOINT_VERSION_FIELD) != 1:
+        return None
+    if details["progress"] is None:
+        # The caller cannot tell it from an absent checkpoint, and so writes all records again.
         return None
     for record in zlib.decompress(base64.b64decode(details["records"])).splitlines():
         output.append_record(record, None)
@@ -118,7 +122,7 @@ def save_checkpoint(progress: object) -> None:
         )
     activity.heartbeat(
         {
-            _VERSION_FIELD: 1,
+            CHECKPOINT_VERSION_FIELD: 1,
             "progress": progress,
             "records": base64.b64encode(compressed).decode(),
             "tags": tags,

@@ -1,7 +1,7 @@
 import math
 import time
 from collections.abc import Callable
-from datetime import timedelta
+from datetime import datetime, timedelta
 
 from temporalio.api.common.v1 import Payloads, WorkflowExecution
 from temporalio.api.enums.v1 import HistoryEventFilterType
@@ -16,6 +16,7 @@ from ._stream_address import Namespace
 # Exceeds the 20 s for which Temporal holds a long poll.
 _CALL_TIMEOUT = timedelta(seconds=30)
 _NAMESPACE_CACHE_SECONDS = 60
+_REVERSE_PAGE_SIZE = 16
 
 
 class TemporalCalls:
@@ -70,6 +71,29 @@ class TemporalCalls:
         await client.workflow_service.respond_activity_task_completed(
             request, retry=True, timeout=_CALL_TIMEOUT
         )
+
+    async def has_completion_event(self, run: Run, identity: str, scheduled_time: datetime) -> bool:
+        """Searches the events since `scheduled_time` for an activity's completion by `identity`."""
+        client = self._get_client()
+        request = service.GetWorkflowExecutionHistoryReverseRequest(
+            namespace=client.namespace,
+            execution=WorkflowExecution(workflow_id=run.workflow_id, run_id=run.run_id),
+            maximum_page_size=_REVERSE_PAGE_SIZE,
+        )
+        while True:
+            page = await client.workflow_service.get_workflow_execution_history_reverse(
+                request, retry=True, timeout=_CALL_TIMEOUT
+            )
+            for event in page.history.events:
+                if event.activity_task_completed_event_attributes.identity == identity:
+                    return True
+                if event.HasField("workflow_task_started_event_attributes") and (
+                    event.event_time.ToDatetime(scheduled_time.tzinfo) < scheduled_time
+                ):
+                    return False
+            if not page.next_page_token:
+                return False
+            request.next_page_token = page.next_page_token
 
     async def _read_events(
         self, run: Run, request: service.GetWorkflowExecutionHistoryRequest

@@ -38,7 +38,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   private final PreparedActivities activities;
   private final Function<Object, byte[]> serializer;
   private final ObjectMapper objectMapper;
-  private @Nullable ActivityExecutionContext context;
+  private @Nullable WritingActivityContext context;
 
   /** The header of a local activity, before other interceptors have changed it. */
   private volatile @Nullable Header localHeader;
@@ -65,9 +65,9 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
 
   @Override
   public void init(ActivityExecutionContext context) {
-    this.context = context;
+    this.context = new WritingActivityContext(context);
     LocalHeaderInterceptor.setHeaderListener(header -> localHeader = header);
-    super.init(context);
+    super.init(this.context);
   }
 
   @Override
@@ -135,6 +135,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
   private synchronized AttemptWriter getOrOpenWriter(
       ActivityInfo info, Map<String, Payload> header) {
     if (writer == null) {
+      requireNonNull(context).markWritten();
       checkState(
           info.isInWorkflow(), "the standalone activity %s has no stream", info.getActivityType());
       writer = streams.openAttempt(createAttemptSpec(info, header).timeout(ATTEMPT_TIMEOUT));
@@ -182,8 +183,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
           "an activity that writes to a stream cannot complete asynchronously",
           "EpochStreamAsyncCompletion");
     }
+    context.checkNotInterrupted();
     try {
-      activities.addAttempt(getToken(info), streams.prepareAttempt(writer));
+      PreparedAttempt attempt = streams.prepareAttempt(writer);
+      activities.addAttempt(getToken(info), attempt, () -> streams.commitIfRecorded(info, attempt));
     } catch (RuntimeException e) {
       writeFailure = e;
       throw e;
@@ -202,7 +205,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
         && streams.isPermanentlyClosed(requireNonNull(writer).getId().stream())) {
       throw ApplicationFailure.newNonRetryableFailureWithCause(
           "the activity cannot write, because its stream is closed",
-          "EpochStreamClosed",
+          WorkflowStreams.CLOSED_FAILURE_TYPE,
           writeFailure);
     }
   }

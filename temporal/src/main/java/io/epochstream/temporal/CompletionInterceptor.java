@@ -37,8 +37,8 @@ final class CompletionInterceptor implements ClientInterceptor {
    */
   private static final Status DISCARDED_TASK_STATUS =
       Status.FAILED_PRECONDITION.withDescription(
-          "a workflow task that only rejected updates had stream output; EpochStreamPlugin evicts"
-              + " the workflow instance, and the next task replays the history. No action is needed");
+          "a workflow task with stream output only rejected updates, or found its stream closed;"
+              + " EpochStreamPlugin evicts the workflow instance. No action is needed");
 
   private final WorkflowStreams streams;
   private final OutputRegistry outputs;

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps an attempt's records in its heartbeat details, because a retry starts without records. */
 final class HeartbeatCheckpoints {
@@ -41,10 +42,15 @@ final class HeartbeatCheckpoints {
     this.header = header;
   }
 
+  static boolean isCheckpoint(@Nullable Object details) {
+    return details instanceof Map<?, ?> fields
+        && fields.keySet().stream().anyMatch(VERSION_FIELD::equals);
+  }
+
   <T> Optional<T> restoreCheckpoint(ActivityRecords.Scope scope, Class<T> progressType) {
     scope.startRetainingRecords();
     Object details = Activity.getExecutionContext().getHeartbeatDetails(Object.class).orElse(null);
-    if (!(details instanceof Map<?, ?> fields) || !fields.containsKey(VERSION_FIELD)) {
+    if (!(details instanceof Map<?, ?> fields) || !isCheckpoint(fields)) {
       return Optional.empty();
     }
     T progress = objectMapper.convertValue(fields.get("progress"), progressType);

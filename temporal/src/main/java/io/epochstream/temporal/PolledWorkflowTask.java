@@ -10,11 +10,13 @@ import io.temporal.api.command.v1.RecordMarkerCommandAttributes;
 import io.temporal.api.command.v1.StartChildWorkflowExecutionCommandAttributesOrBuilder;
 import io.temporal.api.common.v1.Payloads;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.enums.v1.CommandType;
 import io.temporal.api.enums.v1.ParentClosePolicy;
 import io.temporal.api.workflowservice.v1.PollWorkflowTaskQueueResponse;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedRequest;
 import io.temporal.api.workflowservice.v1.RespondWorkflowTaskCompletedResponse;
 import io.temporal.common.converter.DefaultDataConverter;
+import io.temporal.failure.ApplicationFailure;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,6 +45,7 @@ final class PolledWorkflowTask {
   private @Nullable WorkflowTaskOutput output;
   private @Nullable PreparedAttempt attempt;
   private boolean hasCommands;
+  private boolean hasReplacedCommands;
   private boolean recordsMarkers;
   private boolean recordsFailure;
   private @Nullable String endReason;
@@ -80,11 +83,32 @@ final class PolledWorkflowTask {
       addHeaders(command, run.scope());
     }
     if (output != null && !request.getIntermediatePage()) {
-      prepareOutput(createTask(request, run), output);
+      try {
+        prepareOutput(createTask(request, run), output);
+      } catch (ApplicationFailure e) {
+        return failWorkflow(completion, e);
+      }
       if (attempt != null) {
         completion.setIdentity(attempt.stampIdentity(completion.getIdentity()));
       }
     }
+    return completion.build();
+  }
+
+  /** Replaces all that the task has done, because it must not complete without its records. */
+  private RespondWorkflowTaskCompletedRequest failWorkflow(
+      RespondWorkflowTaskCompletedRequest.Builder completion, ApplicationFailure failure) {
+    hasReplacedCommands = true;
+    endReason = null;
+    completion
+        .clearCommands()
+        .clearMessages()
+        .clearQueryResults()
+        .setForceCreateNewWorkflowTask(false)
+        .addCommandsBuilder()
+        .setCommandType(CommandType.COMMAND_TYPE_FAIL_WORKFLOW_EXECUTION)
+        .getFailWorkflowExecutionCommandAttributesBuilder()
+        .setFailure(DefaultDataConverter.STANDARD_INSTANCE.exceptionToFailure(failure));
     return completion.build();
   }
 
@@ -124,10 +148,18 @@ final class PolledWorkflowTask {
             .putFields(TaskPosition.HEADER_NAME, scheduled.position().toPayload());
       }
     } else if (command.hasContinueAsNewWorkflowExecutionCommandAttributes()) {
-      command
-          .getContinueAsNewWorkflowExecutionCommandAttributesBuilder()
+      var successor = command.getContinueAsNewWorkflowExecutionCommandAttributesBuilder();
+      // A child that can repeat its steps from here on continues in a stream of its own.
+      boolean leavesStream =
+          !scope.isOwner()
+              && (successor.hasRetryPolicy() || !successor.getCronSchedule().isEmpty());
+      successor
           .getHeaderBuilder()
-          .putFields(RunScope.HEADER_NAME, scope.toContinueAsNewHeader());
+          .putFields(
+              RunScope.HEADER_NAME,
+              leavesStream
+                  ? scope.toChildHeader(/* sharesStream= */ false)
+                  : scope.toContinueAsNewHeader());
     } else if (command.hasStartChildWorkflowExecutionCommandAttributes()) {
       var child = command.getStartChildWorkflowExecutionCommandAttributesBuilder();
       child
@@ -233,6 +265,8 @@ final class PolledWorkflowTask {
       streams.closeStream(createTask(completion, run), run, endReason);
     }
     // Temporal returns a next task only after a task that it has recorded.
-    return output != null && (isDiscarded || mayBeDiscarded) && !response.hasWorkflowTask();
+    return output != null
+        && (isDiscarded || mayBeDiscarded || hasReplacedCommands)
+        && !response.hasWorkflowTask();
   }
 }

@@ -22,54 +22,54 @@ final class PreparedActivities {
    */
   private static final int MAX_TRUSTED_RESULT_BYTES = 64 << 10;
 
-  private final Map<ByteString, PreparedAttempt> attemptsByToken =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_ATTEMPT_COUNT)
-          .<ByteString, PreparedAttempt>build()
-          .asMap();
+  private record Entry(PreparedAttempt attempt, Runnable historyCheck) {}
 
-  void addAttempt(ByteString taskToken, PreparedAttempt attempt) {
-    attemptsByToken.put(taskToken, attempt);
+  private final Map<ByteString, Entry> entriesByToken =
+      CacheBuilder.newBuilder().maximumSize(MAX_ATTEMPT_COUNT).<ByteString, Entry>build().asMap();
+
+  /** {@code historyCheck} starts to decide the attempt if the reply to its completion cannot. */
+  void addAttempt(ByteString taskToken, PreparedAttempt attempt, Runnable historyCheck) {
+    entriesByToken.put(taskToken, new Entry(attempt, historyCheck));
   }
 
   RespondActivityTaskCompletedRequest stampCompletion(
       RespondActivityTaskCompletedRequest completion) {
-    PreparedAttempt attempt = attemptsByToken.get(completion.getTaskToken());
-    return attempt == null
+    Entry entry = entriesByToken.get(completion.getTaskToken());
+    return entry == null
         ? completion
         : completion.toBuilder()
-            .setIdentity(attempt.stampIdentity(completion.getIdentity()))
+            .setIdentity(entry.attempt().stampIdentity(completion.getIdentity()))
             .build();
   }
 
   void onCompletionAccepted(RespondActivityTaskCompletedRequest completion) {
-    PreparedAttempt attempt = attemptsByToken.remove(completion.getTaskToken());
-    if (attempt == null) {
+    Entry entry = entriesByToken.remove(completion.getTaskToken());
+    if (entry == null) {
       return;
     }
     if (completion.getResult().getSerializedSize() <= MAX_TRUSTED_RESULT_BYTES) {
-      attempt.commit();
+      entry.attempt().commit();
     } else {
-      attempt.resolveAcceptedCall();
+      entry.historyCheck().run();
     }
   }
 
   void onCompletionFailed(ByteString taskToken, Status.Code code) {
-    PreparedAttempt attempt =
+    Entry entry =
         code == Status.Code.NOT_FOUND
-            ? attemptsByToken.remove(taskToken)
-            : attemptsByToken.get(taskToken);
-    if (attempt != null) {
-      attempt.resolveFailedCall(code);
+            ? entriesByToken.remove(taskToken)
+            : entriesByToken.get(taskToken);
+    if (entry != null) {
+      entry.attempt().resolveFailedCall(code);
     }
   }
 
   /** The SDK fails a prepared attempt whose result is unserializable or too large. */
   void onFailureReported(ByteString taskToken) {
-    PreparedAttempt attempt = attemptsByToken.get(taskToken);
-    if (attempt != null && !attempt.hasUnansweredCall()) {
-      attemptsByToken.remove(taskToken);
-      attempt.requestResolution(/* hasEndedReporting= */ true);
+    Entry entry = entriesByToken.get(taskToken);
+    if (entry != null && !entry.attempt().hasUnansweredCall()) {
+      entriesByToken.remove(taskToken);
+      entry.attempt().requestResolution(/* hasEndedReporting= */ true);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.resolver.temporal.format.CompletionStamp;
 import io.grpc.Status;
+import io.temporal.api.history.v1.HistoryEvent;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +43,10 @@ final class PreparedAttempt {
   String stampIdentity(String identity) {
     unansweredCallCount.incrementAndGet();
     return CompletionStamp.stampIdentity(identity, id);
+  }
+
+  boolean isCompletedBy(HistoryEvent event) {
+    return CompletionStamp.findWriter(event).filter(id.writer()::equals).isPresent();
   }
 
   boolean hasUnansweredCall() {

@@ -9,11 +9,15 @@ import com.google.common.util.concurrent.UncheckedExecutionException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.util.Timestamps;
 import io.epochstream.resolver.temporal.format.RunScope;
+import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.DescribeNamespaceRequest;
 import io.temporal.api.workflowservice.v1.DescribeWorkflowExecutionRequest;
 import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryRequest;
+import io.temporal.api.workflowservice.v1.GetWorkflowExecutionHistoryReverseRequest;
 import io.temporal.api.workflowservice.v1.WorkflowServiceGrpc.WorkflowServiceBlockingStub;
 import io.temporal.internal.retryer.GrpcRetryer;
 import io.temporal.serviceclient.WorkflowServiceStubs;
@@ -21,12 +25,14 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The plugin's only calls to Temporal. They block, and retry as the SDK's do. Thread-safe. */
 final class TemporalLookups {
   private static final int MAX_CACHED_NAMESPACES = 256;
   private static final int TOKEN_NAMESPACE_FIELD = 1;
   private static final int UUID_LENGTH = 36;
+  private static final int REVERSE_PAGE_SIZE = 16;
 
   private record NamespaceKey(WorkflowServiceStubs service, String namespace, Object version) {}
 
@@ -84,6 +90,35 @@ final class TemporalLookups {
     var history = callService(service, stub -> stub.getWorkflowExecutionHistory(request));
     return RunScope.RunStart.fromEvent(
         run.getWorkflowId(), run.getRunId(), history.getHistory().getEvents(0));
+  }
+
+  /** Returns whether an event since the scheduling of the attempt {@code activity} matches. */
+  static boolean hasRecentEvent(
+      WorkflowServiceStubs service, ActivityInfo activity, Predicate<HistoryEvent> condition) {
+    var request =
+        GetWorkflowExecutionHistoryReverseRequest.newBuilder()
+            .setNamespace(activity.getNamespace())
+            .setMaximumPageSize(REVERSE_PAGE_SIZE);
+    request
+        .getExecutionBuilder()
+        .setWorkflowId(activity.getWorkflowId())
+        .setRunId(activity.getWorkflowRunId());
+    do {
+      var page =
+          callService(service, stub -> stub.getWorkflowExecutionHistoryReverse(request.build()));
+      for (HistoryEvent event : page.getHistory().getEventsList()) {
+        if (condition.test(event)) {
+          return true;
+        }
+        if (event.hasWorkflowTaskStartedEventAttributes()
+            && Timestamps.toMillis(event.getEventTime())
+                < activity.getCurrentAttemptScheduledTimestamp()) {
+          return false;
+        }
+      }
+      request.setNextPageToken(page.getNextPageToken());
+    } while (!request.getNextPageToken().isEmpty());
+    return false;
   }
 
   private static WorkflowExecution findLatestRun(

@@ -9,15 +9,18 @@ import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
+import io.epochstream.client.StreamClosedException;
 import io.epochstream.client.StreamNotFoundException;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.resolver.temporal.format.RunScope;
+import io.epochstream.resolver.temporal.format.StartTimes;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.epochstream.resolver.temporal.format.WorkflowReference;
 import io.temporal.activity.ActivityInfo;
 import io.temporal.api.common.v1.WorkflowExecution;
+import io.temporal.failure.ApplicationFailure;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -36,7 +40,11 @@ import org.slf4j.LoggerFactory;
 final class WorkflowStreams implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkflowStreams.class);
   private static final long MIN_TIMEOUT_CHECK_INTERVAL_MS = 1000;
+  private static final long FIRST_HISTORY_DELAY_MS = 50;
+  private static final long MAX_HISTORY_DELAY_MS = 15_000;
   private static final String EXPIRED_REASON = "expired";
+
+  static final String CLOSED_FAILURE_TYPE = "EpochStreamClosed";
 
   /** Identifies the task on whose behalf a request is sent. */
   record Task(String namespace, String workflowId, ByteString token, RunScope scope) {}
@@ -103,11 +111,11 @@ final class WorkflowStreams implements AutoCloseable {
     return AttemptSpec.builder(
             scope.getStream(streamNamer),
             new Epoch(scope.run(), position.task(), attemptNumber),
-            startedAtMs)
+            StartTimes.clampStartTime(startedAtMs))
         .producer(scope.producer())
         .concurrentTasks(position.listConcurrentTasks())
         .seed(scope.getSeedPolicy(streamNamer))
-        .chainStartedAtMs(scope.startedAtMs())
+        .chainStartedAtMs(StartTimes.clampStartTime(scope.startedAtMs()))
         .ordered(true)
         .reference(formatReference(workerService.get(), task));
   }
@@ -150,7 +158,44 @@ final class WorkflowStreams implements AutoCloseable {
     return new PreparedAttempt(client.getAdmin(), writer.getId());
   }
 
-  /** Writes and seals a workflow task's attempt. It fails early during an outage. */
+  /**
+   * Commits {@code attempt} once the history of {@code activity} has its stamp. Temporal buffers
+   * that event while a workflow task runs. Does not wait, and leaves all else to the resolver.
+   */
+  void commitIfRecorded(ActivityInfo activity, PreparedAttempt attempt) {
+    Runnable check =
+        () -> {
+          try {
+            for (long delayMs = FIRST_HISTORY_DELAY_MS;
+                delayMs < MAX_HISTORY_DELAY_MS;
+                delayMs *= 2) {
+              if (TemporalLookups.hasRecentEvent(
+                  workerService.get(), activity, attempt::isCompletedBy)) {
+                attempt.commit();
+                return;
+              }
+              if (delayMs == FIRST_HISTORY_DELAY_MS) {
+                attempt.resolveAcceptedCall();
+              }
+              Thread.sleep(delayMs);
+            }
+          } catch (InterruptedException | RuntimeException e) {
+            LOG.debug("The history of workflow {} was not read", activity.getWorkflowId(), e);
+            attempt.resolveAcceptedCall();
+          }
+        };
+    try {
+      executor.execute(check);
+    } catch (RejectedExecutionException e) {
+      attempt.resolveAcceptedCall();
+    }
+  }
+
+  /**
+   * Writes and seals a workflow task's attempt. It fails early during an outage.
+   *
+   * @throws ApplicationFailure if every retry of the task would be refused too
+   */
   PreparedAttempt prepareWorkflowTask(AttemptSpec.Builder attempt, List<byte[]> records) {
     AttemptWriter writer = openAttempt(attempt);
     try {
@@ -162,6 +207,10 @@ final class WorkflowStreams implements AutoCloseable {
               }));
     } catch (RuntimeException e) {
       abortAttempt(writer);
+      if (e instanceof StreamClosedException && isPermanentlyClosed(writer.getId().stream())) {
+        throw ApplicationFailure.newNonRetryableFailureWithCause(
+            "the workflow cannot write, because its stream is closed", CLOSED_FAILURE_TYPE, e);
+      }
       throw e;
     }
   }
@@ -171,15 +220,16 @@ final class WorkflowStreams implements AutoCloseable {
     PreparedAttempt.logFailure(writer.abortAsync(), writer.getId());
   }
 
-  /** Returns whether {@code stream} stays closed. An expiry closes a stream and then deletes it. */
+  /**
+   * Returns whether {@code stream} stays closed. An expiry closes a stream and then deletes it, and
+   * the writers of one with a {@code next} may continue there.
+   */
   boolean isPermanentlyClosed(String stream) {
-    return client
-        .getAdmin()
-        .describeStream(stream)
-        .handle(
-            (info, error) ->
-                error == null && info.closed() && !EXPIRED_REASON.equals(info.endReason()))
-        .join();
+    StreamInfo info = client.getAdmin().describeStream(stream).exceptionally(error -> null).join();
+    return info != null
+        && (info.next() == null
+            ? info.closed() && !EXPIRED_REASON.equals(info.endReason())
+            : isPermanentlyClosed(info.next()));
   }
 
   /**

@@ -24,6 +24,8 @@ import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.workflow.Async;
 import io.temporal.workflow.Promise;
 import io.temporal.workflow.Workflow;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -31,6 +33,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
 
 @EnabledIf(
@@ -248,6 +251,30 @@ class ActivityOutputTest extends TemporalTestBase {
     assertThatThrownBy(() -> workflow.getResult(Void.class))
         .rootCause()
         .hasMessageContaining("StreamClosedException");
+  }
+
+  /** No other worker's resolver knows this Temporal server. */
+  @Test
+  void activityWithALargeResultCommitsWithoutAResolver(@TempDir Path directory) throws IOException {
+    try (var temporal = TemporalDevServer.start(directory.resolve("temporal.log"))) {
+      worker.close();
+      worker =
+          new TestWorker(
+              temporal.getTarget(), createPluginBuilder().runResolver(false).build(), workflowId);
+      worker.addScript("model", () -> EpochStream.write("large"));
+      var options =
+          ActivityOptions.newBuilder().setStartToCloseTimeout(Duration.ofMinutes(1)).build();
+
+      startWorkflow(
+          () -> {
+            Workflow.newActivityStub(TestWorker.LargeResultActivity.class, options)
+                .runWithResult("model", 100_000);
+            EpochStream.write("after");
+          });
+
+      assertThat(readStream()).containsExactly("large", "after", "end:completed");
+      worker.close();
+    }
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.Status;
 import io.temporal.activity.ActivityOptions;
 import io.temporal.api.enums.v1.ParentClosePolicy;
+import io.temporal.api.history.v1.HistoryEvent;
 import io.temporal.api.workflowservice.v1.RespondActivityTaskCompletedRequest;
 import io.temporal.client.WorkflowStub;
 import io.temporal.common.RetryOptions;
@@ -56,6 +57,27 @@ class BlockedWorkflowTest extends TemporalTestBase {
     assertThatThrownBy(() -> workflow.getResult(Void.class))
         .hasStackTraceContaining("type='EpochStreamClosed', nonRetryable=true");
     assertThat(attemptCount).hasValue(1);
+    assertThat(readStream()).containsExactly("before the close", "end:closed");
+  }
+
+  @Test
+  void workflowWhoseStreamIsClosedFailsAtItsNextWrite() {
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              EpochStream.write("before the close");
+              Workflow.await(signaled::get);
+              EpochStream.write("after the close");
+              runActivity("never scheduled");
+            });
+    waitForCommit("before the close");
+    client.getAdmin().closeStream(workflowId, 0, "closed").join();
+    sendSignal(workflow);
+
+    assertThatThrownBy(() -> workflow.getResult(Void.class))
+        .hasStackTraceContaining("type='EpochStreamClosed', nonRetryable=true");
+    assertThat(worker.getClient().streamHistory(workflowId))
+        .noneMatch(HistoryEvent::hasActivityTaskScheduledEventAttributes);
     assertThat(readStream()).containsExactly("before the close", "end:closed");
   }
 

@@ -9,6 +9,7 @@ import io.temporal.failure.ApplicationFailure;
 import io.temporal.serviceclient.WorkflowServiceStubsOptions;
 import io.temporal.testserver.TestServer;
 import io.temporal.workflow.Workflow;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 
@@ -49,6 +50,36 @@ class InMemoryServerTest extends TemporalTestBase {
 
       assertThat(readStream(worker.getStreamName(workflow.getExecution())))
           .containsExactly("workflow", "attempt 2", "child", "successor", "end:completed");
+      worker.close();
+    }
+  }
+
+  @Test
+  void workflowAndItsRetryWriteAfterTheServerHasSkippedHours() {
+    try (var server = TestServer.createServer(/* lockTimeSkipping= */ false)) {
+      worker.close();
+      worker =
+          new TestWorker(
+              WorkflowServiceStubsOptions.newBuilder().setChannel(server.getChannel()),
+              createPluginBuilder().build(),
+              workflowId,
+              WorkflowClientOptions.getDefaultInstance());
+      worker.addScript("activity", () -> EpochStream.write("activity"));
+
+      WorkflowStub workflow =
+          startWorkflow(
+              options -> options.setRetryOptions(TestWorker.FAST_RETRY),
+              () -> {
+                EpochStream.write("attempt " + Workflow.getInfo().getAttempt());
+                Workflow.sleep(Duration.ofHours(2));
+                TestWorker.runActivity("activity");
+                if (Workflow.getInfo().getAttempt() == 1) {
+                  throw ApplicationFailure.newFailure("injected failure", "Test");
+                }
+              });
+      workflow.getResult(Void.class);
+
+      assertThat(readStream()).containsExactly("attempt 2", "activity", "end:completed");
       worker.close();
     }
   }

@@ -8,6 +8,8 @@ import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.client.WorkflowStub;
 import io.temporal.failure.ApplicationFailure;
+import io.temporal.workflow.ChildWorkflowOptions;
+import io.temporal.workflow.ContinueAsNewOptions;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
@@ -22,6 +24,36 @@ import org.junit.jupiter.api.parallel.ResourceLock;
 class RunChainTest extends TemporalTestBase {
   private final AtomicInteger executionCount = new AtomicInteger();
   private final CountDownLatch resumed = new CountDownLatch(1);
+
+  @Test
+  void childThatGainsARetryPolicyContinuesInItsOwnStream() {
+    String childId = workflowId + "/child";
+    worker.addScript(
+        "child",
+        () -> {
+          EpochStream.write("shared");
+          Workflow.continueAsNew(
+              ContinueAsNewOptions.newBuilder().setRetryOptions(TestWorker.FAST_RETRY).build(),
+              "retried");
+        });
+    worker.addScript(
+        "retried",
+        () -> {
+          EpochStream.write("attempt " + Workflow.getInfo().getAttempt());
+          if (Workflow.getInfo().getAttempt() == 1) {
+            throw ApplicationFailure.newFailure("injected failure", "Test");
+          }
+        });
+    var options = ChildWorkflowOptions.newBuilder().setWorkflowId(childId).build();
+
+    startWorkflow(
+        () ->
+            Workflow.newChildWorkflowStub(TestWorker.ScriptedWorkflow.class, options)
+                .runScript("child"));
+
+    assertThat(readStream()).containsExactly("shared", "end:completed");
+    assertThat(readStream(childId)).containsExactly("attempt 2", "end:completed");
+  }
 
   @Test
   void continueAsNewKeepsTheStreamAndWithdrawsAnOrphanedActivity() {

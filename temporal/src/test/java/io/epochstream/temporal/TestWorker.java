@@ -154,6 +154,11 @@ public final class TestWorker implements AutoCloseable {
     factory.start();
   }
 
+  /** Returns at once. Running activities learn of it from their next heartbeat. */
+  void startShutdown() {
+    factory.shutdown();
+  }
+
   /** Does what a full workflow cache does at any time, without the per-run lock. */
   void evictWorkflows() {
     Method getCache = ReflectionSupport.findMethod(WorkerFactory.class, "getCache").orElseThrow();

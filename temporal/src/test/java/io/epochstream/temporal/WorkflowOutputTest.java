@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.epochstream.client.StreamAdmin;
+import io.epochstream.client.AttemptSpec;
+import io.epochstream.client.AttemptWriter;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.ClientInterceptor;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -209,7 +211,16 @@ class WorkflowOutputTest extends TemporalTestBase {
             });
     waitForCommit("start");
     long eventCount = worker.getClient().streamHistory(workflowId).count();
-    client.getAdmin().closeStream(workflowId, StreamAdmin.ANY_INCARNATION, "closed").join();
+    // An attempt of a later run fences the task.
+    AttemptWriter later =
+        client.openAttempt(
+            AttemptSpec.builder(
+                    worker.getStreamName(workflow.getExecution()),
+                    new Epoch(1, 1, 1),
+                    System.currentTimeMillis())
+                .build());
+    later.append("1");
+    later.flush();
     workflow.signal("runInSignal", "signal");
     await()
         .atMost(Duration.ofMinutes(1))

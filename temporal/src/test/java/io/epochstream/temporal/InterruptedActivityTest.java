@@ -1,0 +1,81 @@
+package io.epochstream.temporal;
+
+import static io.epochstream.temporal.TestWorker.getActivityAttempt;
+import static io.epochstream.temporal.TestWorker.runActivity;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.temporal.activity.Activity;
+import io.temporal.activity.ActivityExecutionContext;
+import io.temporal.client.ActivityCompletionException;
+import io.temporal.failure.ApplicationFailure;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+
+/** An activity that stops early and is retried still has its whole output. */
+@EnabledIf(
+    value = TemporalDevServer.TEST_CONDITION,
+    disabledReason = TemporalDevServer.MISSING_PROGRAM)
+class InterruptedActivityTest extends TemporalTestBase {
+  @Test
+  void retryResumesFromTheDetailsBeforeTheFirstWrite() {
+    worker.addScript(
+        "report",
+        () -> {
+          ActivityExecutionContext context = Activity.getExecutionContext();
+          for (int index = context.getHeartbeatDetails(Integer.class).orElse(0);
+              index < 5;
+              index++) {
+            if (index == 4 && getActivityAttempt() == 1) {
+              throw ApplicationFailure.newFailure("injected failure", "Test");
+            }
+            if (index >= 2) {
+              EpochStream.write(index + " in " + getActivityAttempt());
+            } else {
+              assertThat(getActivityAttempt()).isEqualTo(1);
+            }
+            context.heartbeat(index + 1);
+          }
+        });
+
+    startWorkflow(() -> runActivity("report"));
+
+    assertThat(readStream()).containsExactly("2 in 2", "3 in 2", "4 in 2", "end:completed");
+  }
+
+  @Test
+  void activityThatReturnsAtItsWorkersShutdownIsRetried() {
+    CountDownLatch written = new CountDownLatch(1);
+    worker.addScript(
+        "model",
+        () -> {
+          EpochStream.write("partial");
+          written.countDown();
+          boolean isStopped = false;
+          while (!isStopped) {
+            try {
+              Activity.getExecutionContext().heartbeat(null);
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+            } catch (ActivityCompletionException e) {
+              isStopped = true;
+            }
+          }
+        });
+    Runnable script = () -> runActivity("model", Duration.ofSeconds(30));
+    startWorkflow(script);
+    awaitLatch(written);
+
+    worker.startShutdown();
+    try (TestWorker next =
+        new TestWorker(servers.getTemporalTarget(), createPluginBuilder().build(), workflowId)) {
+      next.addScript("main", script);
+      next.addScript("model", () -> EpochStream.write("whole"));
+      next.start();
+
+      assertThat(readStream()).containsExactly("whole", "end:completed");
+    }
+  }
+}

@@ -1,0 +1,82 @@
+// Keeps an attempt's heartbeats and cancellation from leading to incomplete output.
+import type { Context } from "@temporalio/activity";
+import type { ActivityInterceptorsFactory } from "@temporalio/worker";
+import { type ActivityOutput, findOutput } from "./activity-output.js";
+
+/** The properties through which an activity can learn of its cancellation, besides `sleep`. */
+const CANCELLATION_PROPERTIES = ["cancelled", "cancellationSignal", "cancellationDetails", "client"] as const;
+
+/** It must run within the interceptor that creates the activity's output. */
+export const createContextInterceptor: ActivityInterceptorsFactory = (context) => ({
+  inbound: {
+    async execute(input, next) {
+      const attemptContext = new AttemptContext(context, findOutput()!);
+      const result = await next(input);
+      attemptContext.checkNotInterrupted();
+      return result;
+    },
+  },
+});
+
+/** Observes one activity's use of its context. */
+class AttemptContext {
+  #detailsBeforeWrite: unknown;
+  #observesCancellation = false;
+  readonly #context: Context;
+  readonly #output: ActivityOutput;
+
+  constructor(context: Context, output: ActivityOutput) {
+    this.#context = context;
+    this.#output = output;
+    const prototype = Object.getPrototypeOf(context) as object;
+    const original = Object.create(prototype, Object.getOwnPropertyDescriptors(context)) as Context;
+    for (const name of CANCELLATION_PROPERTIES) {
+      Object.defineProperty(context, name, {
+        configurable: true,
+        get: () => {
+          this.#observesCancellation = true;
+          return original[name];
+        },
+      });
+    }
+    Object.assign(context, {
+      heartbeat: (details?: unknown) => original.heartbeat(this.#selectDetails(details)),
+      sleep: (duration: Parameters<Context["sleep"]>[0]) => {
+        // The SDK's function reads `cancelled`, but only its rejection shows a cancellation.
+        const observedBefore = this.#observesCancellation;
+        const sleeping = original.sleep(duration);
+        this.#observesCancellation = observedBefore;
+        sleeping.catch(() => (this.#observesCancellation = true));
+        return sleeping;
+      },
+    });
+  }
+
+  /**
+   * A retry starts without records, so it must not resume from details that follow a write, unless they are a
+   * checkpoint. Such a heartbeat repeats the last details before the first write instead, if those are immutable.
+   */
+  #selectDetails(details: unknown): unknown {
+    if (this.#output.nextSequence === 0) {
+      this.#detailsBeforeWrite = ["string", "number"].includes(typeof details) ? details : undefined;
+      return details;
+    }
+    const isCheckpoint =
+      typeof details === "object" && details !== null && "epochstreamCheckpoint" in details;
+    return isCheckpoint ? details : this.#detailsBeforeWrite;
+  }
+
+  /**
+   * Throws the cancellation of an attempt that has written and returned, if nobody requested it, as at the worker's
+   * shutdown. The output may then be partial, unless the activity cannot have noticed that cancellation.
+   */
+  checkNotInterrupted(): void {
+    if (
+      this.#output.nextSequence > 0 &&
+      this.#observesCancellation &&
+      !this.#context.cancellationDetails?.cancelRequested
+    ) {
+      this.#context.cancellationSignal.throwIfAborted();
+    }
+  }
+}
