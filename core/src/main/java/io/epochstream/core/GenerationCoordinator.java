@@ -2,6 +2,7 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Feature;
@@ -55,7 +56,8 @@ public final class GenerationCoordinator {
    */
   public static boolean isInvolved(@Nullable Command command, StreamState stream) {
     if (ContinuationFences.isInvolved(command, stream)
-        || SeedSources.removesRecords(command, stream)) {
+        || SeedSources.removesRecords(command, stream)
+        || OpenRouter.mayForwardAbort(command, stream)) {
       return true;
     }
     if (command instanceof Command.Open open) {
@@ -101,6 +103,10 @@ public final class GenerationCoordinator {
     if (command instanceof Command.Open open && stream.getNext() != null) {
       return OpenRouter.loadStreams(stream, open.seed(), streams);
     }
+    if (OpenRouter.mayForwardAbort(command, stream)
+        && SuccessorChain.findChain(stream, streams, successor -> false) == null) {
+      return false;
+    }
     if (command == null && !ForkRetention.loadStreams(stream, streams)) {
       return false;
     }
@@ -126,9 +132,10 @@ public final class GenerationCoordinator {
         && hasAliasChain;
   }
 
-  /** Returns whether {@code command} may make a fork or a continuation compete for the alias. */
+  /** Returns whether {@code command} may create or complete a successor of the alias. */
   private static boolean mayContinueExecution(@Nullable Command command, StreamState stream) {
     return command instanceof StreamUpdate.BeginSeed
+        || (command instanceof Command.Create && stream.isGeneration() && stream.isUnused())
         || stream.header.seedPlan != null
         || stream.isContinuation();
   }
@@ -199,16 +206,21 @@ public final class GenerationCoordinator {
   }
 
   /** Returns the command that the leader must submit in place of {@code command}, or null. */
-  public @Nullable Command findForwardedCommand(Command command, StreamState stream) {
-    return command instanceof Command.Abort abort
-        ? continuationFences.findForwardedAbort(abort, stream)
-        : null;
+  public @Nullable Command findForwardedCommand(
+      Command command, StreamState stream, StreamLookup streams) {
+    if (!(command instanceof Command.Abort abort)) {
+      return null;
+    }
+    return OpenRouter.mayForwardAbort(abort, stream)
+        ? OpenRouter.findForwardedAbort(abort, stream, streams)
+        : continuationFences.findForwardedAbort(abort, stream);
   }
 
   private Result executeOnStream(
       @Nullable Command command, StreamState stream, StreamLookup streams) {
     if (!stream.isGeneration()
         || command instanceof Command.Trim
+        || command instanceof Command.Abort
         || (command == null && !stream.exists())
         || (command instanceof Command.Open && stream.getNext() != null)) {
       return executeStep(command, stream);
@@ -283,6 +295,9 @@ public final class GenerationCoordinator {
     if (command instanceof Command.Prepare prepare) {
       return continuationFences.checkPrepare(prepare.attempt(), stream, streams);
     }
+    if (command instanceof Command.Create && stream.isGeneration() && stream.isUnused()) {
+      return awaitsSeed(stream, streams) ? OpenRouter.refuseUnseeded(stream) : null;
+    }
     if (command instanceof Command.Create create && !stream.isGeneration()) {
       // A new plain stream would hide the alias.
       StreamState alias =
@@ -292,6 +307,21 @@ public final class GenerationCoordinator {
           : PlainWrites.compareConfiguration(create, alias, shard.getTimeMs());
     }
     return null;
+  }
+
+  /** A seed copies nothing into a generation that exists. */
+  private boolean awaitsSeed(StreamState stream, StreamLookup streams) {
+    List<StreamState> chain =
+        requireNonNull(
+            findAliasChain(
+                streams.getStream(StreamNames.getConversation(stream.getName())), streams));
+    return chain.size() > 1
+        && Iterables.getLast(chain).getName().equals(stream.getName())
+        && ForkRetention.awaitsSeed(
+            chain.get(chain.size() - 2),
+            stream,
+            shard.getTimeMs(),
+            shard.getSettings().tombstoneGraceMs());
   }
 
   private static @Nullable StreamState findAlias(StreamState conversation, StreamLookup streams) {

@@ -2,7 +2,9 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Redirection;
@@ -52,6 +54,39 @@ public final class OpenRouter {
     return stream.isUnused() && requiresSeed(seed, stream, streams) ? refuseUnseeded(stream) : null;
   }
 
+  /** Returns whether {@code command} aborts an attempt whose open a fork may redirect. */
+  static boolean mayForwardAbort(@Nullable Command command, StreamState stream) {
+    return command instanceof Command.Abort abort
+        && SuccessorChain.hasSuccessor(stream)
+        && !endsChain(stream)
+        && !abort.attempt().producer().equals(AttemptId.DEFAULT_PRODUCER);
+  }
+
+  /**
+   * Returns {@code abort} for the last successor of {@code stream} if its attempt can open only
+   * after a redirect, and otherwise null.
+   */
+  static Command.@Nullable Abort findForwardedAbort(
+      Command.Abort abort, StreamState stream, StreamLookup streams) {
+    AttemptId id = abort.attempt();
+    StreamState last =
+        Iterables.getLast(
+            requireNonNull(SuccessorChain.findChain(stream, streams, successor -> false)));
+    boolean isDecided =
+        !stream.producers.get(id.producer()).getFences().isAboveFence(id.epoch())
+            || stream.header.finalOutcomes.stream()
+                .anyMatch(
+                    outcome ->
+                        outcome.producer().equals(id.producer())
+                            && outcome.epoch().equals(id.epoch()));
+    return isDecided || last.getNext() != null
+        ? null
+        : new Command.Abort(
+            new AttemptId(last.getName(), id.producer(), id.epoch(), id.writer()),
+            abort.startedAtMs(),
+            abort.contentType());
+  }
+
   private static boolean requiresSeed(SeedPolicy seed, StreamState stream, StreamLookup streams) {
     if (seed != SeedPolicy.IF_PLAIN) {
       return seed == SeedPolicy.REQUIRED;
@@ -91,6 +126,11 @@ public final class OpenRouter {
     boolean continues =
         (last.getNext() != null && !last.hasContinuation())
             || last.header.lineage.continuesProducer(id.producer());
+    // An abort is forwarded to the last stream, even if the open goes to its side generation.
+    ProducerState producer = last.producers.get(id.producer());
+    if (!continues && !producer.getFences().isAboveFence(id.epoch())) {
+      return Refusals.refuseFenced(id, producer);
+    }
     String target = continues ? last.getName() : StreamNames.getSideGeneration(last.getName());
     return refuseWithTarget(id, new AttemptId(target, id.producer(), id.epoch(), id.writer()));
   }
@@ -160,7 +200,7 @@ public final class OpenRouter {
     return new Refused(refusal.code(), refusal.detail(), List.of(), null, null, target);
   }
 
-  private static Refused refuseUnseeded(StreamState stream) {
+  static Refused refuseUnseeded(StreamState stream) {
     return Refusals.refuseStream(
         ErrorCode.NOT_SEEDED,
         stream,

@@ -329,10 +329,20 @@ final class StreamLifecycle {
       // The release that wrote the entry dropped the producers.
       header.hasLegacyOutcomes = false;
     }
-    if (!header.hasLegacyOutcomes && !stream.keepsFences()) {
+    if (!header.hasLegacyOutcomes && !stream.keepsFences() && !keepsFencesForFork(stream)) {
       stream.producers.reset(0, 0, 0);
     }
     effects.onEnded(stream, header.nextOffset, closure.reason());
+  }
+
+  /**
+   * A later supersede redirects the opens of all producers but the owner, unless these fence them.
+   */
+  private boolean keepsFencesForFork(StreamState stream) {
+    return stream.isGeneration()
+        && stream.header.writeMode == WriteMode.ATTEMPTS
+        && stream.getProducerRowCount() > 0
+        && Feature.ENDED_GENERATION_FENCES.isEnabledAt(shard.getFeatureLevel());
   }
 
   Response executeDelete(Command.Delete command, StreamState stream) {

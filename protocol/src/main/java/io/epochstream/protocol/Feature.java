@@ -33,7 +33,10 @@ public enum Feature {
   SUPERSEDE_TIMES(3),
 
   /** The rule that a seed ends with {@code data-lost} instead of skipping records. */
-  GAPLESS_SEEDS(3);
+  GAPLESS_SEEDS(3),
+
+  /** The rule that an ended generation keeps its children's fences, for a later fork. */
+  ENDED_GENERATION_FENCES(3);
 
   /** The levels at which this release can run: its own, and those of all earlier releases. */
   public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 3);

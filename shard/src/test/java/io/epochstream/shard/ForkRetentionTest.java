@@ -68,6 +68,20 @@ class ForkRetentionTest {
     assertThat(listStreams()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void streamThatHadEndedBeforeItsSupersedeAwaitsItsSeed(boolean hasTtl) {
+    if (hasTtl) {
+      createName(new Expiry(TTL_MS, Expiry.UNSET));
+    }
+    writeRecord(FIRST);
+    shard.execute(new Command.Close(FIRST, 0, "completed"), new Command.Supersede(FIRST, SECOND));
+
+    shard.runFor(3 * RETENTION_MS);
+
+    assertThat(listStreams()).containsExactly(FIRST);
+  }
+
   @Test
   void ttlOfASupersededStreamEndsWithThatOfItsSuccessor() {
     createName(new Expiry(TTL_MS, Expiry.UNSET));

@@ -144,6 +144,74 @@ class GenerationTest {
   }
 
   @Test
+  void repeatedDeleteOfAnEarlierExecutionIsReplaced() {
+    write(FIRST, "workflow", 1, START_MS, "first");
+    Command delete = new Command.Delete(NAME, shard.describeStream(NAME).incarnation());
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+    shard.execute(delete);
+    shard.writeCheckpoints();
+
+    assertThat(shard.getErrorCode(delete)).isEqualTo(ErrorCode.STREAM_REPLACED);
+  }
+
+  @Test
+  void successorCannotBeCreatedBeforeItsSeed() {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    Command create =
+        new Command.Create(
+            SECOND, TestAttempt.CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, false);
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+
+    assertThat(shard.getErrorCode(create)).isEqualTo(ErrorCode.NOT_SEEDED);
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1)));
+    shard.execute(create);
+    assertThat(shard.readStream(SECOND, 1024)).containsExactly("kept");
+  }
+
+  @Test
+  void seedOfAWrittenGenerationIsRefused() {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    write(SECOND, "workflow", 1, START_MS + 1, "early");
+
+    assertThat(shard.getErrorCode(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1))))
+        .isEqualTo(ErrorCode.STREAM_CONFLICT);
+  }
+
+  @Test
+  void zombieOfAChildStaysFencedAfterAForkOfAnEndedGeneration() {
+    shard.execute(new TestAttempt(FIRST, "child/1/a", 1, 2).writeAll("a"));
+    shard.execute(new Command.Close(FIRST, 0, "completed"));
+    restartLeader();
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS, getRange(FIRST, 0, 1)));
+
+    for (int attempt = 1; attempt <= 3; attempt++) {
+      assertThat(shard.getErrorCode(new TestAttempt(FIRST, "child/1/a", 1, attempt).open()))
+          .isEqualTo(ErrorCode.FENCED);
+    }
+    assertThat(getTarget(new TestAttempt(FIRST, "child/1/a", 2, 1).open()).stream())
+        .isEqualTo(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortOnASupersededGenerationFencesTheRedirectedOpen(boolean precedesSeed) {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    TestAttempt surviving = new TestAttempt(FIRST, "child/1/a", 1, 1);
+    TestAttempt discarded = new TestAttempt(FIRST, "child/2/a", 1, 1);
+    Command seed = createSeed(SECOND, FIRST, START_MS + 1);
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(precedesSeed ? List.of() : List.of(seed));
+    shard.execute(surviving.abort(), discarded.abort());
+    shard.execute(seed);
+    restartLeader();
+
+    assertThat(shard.getErrorCode(new TestAttempt(getTarget(surviving.open())).open()))
+        .isEqualTo(ErrorCode.FENCED);
+    assertThat(shard.getErrorCode(discarded.open())).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
   void readerThatWaitedGetsTheFirstGenerationThatAppeared() {
     var absent =
         (Response.Absent) shard.call(new Query.DescribeAwaited(NAME, Query.DescribeAwaited.ANY));

@@ -12,20 +12,36 @@ import io.epochstream.protocol.StreamNames;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes every generation of a plain name, and the stream under the name itself. Each delete names
- * a listed incarnation, so a delayed one affects no later stream. It is not atomic: repeat it after
- * a failure.
+ * Deletes every generation of a plain name, the stream under the name itself, and those that
+ * releases before 0.4.0 gave to its later executions. Each delete names a listed incarnation, so a
+ * delayed one affects no later stream. It is not atomic: repeat it after a failure.
  */
 @InternalApi
 public final class GenerationDeleter {
   private static final int PAGE_SIZE = 64;
 
+  // The formats of the Temporal adapters. See docs/formats.md.
+  private static final String REFERENCE_PREFIX = "temporal";
+  private static final Pattern WORKFLOW_REFERENCE =
+      Pattern.compile(REFERENCE_PREFIX + "(?:[^/]*/){5}(?<workflowId>.+)", Pattern.DOTALL);
+  private static final Pattern RELEASED_SUFFIX =
+      Pattern.compile("~(?<runId>\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})(?:~\\d+)?");
+
   private final BiConsumer<Request, Consumer<Response>> sender;
   private final String name;
   private final Consumer<Response> callback;
+
+  /**
+   * Whether a workflow has written under a plain name, so that later executions may have others.
+   */
+  private boolean mayHaveReleasedStreams;
+
   private int pendingCount;
   private @Nullable Response failure;
 
@@ -50,19 +66,54 @@ public final class GenerationDeleter {
         response -> {
           if (response instanceof Response.Described described
               && described.stream().name().equals(name)) {
-            deleteStreams(List.of(described.stream()), () -> deletePage(ScanCursor.START));
+            mayHaveReleasedStreams = described.stream().reference().startsWith(REFERENCE_PREFIX);
+            deleteAll(List.of(described.stream()));
           } else if (isFailure(response)) {
             callback.accept(response);
           } else {
-            deletePage(ScanCursor.START);
+            deleteAll(List.of());
           }
         });
   }
 
-  private void deletePage(ScanCursor cursor) {
+  /** The plain stream comes last, so that a repeat still searches for the released streams. */
+  private void deleteAll(List<StreamInfo> plainStream) {
+    Runnable deletePlainStream =
+        () -> deleteStreams(plainStream, () -> callback.accept(new Response.Done()));
+    deletePages(
+        StreamNames.getConversation(name),
+        ScanCursor.START,
+        this::selectGeneration,
+        () -> {
+          if (mayHaveReleasedStreams) {
+            // This listing visits every shard.
+            deletePages(name + "~", ScanCursor.START, this::isReleasedStream, deletePlainStream);
+          } else {
+            deletePlainStream.run();
+          }
+        });
+  }
+
+  private boolean selectGeneration(StreamInfo stream) {
+    String next = stream.next();
+    mayHaveReleasedStreams |= next != null && next.startsWith(name + "~");
+    return true;
+  }
+
+  /** Another workflow may have such a name, but then its id contains the run id. */
+  private boolean isReleasedStream(StreamInfo stream) {
+    Matcher suffix =
+        RELEASED_SUFFIX.matcher(StreamNames.getPlainName(stream.name()).substring(name.length()));
+    Matcher reference = WORKFLOW_REFERENCE.matcher(stream.reference());
+    return suffix.matches()
+        && reference.matches()
+        && !reference.group("workflowId").contains(suffix.group("runId"));
+  }
+
+  private void deletePages(
+      String prefix, ScanCursor cursor, Predicate<StreamInfo> filter, Runnable continuation) {
     sender.accept(
-        new Query.ListStreams(
-            cursor, StreamNames.getConversation(name), /* includeClosed= */ true, 0, PAGE_SIZE),
+        new Query.ListStreams(cursor, prefix, /* includeClosed= */ true, 0, PAGE_SIZE),
         response -> {
           if (!(response instanceof Response.StreamPage page)) {
             callback.accept(response);
@@ -71,8 +122,11 @@ public final class GenerationDeleter {
           ScanCursor next = page.next();
           // A redirect has no records, and a running workflow finds its stream through it.
           deleteStreams(
-              page.streams().stream().filter(stream -> stream.redirection() == null).toList(),
-              next == null ? () -> callback.accept(new Response.Done()) : () -> deletePage(next));
+              page.streams().stream()
+                  .filter(filter)
+                  .filter(stream -> stream.redirection() == null)
+                  .toList(),
+              next == null ? continuation : () -> deletePages(prefix, next, filter, continuation));
         });
   }
 

@@ -39,8 +39,12 @@ final class IncarnationBinder {
   }
 
   IncarnationCommand bindCommand(IncarnationCommand command) {
+    // A generation can take the incarnation of a plain name, and keeps it after the alias has
+    // moved.
     Long cached =
-        command instanceof Command.PlainAppend ? incarnations.getIfPresent(command.stream()) : null;
+        command instanceof Command.PlainAppend append && !append.close()
+            ? incarnations.getIfPresent(command.stream())
+            : null;
     return command.withIncarnation(Objects.requireNonNullElse(cached, IncarnationCommand.UNKNOWN));
   }
 

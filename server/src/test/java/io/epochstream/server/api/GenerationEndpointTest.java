@@ -5,21 +5,36 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.client.tail.TailEvent;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Redirection;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aliases, forks and conversations over HTTP and through the Java client. */
 @ExtendWith(SharedCluster.Resolver.class)
 class GenerationEndpointTest {
+  private static final String JSON = ContentKind.DEFAULT_CONTENT_TYPE;
+  private static final String RUN_ID = "0199aaaa-bbbb-4ccc-8ddd-eeeeeeeeeeee";
   private static final Epoch FIRST_TASK = new Epoch(0, 1, 1);
   private static final Epoch SECOND_TASK = new Epoch(0, 2, 1);
   private static final String[] CLOSED_JSON = {
@@ -196,6 +211,99 @@ class GenerationEndpointTest {
     }
     assertThat(api.get("/v1/streams?prefix=many").getJson().get("streams")).isEmpty();
     api.get("/v1/streams/conversation?stream=many").expectProblem(404, "STREAM_NOT_FOUND");
+  }
+
+  @Test
+  void closeByPlainNameReachesAForkOfANameThatWasCreatedInAdvance() {
+    String first = StreamNames.pinGeneration("adopted-name", "run-1");
+    String fork = StreamNames.pinGeneration("adopted-name", "run-2");
+    try (EpochStreamClient client = cluster.createJavaClient()) {
+      StreamAdmin admin = client.getAdmin();
+      admin
+          .sendRequest(
+              new Command.Create("adopted-name", JSON, Expiry.NEVER, RecordBatch.EMPTY, false),
+              Response.Written.class)
+          .join();
+      openAttempt(admin, first, "");
+      admin.supersedeStream(first, fork).join();
+      admin.seedStream(new Command.Seed(fork, first, List.of(), List.of(), JSON, "", 1)).join();
+
+      admin
+          .sendRequest(
+              new Command.PlainAppend("adopted-name", "", RecordBatch.EMPTY, true, null, null),
+              Response.Written.class)
+          .join();
+
+      assertThat(admin.describeStream(fork).join().closed()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfAllGenerationsRemovesTheExecutionsOfAnEarlierRelease(boolean hasPlainStream) {
+    String name = "released-" + hasPlainStream;
+    String second = name + "~" + RUN_ID;
+    String otherWorkflow = second + "~3";
+    try (EpochStreamClient client = cluster.createJavaClient()) {
+      StreamAdmin admin = client.getAdmin();
+      for (String stream :
+          List.of(second, second + "~2", StreamNames.pinGeneration(second, "fork"))) {
+        openAttempt(admin, stream, createReleasedReference(name));
+      }
+      openAttempt(admin, otherWorkflow, createReleasedReference(otherWorkflow));
+      if (hasPlainStream) {
+        openAttempt(admin, name, createReleasedReference(name));
+      } else {
+        admin
+            .redirectStream(
+                StreamNames.pinGeneration(name, RUN_ID), second, new Redirection("workflow", "", 1))
+            .join();
+      }
+
+      admin.deleteGenerations(name).join();
+
+      assertThat(admin.findStream(name).join()).isEmpty();
+      assertThat(listRetainedStreams(admin, second)).containsExactly(otherWorkflow);
+    }
+  }
+
+  @Test
+  void deleteOfAllGenerationsRemovesAReleasedExecutionWithoutTheFirst() throws Exception {
+    String second = "orphan~" + RUN_ID;
+    try (EpochStreamClient client = cluster.createJavaClient()) {
+      openAttempt(client.getAdmin(), second, createReleasedReference("orphan"));
+
+      client.getAdmin().deleteGenerations("orphan").join();
+
+      Optional<StreamInfo> remaining = client.getAdmin().findStream(second).join();
+      KnownIssues.expectFailure(
+          "A delete of all generations misses a later execution of 0.3.0 whose first one is deleted",
+          "Expecting an empty Optional",
+          () -> assertThat(remaining).isEmpty());
+    }
+  }
+
+  private static String createReleasedReference(String workflowId) {
+    return "temporal2/id/default/%s/%s/%s".formatted(RUN_ID, RUN_ID, workflowId);
+  }
+
+  private static void openAttempt(StreamAdmin admin, String stream, String reference) {
+    AttemptId id = new AttemptId(stream, AttemptId.DEFAULT_PRODUCER, new Epoch(0, 1, 1), "writer");
+    admin
+        .sendRequest(
+            new Command.Open(id, System.currentTimeMillis(), List.of(), 0, JSON, reference),
+            Response.Opened.class)
+        .join();
+  }
+
+  private static List<String> listRetainedStreams(StreamAdmin admin, String prefix) {
+    List<String> names = new ArrayList<>();
+    for (ScanCursor cursor = ScanCursor.START; cursor != null; ) {
+      Response.StreamPage page = admin.listStreams(prefix, cursor).join();
+      page.streams().forEach(stream -> names.add(stream.name()));
+      cursor = page.next();
+    }
+    return names;
   }
 
   @Test

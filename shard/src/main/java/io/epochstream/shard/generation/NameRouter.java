@@ -351,7 +351,10 @@ public final class NameRouter {
   /** A cleanup that was meant for an earlier execution must not end a running one. */
   private void sendToAlias(
       Request request, List<String> chain, long incarnation, boolean isLaterExecution) {
-    if (isCleanup(request) && isLaterExecution) {
+    long selectedIncarnation = getIncarnation(request);
+    if (isCleanup(request)
+        && isLaterExecution
+        && (selectedIncarnation == 0 || selectedIncarnation == incarnation)) {
       callback.accept(
           new Refused(
               ErrorCode.STREAM_CONFLICT,

@@ -106,7 +106,7 @@ final class SeedPlanner {
         new Query.DescribeAwaited(seed.stream(), Query.DescribeAwaited.ANY),
         response -> {
           if (response instanceof Response.Described) {
-            copyRecords();
+            runWhenLoaded(this::tryRepeatSeed);
           } else if (!(response instanceof Response.Absent absent)) {
             callback.accept(response);
           } else if (absent.deletedIncarnation() != 0) {
@@ -115,6 +115,23 @@ final class SeedPlanner {
             runWhenLoaded(this::tryFollowChain);
           }
         });
+  }
+
+  private boolean tryRepeatSeed(StreamLookup streams) {
+    StreamState stream = streams.findStream(seed.stream());
+    if (stream == null) {
+      return false;
+    }
+    if (stream.isSeeded() || stream.isPlaceholder() || seed.ranges().isEmpty()) {
+      copyRecords();
+    } else {
+      callback.accept(
+          new Refused(
+              ErrorCode.STREAM_CONFLICT,
+              "stream \"%s\" was created by a write before its seed, and cannot get the ranges"
+                  .formatted(seed.stream())));
+    }
+    return true;
   }
 
   private boolean tryFollowChain(StreamLookup streams) {

@@ -734,7 +734,8 @@ public final class Leader {
       closeContinuationAndCommit(stream, commit, requestContext, originalCallback);
       return;
     }
-    Command forwarded = requireNonNull(coordinator).findForwardedCommand(command, speculative);
+    Command forwarded =
+        requireNonNull(coordinator).findForwardedCommand(command, speculative, streamLookup);
     if (forwarded != null) {
       submitCommand(
           forwarded, null, /* isValidatedJson= */ false, requestContext, originalCallback);
