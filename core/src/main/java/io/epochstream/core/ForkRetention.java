@@ -2,7 +2,6 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.StreamNames;
@@ -57,7 +56,7 @@ public final class ForkRetention {
       return null;
     }
     List<StreamState> chain = requireNonNull(findChain(stream, streams));
-    StreamState successor = Iterables.getLast(chain);
+    StreamState successor = chain.get(chain.size() - 1);
     if (!successor.exists()
         && !awaitsSeed(
             chain.get(chain.size() - 2),
@@ -93,9 +92,9 @@ public final class ForkRetention {
 
   private static boolean isTombstoneNeeded(StreamState tombstone, StreamLookup streams) {
     // A redirect's target under another name may be on another shard.
+    List<StreamState> chain = requireNonNull(findChain(tombstone, streams));
     if (tombstone.isRedirected()
-        && (!SuccessorChain.hasSuccessor(tombstone)
-            || !Iterables.getLast(requireNonNull(findChain(tombstone, streams))).isUnused())) {
+        && (chain.size() == 1 || !chain.get(chain.size() - 1).isUnused())) {
       return true;
     }
     // The surviving children of a running fork still name a superseded generation.

@@ -2,7 +2,6 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Feature;
@@ -316,7 +315,7 @@ public final class GenerationCoordinator {
             findAliasChain(
                 streams.getStream(StreamNames.getConversation(stream.getName())), streams));
     return chain.size() > 1
-        && Iterables.getLast(chain).getName().equals(stream.getName())
+        && chain.get(chain.size() - 1).getName().equals(stream.getName())
         && ForkRetention.awaitsSeed(
             chain.get(chain.size() - 2),
             stream,

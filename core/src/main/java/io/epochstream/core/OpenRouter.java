@@ -2,7 +2,6 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
@@ -69,9 +68,9 @@ public final class OpenRouter {
   static Command.@Nullable Abort findForwardedAbort(
       Command.Abort abort, StreamState stream, StreamLookup streams) {
     AttemptId id = abort.attempt();
-    StreamState last =
-        Iterables.getLast(
-            requireNonNull(SuccessorChain.findChain(stream, streams, successor -> false)));
+    List<StreamState> chain =
+        requireNonNull(SuccessorChain.findChain(stream, streams, successor -> false));
+    StreamState last = chain.get(chain.size() - 1);
     boolean isDecided =
         !stream.producers.get(id.producer()).getFences().isAboveFence(id.epoch())
             || stream.header.finalOutcomes.stream()

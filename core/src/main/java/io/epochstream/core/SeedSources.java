@@ -2,7 +2,6 @@ package io.epochstream.core;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response.Refused;
@@ -42,7 +41,8 @@ public final class SeedSources {
     if (!removesRecords(command, stream)) {
       return null;
     }
-    StreamState last = Iterables.getLast(requireNonNull(findChain(stream, streams)));
+    List<StreamState> chain = requireNonNull(findChain(stream, streams));
+    StreamState last = chain.get(chain.size() - 1);
     return last.getSeedPlan() == null ? null : last.getName();
   }
 

@@ -1,6 +1,5 @@
 package io.epochstream.shard.generation;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -109,7 +108,7 @@ final class ExecutionRecords {
           } else if (page.commits().isEmpty()) {
             onEnd.run();
           } else {
-            long endOffset = Iterables.getLast(page.commits()).getEndOffset();
+            long endOffset = page.commits().get(page.commits().size() - 1).getEndOffset();
             onPage.accept(page.commits(), () -> visitRows(endOffset, onPage, onEnd));
           }
         });

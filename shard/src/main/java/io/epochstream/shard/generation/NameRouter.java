@@ -2,7 +2,6 @@ package io.epochstream.shard.generation;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.core.AliasHistory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
@@ -268,7 +267,7 @@ public final class NameRouter {
               return false;
             }
             // An execution also runs while its next generation awaits a seed or a first write.
-            StreamState last = Iterables.getLast(chain);
+            StreamState last = chain.get(chain.size() - 1);
             boolean isLaterExecution =
                 conversation.getDirectory().aliases().replacesExecution()
                     && (last.isUnused() || (last.exists() && !last.isClosed()));
@@ -360,7 +359,7 @@ public final class NameRouter {
               ErrorCode.STREAM_CONFLICT,
               "stream \"%s\" is an alias of the open generation \"%s\", which has replaced an earlier execution's; name the generation to close, trim or delete it"
                   .formatted(
-                      getStream(request), StreamNames.getGeneration(Iterables.getLast(chain)))));
+                      getStream(request), StreamNames.getGeneration(chain.get(chain.size() - 1)))));
     } else {
       sendToGeneration(request, chain, incarnation);
     }

@@ -3,7 +3,6 @@ package io.epochstream.shard.generation;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import io.epochstream.core.SeedPlan;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.StreamUpdate;
@@ -132,7 +131,7 @@ public final class SeedCopier {
   private void completeLastAppend(
       SeedPlan plan, List<CommittedRecords> ranges, List<CommitInfo> commits) {
     SeedRange range = plan.getPart().range();
-    CommittedRecords last = Iterables.getLast(ranges);
+    CommittedRecords last = ranges.get(ranges.size() - 1);
     long endOffset = last.offset() + last.records().getRecordCount();
     if (!last.producer().isEmpty() || endOffset == commits.get(ranges.size() - 1).getEndOffset()) {
       sendCopies(createCopies(plan, ranges, commits));

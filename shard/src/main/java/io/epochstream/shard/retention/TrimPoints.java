@@ -2,7 +2,6 @@ package io.epochstream.shard.retention;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.epochstream.core.tier.Extent;
@@ -188,7 +187,7 @@ final class TrimPoints {
     List<CommitInfo> attempts = new ArrayList<>();
     for (CommitPart part : parts) {
       boolean continues =
-          !attempts.isEmpty() && Iterables.getLast(attempts).isSameAttempt(part.commit());
+          !attempts.isEmpty() && attempts.get(attempts.size() - 1).isSameAttempt(part.commit());
       attempts.add(
           continues
               ? joinCommits(attempts.remove(attempts.size() - 1), part.commit())

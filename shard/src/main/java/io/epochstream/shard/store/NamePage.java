@@ -1,7 +1,6 @@
 package io.epochstream.shard.store;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.StreamState;
@@ -75,7 +74,7 @@ public record NamePage(List<Name> names, Position end, boolean isPartial) {
     if (rows.size() > MAX_ROWS) {
       long hash = RowKind.getHash(rows.remove(MAX_ROWS).key());
       if (RowKind.getHash(rows.get(0).key()) == hash) {
-        end = new Position(hash, RowKind.getName(Iterables.getLast(rows).key(), 0));
+        end = new Position(hash, RowKind.getName(rows.get(rows.size() - 1).key(), 0));
       } else {
         rows.removeIf(row -> RowKind.getHash(row.key()) == hash);
         end = Position.ofHash(hash);
