@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,25 @@ class FileObjectStoreTest extends ObjectStoreContract {
 
       await().atMost(Duration.ofMinutes(2)).until(() -> Files.notExists(file));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedNodeWritesNoBackupInPlaceOfAnUnmountedVolume(boolean isMountPoint)
+      throws IOException {
+    String name = "volume-" + isMountPoint;
+    Path root = directory.resolve("stores").resolve(name);
+    Path dataDirectory = directory.resolve(name);
+    String option = "--object-store=" + root.toUri();
+    EmbeddedCluster.start(dataDirectory, 1, option).close();
+    Files.move(root, root.resolveSibling("unmounted-" + name));
+    if (isMountPoint) {
+      Files.createDirectory(root);
+    }
+
+    EmbeddedCluster.startNodes(List.of(dataDirectory.resolve("node-1")), option).close();
+
+    assertThat(root.resolve("cluster.json")).doesNotExist();
   }
 
   @ParameterizedTest

@@ -33,6 +33,22 @@ class LogSpaceTest {
   }
 
   @Test
+  void fullFollowerKeepsNoExpiredEntryInItsLeadersLog() {
+    TestCluster cluster = new TestCluster(1, 3, 1).start();
+    TestNode leader = cluster.getNode(1);
+    exhaustDisk(cluster, 3);
+    cluster.proposing = false;
+    cluster.runMillis(500);
+    long lastIndex = leader.wal.getLastIndex(0);
+    assertThat(cluster.getNode(3).getStatus(0).lastIndex()).isLessThan(lastIndex);
+
+    leader.wal.startCleanSegment(leader.service::expireLog);
+    cluster.runMillis(5000);
+
+    assertThat(leader.wal.getFirstIndex(0)).isGreaterThan(lastIndex);
+  }
+
+  @Test
   void newLeaderDoesNotMakeAFullFollowerCatchUp() {
     TestCluster cluster = new TestCluster(1, 3, 1).start();
     exhaustDisk(cluster, 3);

@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -198,12 +199,13 @@ public final class Leadership {
   }
 
   /**
-   * Returns the lowest match index among the members on live nodes, which is 0 if one is
-   * recovering.
+   * Returns the lowest match index among the members on live nodes that match {@code filter}, which
+   * is 0 if one is recovering.
    */
-  public long getLowestLiveMatchIndex() {
+  public long getLowestLiveMatchIndex(IntPredicate filter) {
     return followers.keySet().stream()
         .filter(node.transport()::isAlive)
+        .filter(filter::test)
         .mapToLong(this::getMatchIndex)
         .min()
         .orElse(Long.MAX_VALUE);

@@ -273,8 +273,10 @@ public final class Checkpointer {
               wal.getSnapshotMarker(groupId).index(),
               wal.getLastPinningIndex(groupId, retainedBytes));
       Replica replica = replicas.get(groupId);
-      if (replica != null && honorPins && replica.getPinnedIndex() < index) {
-        index = replica.getPinnedIndex();
+      long pinnedIndex =
+          replica != null && honorPins ? computePinnedIndex(groupId, replica) : index;
+      if (pinnedIndex < index) {
+        index = pinnedIndex;
         pinned = true;
       }
       if (replica != null && hasSpaceForPins()) {
@@ -300,6 +302,15 @@ public final class Checkpointer {
       unpinnedSentBytes = throttle.getTotalBytes();
     }
     rewriteStalledGroup(retainedBytes);
+  }
+
+  /** A follower with a full disk is not catching up, so it keeps no expired entry. */
+  private long computePinnedIndex(int groupId, Replica replica) {
+    long expiredIndex =
+        wal.getLastPinningIndex(groupId, wal.getAppendedPosition() - expiredPosition);
+    return Math.min(
+        replica.getPinnedIndex(peerId -> !pressure.isDiskFull(peerId)),
+        Math.max(replica.getPinnedIndex(peerId -> true), expiredIndex));
   }
 
   /**

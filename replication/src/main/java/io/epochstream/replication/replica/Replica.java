@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,12 +194,15 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     return recovery != null && recovery.isRebuildingVoter();
   }
 
-  /** Returns the lowest index whose successors a peer that is catching up may need. */
-  long getPinnedIndex() {
+  /**
+   * Returns the lowest index whose successors a peer that is catching up may need. Of the
+   * followers, it counts those that match {@code filter}.
+   */
+  long getPinnedIndex(IntPredicate filter) {
     Leadership leadership = getLeadership();
     return Math.min(
         source.getPinnedIndex(),
-        leadership == null ? Long.MAX_VALUE : leadership.getLowestLiveMatchIndex());
+        leadership == null ? Long.MAX_VALUE : leadership.getLowestLiveMatchIndex(filter));
   }
 
   @Override

@@ -1,22 +1,16 @@
 package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static io.epochstream.server.node.OptionRanges.checkBetween;
 
 import com.google.common.primitives.Longs;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.backup.BackupSettings;
-import io.epochstream.server.backup.BackupStore;
-import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -76,7 +70,8 @@ final class BackupOptions {
     checkBetween("--backup-retention-ms", retentionMs, 1000, Duration.ofDays(36_500).toMillis());
   }
 
-  BackupEnvironment createEnvironment(BlockingExecutor executor, long streamMemoryBytes) {
+  BackupEnvironment createEnvironment(
+      BlockingExecutor executor, long streamMemoryBytes, boolean isStoreUsed) {
     BackupSettings defaults = BackupSettings.DEFAULTS;
     long objectBytes =
         Longs.constrainToRange(
@@ -85,7 +80,7 @@ final class BackupOptions {
             defaults.maxObjectBytes());
     return new BackupEnvironment(
         url,
-        text -> ObjectStoreUrl.parse(text).openStore(),
+        text -> ObjectStoreUrl.parse(text).openStore(isStoreUsed && text.equals(url)),
         executor,
         new BackupSettings(
             defaults.uploadInterval(),
@@ -95,29 +90,5 @@ final class BackupOptions {
             Duration.ofMillis(erasureDeadlineMs)),
         offloadAfterMs == null ? null : Duration.ofMillis(offloadAfterMs),
         List.copyOf(previousUrls));
-  }
-
-  /**
-   * Throws if another cluster owns the store. A store that fails or is slow must not prevent a
-   * start, so each uploader repeats this check.
-   */
-  void checkOwner(String clusterId) {
-    if (url == null) {
-      return;
-    }
-    ObjectStore objects = ObjectStoreUrl.parse(url).openStore();
-    String conflict =
-        CompletableFuture.supplyAsync(
-                () -> {
-                  try (objects) {
-                    return new BackupStore(objects, clusterId).tryClaimStore().orElse("");
-                  }
-                },
-                task ->
-                    new DefaultThreadFactory("object-store-owner", true).newThread(task).start())
-            .exceptionally(failure -> "")
-            .completeOnTimeout("", 2, TimeUnit.SECONDS)
-            .join();
-    checkState(conflict.isEmpty(), conflict);
   }
 }

@@ -35,10 +35,11 @@ public final class FileObjectStore implements ObjectStore {
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private final Path root;
-  private volatile boolean hasSeenRoot;
+  private volatile boolean hasSeenContents;
 
-  /** The first write creates {@code root}. */
-  public FileObjectStore(Path root) {
+  /** The first write creates {@code root}, unless {@code isUsed} says that it has had contents. */
+  public FileObjectStore(Path root, boolean isUsed) {
+    hasSeenContents = isUsed;
     this.root = root.toAbsolutePath();
   }
 
@@ -60,7 +61,7 @@ public final class FileObjectStore implements ObjectStore {
     try {
       checkRoot();
       createDirectory(temporaryDirectory);
-      hasSeenRoot = true;
+      hasSeenContents = true;
       createDirectory(directory);
       try {
         writeFile(temporaryFile, contents);
@@ -127,13 +128,27 @@ public final class FileObjectStore implements ObjectStore {
     }
   }
 
-  /** A root that disappears, such as an unmounted volume, is an outage and not an empty store. */
-  private void checkRoot() throws NoSuchFileException {
-    boolean mustExist = hasSeenRoot;
-    if (Files.isDirectory(root)) {
-      hasSeenRoot = true;
+  /**
+   * A root that disappears or becomes empty, as if its volume is unmounted, is an outage and not an
+   * empty store.
+   */
+  private void checkRoot() throws IOException {
+    boolean mustExist = hasSeenContents;
+    if (Files.isDirectory(root.resolve(TEMPORARY_DIRECTORY)) || hasEntries(root)) {
+      hasSeenContents = true;
     } else if (mustExist) {
-      throw new NoSuchFileException(root.toString(), null, "the directory no longer exists");
+      throw new NoSuchFileException(
+          root.toString(),
+          null,
+          "the directory no longer exists or is empty; mount its volume, or use another directory");
+    }
+  }
+
+  private static boolean hasEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.findAny().isPresent();
+    } catch (NoSuchFileException e) {
+      return false;
     }
   }
 

@@ -70,8 +70,13 @@ public final class ObjectStoreUrl {
 
   /** Returns a client, without contacting the store. */
   public ObjectStore openStore() {
+    return openStore(/* isUsed= */ false);
+  }
+
+  /** With {@code isUsed}, a directory that is absent or empty counts as unavailable. */
+  public ObjectStore openStore(boolean isUsed) {
     if (uri.getScheme().equals("file")) {
-      return new FileObjectStore(Path.of(uri.getPath()));
+      return new FileObjectStore(Path.of(uri.getPath()), isUsed);
     }
     String prefix = CharMatcher.is('/').trimFrom(uri.getPath());
     return new S3ObjectStore(

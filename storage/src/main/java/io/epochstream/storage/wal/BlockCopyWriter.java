@@ -13,12 +13,14 @@ final class BlockCopyWriter {
   private static final int MAX_COPY_BYTES = 512 << 10;
 
   private final Disk disk;
+  private final byte[] zeros;
   private final List<DiskFile> files = new ArrayList<>();
   private @Nullable ByteBuffer buffer;
   private int fileIndex;
 
   BlockCopyWriter(Disk disk) {
     this.disk = disk;
+    zeros = new byte[disk.getBlockBytes()];
   }
 
   /** The first block of a segment is excluded, because recovery finds no segment to repair. */
@@ -38,6 +40,8 @@ final class BlockCopyWriter {
       buffer = disk.allocateWriteBuffer(2 * Integer.highestOneBit(writeBytes));
     }
     BlockCopy.encode(block, buffer.clear());
+    // The rest of the buffer has earlier blocks, whose records may have been erased.
+    buffer.put(zeros, 0, writeBytes - buffer.position());
     DiskFile file = files.get(fileIndex);
     fileIndex = 1 - fileIndex;
     file.write(0, buffer.position(0).limit(writeBytes));

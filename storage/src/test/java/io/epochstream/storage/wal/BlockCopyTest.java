@@ -1,5 +1,6 @@
 package io.epochstream.storage.wal;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import io.epochstream.testsupport.ManualLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -78,6 +80,34 @@ class BlockCopyTest {
     operations.remove().run();
 
     assertThat(LogEndFile.readPosition(disk, OWNER)).isEqualTo(endPosition);
+  }
+
+  @Test
+  void copyOfASmallBlockHasNoBytesOfAnEarlierOne(@TempDir Path directory) throws IOException {
+    byte[] payload = new byte[400];
+    new SplittableRandom(1).nextBytes(payload);
+    String part = new String(payload, 200, 20, ISO_8859_1);
+    WriteAheadLog log = openSlowLog(new FileDisk(directory));
+    appendEntry(log, 1);
+    log.appendEntry(1, new LogEntry(3, 1, (byte) 0, payload));
+    loop.runUntilIdle();
+    assertThat(readCopies(directory)).contains(part);
+
+    log.startCleanSegment(position -> {});
+    loop.runAllTimers();
+    appendEntry(log, 1);
+    appendEntry(log, 1);
+
+    assertThat(readCopies(directory)).doesNotContain(part);
+    log.close();
+  }
+
+  private static String readCopies(Path directory) throws IOException {
+    StringBuilder text = new StringBuilder();
+    for (String name : BlockCopy.FILE_NAMES) {
+      text.append(Files.readString(directory.resolve(name), ISO_8859_1));
+    }
+    return text.toString();
   }
 
   @Test
