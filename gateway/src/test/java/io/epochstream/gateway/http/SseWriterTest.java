@@ -4,12 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.gateway.flush.FlushPriority;
 import io.epochstream.gateway.flush.FlushTarget;
+import io.epochstream.gateway.http.events.EventId;
 import io.epochstream.gateway.http.output.OutputBudget;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.DelayBudget;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests when the events and keep-alive comments of a tail reach its socket. */
 class SseWriterTest extends HttpConnectionFixture {
@@ -30,7 +36,7 @@ class SseWriterTest extends HttpConnectionFixture {
     openTail();
     cluster.advanceTime(SETTINGS.requestTimeout());
 
-    assertThat(readText()).contains(": keep-alive\n\n");
+    assertThat(readText()).contains(": keep-alive\n\r\n");
     assertThat(socket.isOpen()).isTrue();
     socket.close();
     assertThat(cluster.subscribers).isEmpty();
@@ -214,5 +220,35 @@ class SseWriterTest extends HttpConnectionFixture {
       text = readText();
     }
     return text;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', 1, false",
+    "&lastEventId=, 0, false",
+    "'', 0, true",
+    "&earlyHeaders=true, 1, true"
+  })
+  void blockWithoutDataIsSentOnlyToAReaderThatNeedsIt(
+      String parameter, long nextOffset, boolean hasBlock) {
+    EventId id = new EventId(List.of("s"));
+    id.setEntry(0, new TailPosition(1, 0), /* ended= */ false);
+    sendText(
+        "GET /v1/events?stream=s"
+            + parameter
+            + (parameter.endsWith("=") ? id.getText() : "")
+            + " HTTP/1.1\r\n\r\n");
+    StreamInfo stream =
+        new StreamInfo(
+            "s", 1, "application/json", 0, nextOffset, false, null, Expiry.NEVER, "", 0, 0);
+    cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
+    cluster.sendResponse(new Response.Described(stream));
+    String text = readText();
+
+    cluster.advanceTime(SETTINGS.keepAliveInterval().plusSeconds(1));
+    text += readText();
+
+    assertThat(text).contains(": keep-alive\n");
+    assertThat(text.contains("\n\n")).isEqualTo(hasBlock);
   }
 }

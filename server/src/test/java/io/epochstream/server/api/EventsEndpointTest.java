@@ -117,7 +117,7 @@ class EventsEndpointTest {
     String lastId;
     try (SseReader reader = api.openEvents("/v1/events?stream=now&offset=now&keepAliveMs=100")) {
       lastId = reader.expectEvent("start", "'stream':'now','offset':1").id();
-      assertThat(reader.readBlock().name()).as("keep-alive comment").isEmpty();
+      assertThat(reader.readLine()).isEqualTo(": keep-alive");
     }
     api.send("POST", "/v1/stream/now", "2", JSON).expectStatus(204);
 

@@ -42,6 +42,10 @@ final class SseReader implements AutoCloseable {
     return new Event(name, String.join("\n", data), lastEventId);
   }
 
+  String readLine() {
+    return lines.next();
+  }
+
   Event readEvent() {
     return Stream.generate(this::readBlock)
         .filter(event -> !event.name().isEmpty())

@@ -285,7 +285,10 @@ public final class EventsResponse implements ReaderMover.MovableReader {
           .filter(source -> source.start().ended())
           .forEach(source -> writeStart(source, source.start().position()));
       readyListeners.forEach(StreamListener::writeFirstEvent);
-    } else {
+    } else if (writer.acceptsEmptyBlocks()
+        || (!first.isResumed()
+            && listeners.stream().allMatch(listener -> listener.cursor.isAtTail()))) {
+      // Any other reader already has an id, or gets one with its first records.
       writeId(first.eventId());
     }
   }

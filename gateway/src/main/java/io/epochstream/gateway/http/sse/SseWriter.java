@@ -36,7 +36,8 @@ public final class SseWriter extends FlushTarget
   /** The cursors also pause while this much waits for the {@link FlushScheduler}. */
   private static final int MAX_QUEUED_BYTES = 256 << 10;
 
-  private static final byte[] KEEP_ALIVE = ": keep-alive\n\n".getBytes(UTF_8);
+  private static final byte[] KEEP_ALIVE_BLOCK = ": keep-alive\n\n".getBytes(UTF_8);
+  private static final byte[] KEEP_ALIVE_LINE = ": keep-alive\n".getBytes(UTF_8);
   private static final long MAX_KEEP_ALIVE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final short CRLF = ('\r' << Byte.SIZE) | '\n';
 
@@ -70,6 +71,8 @@ public final class SseWriter extends FlushTarget
 
   /** The longest silence after a provisional event. The next record usually ends it for free. */
   private final long activeKeepAliveNanos;
+
+  private final boolean acceptsEmptyBlocks;
 
   private List<TailCursor> cursors = List.of();
 
@@ -111,6 +114,17 @@ public final class SseWriter extends FlushTarget
     this.activeKeepAliveNanos =
         TimeUnit.MILLISECONDS.toNanos(
             request.getIntegerParameter("activeKeepAliveMs", intervalMs, 100, intervalMs));
+    this.acceptsEmptyBlocks =
+        request.getParameter("activeKeepAliveMs") != null
+            || "true".equals(request.getParameter("earlyHeaders"));
+  }
+
+  /**
+   * Returns whether the reader times its keep-alives, and so needs a blank line after each. Some
+   * other clients deliver a block without data as an empty message.
+   */
+  public boolean acceptsEmptyBlocks() {
+    return acceptsEmptyBlocks;
   }
 
   /** Sends the headers, and from now on runs {@code pausedCursors} while the socket keeps up. */
@@ -429,7 +443,7 @@ public final class SseWriter extends FlushTarget
     }
     boolean hasOutput = output.getSizeBytes() > 0;
     if (!hasOutput) {
-      output.addBytes(KEEP_ALIVE);
+      output.addBytes(acceptsEmptyBlocks ? KEEP_ALIVE_BLOCK : KEEP_ALIVE_LINE);
       endsWithProvisional = false;
     }
     setKeepAliveDeadline(nowNanos + MAX_KEEP_ALIVE_DELAY_NANOS);
