@@ -16,7 +16,7 @@ The node receives the same bytes at the same time on the same pooled connection,
 every standard client uses. A waiting period only selects which delays are tolerated. [Deadlines](../request-order.md) start at the first node, and so do not cover the path to it.
 
 **Witness.** `Stream-Incarnation` makes the two requests differ, and the project's clients always send it. A node also drops a request whose connection has closed, which covers a
-proxy that passes the client's disconnect on. A `PUT` names no incarnation, so a late one can create a deleted name again.
+proxy that passes the client's disconnect on. A `PUT` has [its own precondition](delayed-put-recreates-stream.md).
 
 **Test.** `DelayedProxyRequestTest`, as an expected failure.
 

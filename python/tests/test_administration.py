@@ -4,7 +4,14 @@ from concurrent.futures import CancelledError, ThreadPoolExecutor
 import pytest
 from attempts import commit_records, open_attempt
 
-from epochstream import AttemptWriter, Client, SyncAttemptWriter, SyncClient, events
+from epochstream import (
+    AttemptWriter,
+    Client,
+    EpochStreamError,
+    SyncAttemptWriter,
+    SyncClient,
+    events,
+)
 
 
 @pytest.mark.parametrize("suffix", ["", "/a b+c%2F?#é", "//x/../y/"])
@@ -27,6 +34,26 @@ async def test_describes_lists_closes_and_deletes(client, stream, suffix):
     await client.create_stream(name)
     await client.delete_stream(description)
     assert (await client.describe_stream(name)).incarnation != description.incarnation
+
+
+async def test_delayed_copy_of_a_create_leaves_the_stream_deleted(client, stream, monkeypatch):
+    send_request = client._pool.send_request
+    copies = []
+
+    def record_request(method, path, body=None, headers=None):
+        if method == "PUT":
+            copies.append((method, path, body, dict(headers)))
+        return send_request(method, path, body, headers)
+
+    monkeypatch.setattr(client._pool, "send_request", record_request)
+    for _ in range(2):
+        await client.create_stream(stream, records=[1])
+        await client.delete_stream(await client.describe_stream(stream))
+
+    for copy in copies:
+        with pytest.raises(EpochStreamError, match="STREAM_REPLACED"):
+            await send_request(*copy)
+    assert await client.describe_stream(stream) is None
 
 
 async def test_deletes_all_generations(client, stream):

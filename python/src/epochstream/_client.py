@@ -204,7 +204,17 @@ class Client:
         headers = {"Stream-Closed": "true"} if close else {}
         if ttl_seconds is not None:
             headers["Stream-TTL"] = str(ttl_seconds)
-        await self._pool.send_request("PUT", create_stream_path(stream), body, headers)
+        # A delayed copy must not create the stream again after its delete.
+        incarnation = 1
+        while True:
+            headers["Stream-Create-Incarnation"] = str(incarnation)
+            try:
+                await self._pool.send_request("PUT", create_stream_path(stream), body, headers)
+                return
+            except EpochStreamError as error:
+                if error.code != "STREAM_REPLACED" or "incarnation" not in error.problem:
+                    raise
+                incarnation = error.problem["incarnation"]
 
     async def describe_stream(self, stream: str) -> StreamDescription | None:
         """Returns None if the stream does not exist."""

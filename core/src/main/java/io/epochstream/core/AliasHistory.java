@@ -49,7 +49,11 @@ public record AliasHistory(
    */
   AliasHistory withCandidate(Target target, Lineage lineage, boolean succeedsAlias) {
     if (lineage.startedAtMs() < startedAtMs) {
-      return this;
+      // An earlier execution may write late. A late seed may belong to the alias's own.
+      return lineage.origin() == Lineage.Origin.WRITE && !succeedsAlias
+          ? new AliasHistory(
+              targets, droppedIncarnation, startedAtMs, /* replacesExecution= */ true)
+          : this;
     }
     Target alias = findAlias();
     boolean continuesExecution =

@@ -400,7 +400,8 @@ public final class RequestValidator {
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
     } else if (query instanceof Query.ListStreams list) {
-      checkText("prefix", list.prefix());
+      // The prefix of a name's generations also has the separator.
+      checkText("prefix", list.prefix(), limits.maxNameBytes() + 1L);
       checkAtLeast("minIdleMs", list.minIdleMs(), 0);
       checkAtLeast("limit", list.limit(), 1);
     }

@@ -19,9 +19,11 @@ import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -321,6 +323,34 @@ class GenerationTest {
   }
 
   @Test
+  void forkOfADeletedSourceReportsTheLoss() throws Exception {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    Command seed = createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1));
+    shard.execute(new Command.Supersede(FIRST, SECOND), new Command.Delete(FIRST, 0));
+    shard.execute(seed);
+
+    String endReason = shard.describeStream(SECOND).endReason();
+    KnownIssues.expectFailure(
+        "A fork of a deleted generation starts empty and reports no loss",
+        "but was: null",
+        () -> assertThat(endReason).isEqualTo(StreamInfo.REASON_DATA_LOST));
+  }
+
+  @Test
+  void conversationReadsADeletedGenerationFromItsFork() throws Exception {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1)));
+    shard.execute(new Command.Delete(FIRST, 0));
+
+    var page = (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, 1024));
+    KnownIssues.expectFailure(
+        "A conversation omits a deleted generation's records although a fork has copies",
+        "Omitted[",
+        () -> assertThat(page.entries().get(0)).isInstanceOf(ConversationEntry.Records.class));
+  }
+
+  @Test
   void seedOfALargeStreamContinuesAfterAFailover() {
     String[] records = interruptSeed();
 
@@ -365,6 +395,36 @@ class GenerationTest {
     model.catchUp(shard.log);
     assertThat(model.streams.get(SECOND).getNextOffset()).isBetween(1L, 39L);
     return records;
+  }
+
+  @Test
+  void subscriberSeesNothingOfASeedBeforeItsEnd() {
+    RecordingSubscriber waiting = new RecordingSubscriber(shard, SECOND, false);
+    shard.runUntilIdle();
+    interruptSeed();
+    RecordingSubscriber late = new RecordingSubscriber(shard, SECOND, false);
+    shard.runUntilIdle();
+    StreamChange absent = new StreamChange.Snapshot(null, List.of());
+    assertThat(waiting.changes).containsExactly(absent, absent);
+    assertThat(late.changes).containsExactly(absent);
+
+    shard.describeStream(SECOND);
+
+    for (RecordingSubscriber subscriber : List.of(waiting, late)) {
+      assertThat(subscriber.changes)
+          .filteredOn(change -> !change.equals(absent))
+          .extracting(change -> ((StreamChange.Snapshot) change).stream().nextOffset())
+          .containsExactly(40L);
+    }
+  }
+
+  @Test
+  void cleanupByPlainNameSparesALaterExecutionThatWroteFirst() {
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+    write(FIRST, "workflow", 1, START_MS, "first");
+
+    assertThat(shard.getErrorCode(new Command.Delete(NAME, 0)))
+        .isEqualTo(ErrorCode.STREAM_CONFLICT);
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
@@ -304,6 +305,16 @@ class GenerationEndpointTest {
       cursor = page.next();
     }
     return names;
+  }
+
+  @Test
+  void deleteOfAllGenerationsAcceptsTheLongestName() {
+    String path = "/v1/stream/" + "x".repeat(Limits.DEFAULT.maxNameBytes());
+    api.send("PUT", path, "[1]", CLOSED_JSON).expectStatus(201);
+
+    api.send("DELETE", path + "?generations=all", "", CLOSED_JSON).expectStatus(204);
+
+    api.get(path).expectStatus(404);
   }
 
   @Test

@@ -54,6 +54,9 @@ final class ChangeRecorder implements StreamEffects {
   /** Whether the running operation copies a commit for a seed. The feed has the original. */
   private boolean copiesCommit;
 
+  /** Whether the running operation's stream has an unfinished seed, which no subscriber may see. */
+  private boolean isSeeding;
+
   ChangeRecorder(
       ShardState shard,
       StreamCache cache,
@@ -131,6 +134,9 @@ final class ChangeRecorder implements StreamEffects {
     copiesCommit = command instanceof StreamUpdate.CopyCommit;
     StreamState state = stream.getState();
     long changeCount = state.getChangeCount();
+    boolean wasSeeding = state.getSeedPlan() != null;
+    isSeeding =
+        wasSeeding || (command instanceof StreamUpdate.BeginSeed seed && !seed.parts().isEmpty());
     if (command != null) {
       operation.response =
           shard.isLegacyEntry()
@@ -143,6 +149,12 @@ final class ChangeRecorder implements StreamEffects {
         state.getChangeCount() != changeCount,
         "stream %s differs from the leader's: a logged operation changed nothing",
         stream.name);
+    isSeeding = false;
+    if (wasSeeding != (state.getSeedPlan() != null)) {
+      // At the start, this makes a waiting reader ask for a description, which completes the copy
+      // after a failover.
+      notifySubscribers(() -> Subscriptions.createSnapshot(state, shard.getTimeMs(), List.of()));
+    }
     long previousResidentBytes = stream.residentBytes;
     cache.updateSizeEstimate(stream);
     // Otherwise a replay of opens would cause no write, and so allow no eviction.
@@ -167,10 +179,7 @@ final class ChangeRecorder implements StreamEffects {
       writer.setGeneration(getStream().getId(), state.getName());
     }
     subscriptions.markCreated(getStream());
-    notifySubscribers(
-        () ->
-            new StreamChange.Snapshot(
-                state.getInfo(shard.getTimeMs()), List.of(), state.getDeletedIncarnation()));
+    notifySubscribers(() -> Subscriptions.createSnapshot(state, shard.getTimeMs(), List.of()));
   }
 
   @Override
@@ -388,7 +397,8 @@ final class ChangeRecorder implements StreamEffects {
 
   private void recordCommit(CommitRow row, AttemptBuffer buffer, boolean stagedVisibly) {
     // First, because the commit row takes records out of the buffer.
-    if (getStream().getState().isGeneration() || !getStream().getState().isConversation()) {
+    if (!isSeeding
+        && (getStream().getState().isGeneration() || !getStream().getState().isConversation())) {
       notifyCommit(row, buffer, stagedVisibly);
     }
     if (row.conversationOffset() != CommitInfo.NO_OFFSET && row.recordCount() > 0) {
@@ -456,6 +466,9 @@ final class ChangeRecorder implements StreamEffects {
   }
 
   private void notifySubscribers(Supplier<StreamChange> change) {
+    if (isSeeding) {
+      return;
+    }
     for (var subscription = subscriptions.findFirst(getStream());
         subscription != null;
         subscription = subscription.next) {

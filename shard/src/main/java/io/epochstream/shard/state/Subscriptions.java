@@ -80,12 +80,7 @@ public final class Subscriptions {
         markAttemptsSubscribed(stream);
       }
       subscriber.onChange(
-          stream.exists()
-              ? new StreamChange.Snapshot(
-                  stream.getInfo(nowMs),
-                  provisional ? stream.listVisibleAttempts() : List.of(),
-                  stream.getDeletedIncarnation())
-              : new StreamChange.Snapshot(null, List.of()));
+          createSnapshot(stream, nowMs, provisional ? stream.listVisibleAttempts() : List.of()));
     }
 
     public void endWithRefusal(Response.Refused refusal) {
@@ -131,6 +126,14 @@ public final class Subscriptions {
 
   Subscriptions(StreamCache cache) {
     this.cache = cache;
+  }
+
+  /** A generation counts as absent until its seed is complete. */
+  static StreamChange.Snapshot createSnapshot(
+      StreamState stream, long nowMs, List<StreamChange.StagedAttempt> attempts) {
+    return stream.exists() && stream.getSeedPlan() == null
+        ? new StreamChange.Snapshot(stream.getInfo(nowMs), attempts, stream.getDeletedIncarnation())
+        : new StreamChange.Snapshot(null, List.of());
   }
 
   /** Returns the head of the stream's list of subscriptions, or null if it has none. */

@@ -17,6 +17,7 @@ public final class StreamHeaders {
   static final String CLOSED = "Stream-Closed";
   static final String CLOSE_REASON = "Stream-Close-Reason";
   static final String INCARNATION = "Stream-Incarnation";
+  static final String CREATE_INCARNATION = "Stream-Create-Incarnation";
   static final String GENERATION = "Stream-Generation";
   static final String NEXT = "Stream-Next";
   static final String CURSOR = "Stream-Cursor";

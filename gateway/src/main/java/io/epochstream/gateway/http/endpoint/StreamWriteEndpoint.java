@@ -7,6 +7,7 @@ import com.google.common.base.Strings;
 import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.format.JsonReplies;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.RefusalException;
@@ -45,22 +46,52 @@ public final class StreamWriteEndpoint {
     var create =
         new Command.Create(
             StreamHeaders.getStreamName(exchange),
+            parseIncarnationHeader(request, StreamHeaders.CREATE_INCARNATION),
             contentType,
             parseExpiry(request),
             parseRecords(exchange, contentType),
             requestsClose(request));
     exchange.forwardRequest(
         create,
-        Response.Written.class,
-        written -> {
-          HttpHeaders headers =
-              exchange.getResponseHeaders().set("Content-Type", written.stream().contentType());
-          setTail(exchange, written.stream());
-          if (!written.duplicate()) {
-            headers.set("Location", getLocation(exchange));
+        response -> {
+          if (response instanceof Response.Written written) {
+            sendCreated(exchange, written);
+          } else if (response instanceof Response.NotCreated notCreated) {
+            sendNotCreated(exchange, create, notCreated);
+          } else {
+            exchange.sendRefusal((Response.Refused) response);
           }
-          exchange.sendEmpty(written.duplicate() ? 200 : 201);
         });
+  }
+
+  private static void sendCreated(HttpExchange exchange, Response.Written written) {
+    HttpHeaders headers =
+        exchange.getResponseHeaders().set("Content-Type", written.stream().contentType());
+    setTail(exchange, written.stream());
+    if (!written.duplicate()) {
+      headers.set("Location", getLocation(exchange));
+    }
+    exchange.sendEmpty(written.duplicate() ? 200 : 201);
+  }
+
+  /** This is a lookup's normal result, so the metrics do not count it as a refusal. */
+  private static void sendNotCreated(
+      HttpExchange exchange, Command.Create create, Response.NotCreated notCreated) {
+    Response.Refused refusal =
+        new Response.Refused(
+            ErrorCode.STREAM_REPLACED,
+            "%s is %d, but a new stream of this name needs %d"
+                .formatted(
+                    StreamHeaders.CREATE_INCARNATION,
+                    create.incarnation(),
+                    notCreated.incarnation()));
+    int status = refusal.code().getHttpStatus();
+    exchange.sendBytes(
+        status,
+        "application/problem+json",
+        JsonReplies.serialize(
+            JsonReplies.createProblem(status, refusal)
+                .put("incarnation", notCreated.incarnation())));
   }
 
   public static void appendRecords(HttpExchange exchange) {
@@ -207,14 +238,15 @@ public final class StreamWriteEndpoint {
           "If-Match and the parameter incarnation are not supported; send the precondition in the header %s",
           StreamHeaders.INCARNATION);
     }
-    String text = request.getHeader(StreamHeaders.INCARNATION);
+    return parseIncarnationHeader(request, StreamHeaders.INCARNATION);
+  }
+
+  private static long parseIncarnationHeader(IncomingRequest request, String header) {
+    String text = request.getHeader(header);
     return text == null
         ? Command.IncarnationCommand.ANY
         : TextValues.parseInteger(
-            StreamHeaders.INCARNATION,
-            text.replaceFirst("^0+(?=[1-9])", ""),
-            1,
-            Epoch.MAX_COMPONENT);
+            header, text.replaceFirst("^0+(?=[1-9])", ""), 1, Epoch.MAX_COMPONENT);
   }
 
   /** Checks the grant first, so that only a writer's body is parsed. */
