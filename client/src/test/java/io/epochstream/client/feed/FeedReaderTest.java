@@ -138,7 +138,7 @@ class FeedReaderTest {
       shardCount = 1 << random.nextInt(6);
       isUnavailable = shard -> false;
       FeedRequest request = createInitialRequest().withLimit(1 + random.nextInt(40)).withRecords();
-      entriesPerShard = 1 + random.nextInt(5);
+      entriesPerShard = 1L + random.nextInt(5);
       isUnavailable = shard -> random.nextInt(10) == 0;
       hasUnreadableRecords = shard -> random.nextInt(10) == 0;
       latencyNanos = shard -> (random.nextInt(4) == 0 ? random.nextInt(900) : 1) * MILLISECOND;
