@@ -36,7 +36,7 @@ public final class FeedFormat {
   }
 
   private static int estimateBytes(FeedPage page) {
-    long sizeBytes = FIELD_BYTES + page.nextCursor().length();
+    long sizeBytes = (long) FIELD_BYTES + page.nextCursor().length();
     for (FeedItem item : page.items()) {
       sizeBytes +=
           FIELD_BYTES + FeedCodec.estimateBytes(item.entry()) + item.contentType().length();
