@@ -6,7 +6,6 @@ import { FakeListChatModel } from "@langchain/core/utils/testing";
 import { MemorySaver } from "@langchain/langgraph";
 import { beforeEach, expect, test, vi } from "vitest";
 import { restoreCheckpoint, saveCheckpoint, savepoint, write } from "../dist/temporal/index.js";
-import { expectFailure } from "./support/known-issues.js";
 import {
   buildGraph,
   CONFIG,
@@ -274,7 +273,7 @@ test("a resume does not repeat items that a loop has buffered and written", asyn
   expect(records).toEqual(["One Two.", "Three."]);
 });
 
-test("a batch with a failed try's text is not retried, because a resume would restore it", async () => {
+test("a batch with a failed try's text fails only its attempt", async () => {
   const graph = buildGraph([{ answer: createNode("Canberra", 1) }], RETRY, {
     checkpointer: new MemorySaver(),
   });
@@ -284,10 +283,11 @@ test("a batch with a failed try's text is not retried, because a resume would re
       if ((batch += text).endsWith("anberra")) await write(batch);
     }
   });
-  await expect(result).rejects.toMatchObject({
-    nonRetryable: true,
-    message: expect.stringContaining("text of a failed try"),
-  });
+  const error = await result.catch((reason) => reason);
+  expect([error.message, error.nonRetryable]).toEqual([
+    expect.stringContaining("text of a failed try"),
+    undefined,
+  ]);
 });
 
 test("a resume emits the items that a loop has buffered after its first write", async () => {
@@ -335,7 +335,7 @@ test("a resume does not repeat a batch that a loop has written at an update", as
   expect(records).toEqual(["Plan. ", "Canberra"]);
 });
 
-test("a resume that restores a batch with a failed try's text is refused", async () => {
+test("a resume repairs a batch with a failed try's text", async () => {
   const graph = buildGraph([{ answer: createNode("Canberra", 1) }], RETRY, {
     checkpointer: new MemorySaver(),
   });
@@ -346,13 +346,10 @@ test("a resume that restores a batch with a failed try's text is refused", async
     }
     if (attempt === 1) throw new ModelError();
   });
-  await expect(result).rejects.toMatchObject({
-    nonRetryable: true,
-    message: expect.stringContaining("text of a failed try"),
-  });
+  expect(await result).toEqual(["Canberra"]);
 });
 
-test("a resume that restores a batch with the text of a parallel failed try is refused", async () => {
+test("a resume repairs a batch with the text of a parallel failed try", async () => {
   let [batch, hasWritten, hasFailed] = ["", false, false];
   const plan = async (_state, { writer }) => {
     await vi.waitUntil(() => batch !== "", 60_000);
@@ -369,6 +366,7 @@ test("a resume that restores a batch with the text of a parallel failed try is r
   };
   const graph = buildGraph([{ plan, answer }], {}, { checkpointer: new MemorySaver() });
   const result = runAttempts(async (attempt) => {
+    batch = "";
     for await (const text of await graph.stream(getInput(attempt), CUSTOM)) {
       batch += text;
       if (text === "Plan.") {
@@ -377,10 +375,7 @@ test("a resume that restores a batch with the text of a parallel failed try is r
       }
     }
   });
-  await expect(result).rejects.toMatchObject({
-    nonRetryable: true,
-    message: expect.stringContaining("text of a failed try"),
-  });
+  expect(await result).toEqual(["Plan."]);
 });
 
 test("a resume keeps the rest of a partly written buffer", async () => {
@@ -394,11 +389,7 @@ test("a resume keeps the rest of a partly written buffer", async () => {
     }
     await write(buffer);
   });
-  await expectFailure(
-    "A resumed LangGraph graph omits the rest of a partly written buffer",
-    /Plan\.Canberra/,
-    () => expect(records.join("")).toBe("Plan. Canberra"),
-  );
+  expect(records.join("")).toBe("Plan. Canberra");
 });
 
 test("the example of docs/savepoints.md prints the answer", async (context) => {

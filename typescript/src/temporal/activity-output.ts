@@ -25,8 +25,8 @@ export interface Framework {
   listUnsettledSavepoints(): Savepoint[];
   /** Names the records outside `excluded` that the framework would restore too, unless a checkpoint has. */
   listCheckpointTags(excluded: Savepoint[]): string[];
-  /** Called while `savepoint` still has its records. */
-  prepareRollback(savepoint: Savepoint): void;
+  /** Also called after the attempt's end, when a framework's tasks may still save their results. */
+  noteRollback(savepoint: Savepoint): void;
   /** Throws if the attempt's records are wrong. */
   checkRecords(): void;
 }
@@ -175,8 +175,11 @@ export class ActivityOutput implements SavepointTarget {
   }
 
   rollBackSavepoint(savepoint: Savepoint | undefined): void {
-    if (savepoint !== undefined && !this.#hasReturned) {
-      this.framework?.prepareRollback(savepoint);
+    if (savepoint === undefined) {
+      return;
+    }
+    this.framework?.noteRollback(savepoint);
+    if (!this.#hasReturned) {
       // A refused rollback fails the attempt.
       savepoint.rollBack().catch(() => {});
     }

@@ -1,275 +1,252 @@
-import { AsyncLocalStorage } from "node:async_hooks";
-import { randomUUID } from "node:crypto";
+import { randomBytes } from "node:crypto";
+import { serializeRecord } from "../../json.js";
 import type { Savepoint } from "../../savepoint.js";
 import { type ActivityOutput, createUsageFailure, type Framework } from "../activity-output.js";
-import type { GraphOutputs } from "./graph-outputs.js";
-import type { CallbackHandler, Checkpointer, Chunk, LoopParameters, StreamEvent } from "./internals.js";
-import { wrapMethod } from "./internals.js";
-import { ItemQueue, type StreamItem } from "./item-queue.js";
-import { findMixedText, haveCommonText, listJoinedItems, listTextsByField } from "./item-text.js";
-import { type StoredOutput, TaskLog } from "./task-log.js";
-
-export interface RunState {
-  /** Holds all of the graph's records. */
-  savepoint: Savepoint;
-  /** The queues that its items can reach. */
-  queues: ItemQueue[];
-  status: "running" | "ended" | "failed";
-  /** A new run with the values of a failed one is its retry, as by `withRetry`. */
-  callValues: unknown[];
-  /** Present if the graph has a checkpointer. */
-  outputs?: GraphOutputs;
-}
-
-/** The task that the caller runs in. */
-export const taskStorage: AsyncLocalStorage<{ run: RunState; taskId: string }> = new AsyncLocalStorage();
+import { decodePosition, POSITION_HEADER } from "../position.js";
+import { hashText } from "../stream-address.js";
+import { DeliveredItems } from "./delivered-items.js";
+import { createRecordEntry, type Entry, EntryIndex, listVisibleEmissions } from "./entries.js";
+import type { GraphRun } from "./graph-run.js";
+import type { CallbackHandler, Checkpointer } from "./internals.js";
+import type { ItemQueue } from "./item-queue.js";
+import { haveCommonText } from "./item-text.js";
+import { Journal } from "./journal.js";
+import { Emission, findScope } from "./scopes.js";
 
 /** What the graphs of one activity attempt share. */
 export class AttemptGraphs implements Framework {
-  readonly runs: RunState[] = [];
-  /** By the savepoint that holds each in this attempt. */
-  readonly restoredOutputs: Map<Savepoint, StoredOutput> = new Map();
-  readonly startedTaskIds: Set<string> = new Set();
-  readonly #output: ActivityOutput;
-  readonly #logs = new Map<Checkpointer, Map<unknown, TaskLog>>();
-  readonly #eventQueues = new Map<CallbackHandler, ItemQueue>();
-  readonly #outermostQueues: ItemQueue[] = [];
-  /** By the run id of each model call, and by each message that it has streamed. */
-  readonly #modelSavepoints = new Map<unknown, Savepoint>();
-  /** The texts of each record that a loop wrote after several items, which it may combine. */
-  readonly #batches: { texts: string[]; items: StreamItem[]; isInLoop: boolean }[] = [];
-  #isRestoringItem = false;
+  readonly index = new EntryIndex();
+  readonly deliveredItems = new DeliveredItems();
+  readonly runs: GraphRun[] = [];
+  readonly queues: ItemQueue[] = [];
+  /** By the handler that `streamEvents` adds. A graph and its subgraphs share one. */
+  readonly eventQueues = new Map<CallbackHandler, ItemQueue>();
+  /** Those whose own rollback was requested, and not only that of an enclosing savepoint. */
+  readonly withdrawnSavepoints = new Set<Savepoint>();
+  /** The entries in each state that the activity has read with `getState`. */
+  readonly inspectedThreads = new Map<string, Entry[]>();
+  /** Replayed records and events, each with the replayed item that must be handled first. */
+  readonly replayActions: [Emission | undefined, () => void][] = [];
+  readonly lastReplayedItems: { items?: Emission; events?: Emission; any?: Emission } = {};
+  readonly namespace: string;
+  readonly legacyNamespace: string;
+  /** Why no further write can be right. */
+  refusal: string | undefined;
+  readonly #journals = new Map<Checkpointer, Map<string, Journal>>();
+  readonly #idPrefix = randomBytes(6).toString("hex");
+  #idCount = 0;
+  #restoreError: Error | undefined;
 
-  constructor(output: ActivityOutput) {
-    this.#output = output;
+  constructor(readonly output: ActivityOutput) {
     output.retainedRecords ??= new Map();
+    const name = `${output.info.workflowExecution?.runId}/${output.info.activityId}`;
+    const header = output.headers[POSITION_HEADER];
+    this.legacyNamespace = `epochstream-${hashText(name)}`;
+    // A workflow may reuse the id of an activity that has ended.
+    this.namespace = `epochstream-${hashText(`${name}/${header ? decodePosition(header).task : ""}`)}`;
   }
 
-  getLog(checkpointer: Checkpointer, threadId: unknown): TaskLog {
-    const logs = this.#logs.get(checkpointer) ?? new Map<unknown, TaskLog>();
-    const { info, restoredTags } = this.#output;
-    const log = logs.get(threadId) ?? new TaskLog(checkpointer, threadId, info, restoredTags);
-    this.#logs.set(checkpointer, logs.set(threadId, log));
-    return log;
+  createId(): string {
+    return `${this.#idPrefix}.${this.#idCount++}`;
   }
 
-  createQueue(isOutermost: boolean): ItemQueue {
-    const queue = new ItemQueue(this.#output, isOutermost);
-    if (isOutermost) {
-      this.#outermostQueues.push(queue);
-    }
-    return queue;
+  getJournal(checkpointer: Checkpointer, threadId: string | number): Journal {
+    const journals = this.#journals.get(checkpointer) ?? new Map<string, Journal>();
+    const journal = journals.get(String(threadId)) ?? new Journal(this, checkpointer, threadId);
+    this.#journals.set(checkpointer, journals.set(String(threadId), journal));
+    return journal;
   }
 
-  /** Notes the source of each chunk that a graph emits. */
-  watchChunks(stream: LoopParameters["stream"], queue: ItemQueue): void {
-    queue.emitValue = (chunk: Chunk) => this.#restoreItem(() => stream.push(chunk));
-    wrapMethod(stream, "push", (push) => (chunk) => {
-      const [, mode, data] = chunk;
-      if (stream.modes.has(mode)) {
-        const payload = mode === "messages" ? (data as unknown[])[0] : mode === "custom" ? data : undefined;
-        // For a token without a message, LangGraph creates one with the run's id.
-        const runId = (payload as { id?: unknown } | undefined)?.id?.toString().replace(/^run-/, "");
-        const modelKey = this.#modelSavepoints.has(payload) ? payload : runId;
-        this.#addItem(queue, { value: chunk, identity: data, payload }, mode === "messages" && modelKey);
+  formatMarker(manifestId: string): string {
+    return `${this.namespace}/${manifestId}`;
+  }
+
+  /** Returns the id of a result's manifest, unless another activity saved the result. */
+  parseMarker(marker: unknown): string | undefined {
+    const [namespace, manifestId] = String(marker).split("/");
+    return namespace === this.namespace ? manifestId : undefined;
+  }
+
+  getEntry(entryId: string): Entry {
+    return this.index.entries.get(entryId) ?? this.#failMissingRow(entryId);
+  }
+
+  /** Returns the entries of the manifest and of its ancestors. */
+  listManifestEntries(manifestId: string): Entry[] {
+    return this.index.manifests.has(manifestId)
+      ? this.index.listEntryIds(manifestId).map((entryId) => this.getEntry(entryId))
+      : this.#failMissingRow(manifestId);
+  }
+
+  #failMissingRow(rowId: string): never {
+    this.failRestore(`the checkpointer's namespace ${this.namespace} lacks row ${rowId}`);
+  }
+
+  /** The activity's return throws the error too, because a node or a loop may catch it. */
+  failRestore(reason: string): never {
+    throw (this.#restoreError = createUsageFailure(`cannot restore the graph's output: ${reason}`));
+  }
+
+  addLoadedEntry(entry: Entry): Entry {
+    const [prefix, number] = splitEntryId(entry.id);
+    for (const tag of this.index.entries.has(entry.id) ? [] : this.output.restoredTags) {
+      const [, tagPrefix, start, end] = /^(.+)\.(\d+)-(\d+)$/.exec(tag) ?? [];
+      if (tagPrefix === prefix && Number(start) <= number && number < Number(end)) {
+        this.markRestored(entry);
       }
-      push(chunk);
-    });
-  }
-
-  /** Notes the source of each event that `handler` emits. A graph and its subgraphs share one handler. */
-  watchEvents(handler: CallbackHandler, createQueue: () => ItemQueue): ItemQueue {
-    let queue = this.#eventQueues.get(handler);
-    if (queue === undefined) {
-      this.#eventQueues.set(handler, (queue = createQueue()));
-      const writer = handler.writer!;
-      queue.emitValue = (event: StreamEvent) =>
-        this.#restoreItem(() => void writer.write(event).catch(() => {}));
-      wrapMethod(writer, "write", (write) => (event) => {
-        const isToken = event.event === "on_chat_model_stream";
-        const payload = isToken
-          ? event.data?.chunk
-          : event.event === "on_custom_event"
-            ? event.data
-            : undefined;
-        this.#addItem(queue!, { value: event, identity: event, payload }, event.run_id);
-        return write(event);
-      });
     }
-    return queue;
+    return this.index.addEntry(entry);
   }
 
-  /** Returns a handler that withdraws the tokens of a failed model call, which a fallback may replace. */
-  createModelHandler(signal: AbortSignal | undefined): CallbackHandler {
-    const savepoints = this.#modelSavepoints;
-    const handler = {
-      name: "epochstream",
-      awaitHandlers: true,
-      handleChatModelStart: (_model: unknown, _messages: unknown, runId: string) =>
-        void savepoints.set(runId, this.#output.createLenientSavepoint()),
-      handleLLMNewToken(...[, , runId, , , fields]: unknown[]) {
-        const message = (fields as { chunk?: { message?: object } } | undefined)?.chunk?.message;
-        if (message && savepoints.has(runId)) {
-          savepoints.set(message, savepoints.get(runId)!);
-        }
-      },
-      handleLLMError: (_error: unknown, runId: string) =>
-        signal?.aborted || this.#output.rollBackSavepoint(savepoints.get(runId)),
-    };
-    return handler;
-  }
-
-  /** A restored token belongs to the restored output, because the savepoint of its model call is rolled back. */
-  #restoreItem(emitItem: () => void): void {
-    this.#isRestoringItem = true;
-    try {
-      emitItem();
-    } finally {
-      this.#isRestoringItem = false;
+  /** A heartbeat checkpoint has restored the entry's records. */
+  markRestored(entry: Entry): void {
+    if (entry.emissions.length === 0) {
+      new Emission(this, undefined, entry).isDelivered = true;
     }
   }
 
-  #addItem(queue: ItemQueue, item: Pick<StreamItem, "value" | "identity" | "payload">, modelKey: unknown) {
-    const modelSavepoint = this.#isRestoringItem ? undefined : this.#modelSavepoints.get(modelKey);
-    const savepoint = this.#output.createLenientSavepoint(modelSavepoint);
-    queue.addItem({ ...item, id: randomUUID(), taskId: taskStorage.getStore()?.taskId, savepoint });
+  /** Keeps replayed output in order. New output forces it, so that it stays ahead of that. */
+  continueReplay(isForced = false): void {
+    while (this.replayActions.length > 0) {
+      const [item, action] = this.replayActions[0]!;
+      if (!isForced && item?.isHandled === false && !item.queue!.isClosed) {
+        return;
+      }
+      this.replayActions.shift();
+      action();
+    }
   }
 
-  /** Returns the items that an ended loop has not handled. A failed graph discards those that it has queued. */
-  listLostItems(): StreamItem[] {
-    return this.#outermostQueues
-      .filter(({ hasLoop, hasLoopStarted }) => hasLoopStarted && !hasLoop)
-      .flatMap(({ unreadItems }) => unreadItems);
+  appendStoredRecords(emission: Emission): void {
+    emission.isDelivered = emission.isHandled = true;
+    // A refused write fails the attempt.
+    emission.storedRecords?.forEach((json) => void emission.appendJson(json).catch(() => {}));
+  }
+
+  /** Returns the records of those entries that a loop has handled. */
+  collectLoopRecords(entries: Iterable<Entry>): [string, string[]][] {
+    // A graph's items reach the loop over its events as further events.
+    const unreadEvents = this.queues.flatMap(({ kind, currentItem, items }) =>
+      kind === "events" ? [currentItem, ...items] : [],
+    );
+    const unfinishedItems = new Set(unreadEvents.map((event) => event?.parent));
+    const loopRecords = [...entries]
+      .flatMap(listVisibleEmissions)
+      .filter((emission) => emission.isHandled && !unfinishedItems.has(emission))
+      .map((emission): [string, string[]] => [emission.entry!.id, this.output.listRecords(emission, [])]);
+    loopRecords.forEach(([entryId, records]) => this.index.loopRecords.set(entryId, records));
+    return loopRecords;
+  }
+
+  /** A retry needs them only if it cannot deliver their items, and throws without them. */
+  async saveLoopRecords(queue: ItemQueue): Promise<void> {
+    for (const { caller, queues, journal } of this.runs) {
+      if (caller === undefined && queues.includes(queue)) {
+        await journal?.saveRows().catch(() => {});
+      }
+    }
+  }
+
+  selectSavepoint(record: unknown, savepoint: Savepoint | undefined): Savepoint | undefined {
+    if (this.refusal !== undefined) {
+      throw createUsageFailure(this.refusal);
+    }
+    const scope = findScope(savepoint);
+    this.continueReplay(scope !== undefined);
+    if (scope === undefined) {
+      this.deliveredItems.endBatch(() => serializeRecord(record));
+      return this.#findItemOfRecord(record, savepoint) ?? savepoint;
+    }
+    if (scope.run.findJournal() === undefined) {
+      return savepoint;
+    }
+    const emission = new Emission(
+      this,
+      savepoint,
+      createRecordEntry(this.createId(), serializeRecord(record)),
+    );
+    emission.isDelivered = emission.isHandled = true;
+    scope.addEmission(emission, 0);
+    return emission;
   }
 
   /** The caller of a generator around a loop does not inherit the loop's context, but writes the item's text. */
-  selectSavepoint(record: unknown, savepoint: Savepoint | undefined): Savepoint | undefined {
-    if (taskStorage.getStore() === undefined) {
-      this.#endBatches(record);
-    }
-    const isRecordOf = (item: StreamItem | undefined) =>
-      item?.savepoint.hasWrites === false &&
-      item.savepoint !== savepoint &&
-      item.savepoint.isWithin(savepoint) &&
-      taskStorage.getStore() === undefined &&
-      haveCommonText(record, item.payload);
-    return (
-      this.#outermostQueues.map(({ currentItem }) => currentItem).find(isRecordOf)?.savepoint ?? savepoint
-    );
+  #findItemOfRecord(record: unknown, savepoint: Savepoint | undefined): Emission | undefined {
+    return this.queues
+      .map(({ scope, currentItem }) => (scope === undefined ? currentItem : undefined))
+      .find(
+        (item) =>
+          item?.hasWrites === false &&
+          item !== savepoint &&
+          item.isWithin(savepoint) &&
+          haveCommonText(record, item.payload),
+      );
   }
 
-  #endBatches(record: unknown): void {
-    for (const { batchItems, hasLoopWrites, currentItem } of this.#outermostQueues) {
-      const items = batchItems.splice(0);
-      if (items.length > 1) {
-        const texts = [...listTextsByField([record]).values()].flat();
-        this.#batches.push({ texts, items, isInLoop: hasLoopWrites || currentItem !== undefined });
-      }
-    }
-  }
-
-  /** A failed task's subgraphs and functional tasks keep their results, so a resume needs their output. */
-  prepareRollback(savepoint: Savepoint): void {
-    this.runs.forEach(({ outputs }) => outputs?.storeOutputs(savepoint));
+  noteRollback(savepoint: Savepoint): void {
+    this.withdrawnSavepoints.add(savepoint);
   }
 
   listUnsettledSavepoints(): Savepoint[] {
-    const isRead = ({ hasLoop, unreadItems }: ItemQueue) => hasLoop && unreadItems.length > 0;
-    const runs = this.runs.filter(({ status, queues }) => status === "running" || queues.some(isRead));
-    return runs.map(({ savepoint }) => savepoint);
+    return this.runs.filter((run) => !run.isSettled()).map(({ scope }) => scope);
   }
 
+  /** Each tag is a range of entry ids. */
   listCheckpointTags(excluded: Savepoint[]): string[] {
-    const isHeld = (savepoint: Savepoint | true) =>
-      savepoint === true ||
-      (savepoint.hasWrites && !savepoint.isRolledBack && !excluded.some((item) => savepoint.isWithin(item)));
-    return [...this.#logs.values()]
-      .flatMap((logs) => [...logs.values()])
-      .flatMap((log) =>
-        [...log.savepoints].flatMap(([key, value]) => (isHeld(value) ? log.formatTag(key) : [])),
-      );
+    const isHeld = (emission: Emission) =>
+      emission.isVisible() &&
+      emission.parent !== undefined &&
+      !excluded.some((item) => emission.isWithin(item));
+    const emissions = this.runs.flatMap(({ caller, scope }) =>
+      caller ? [] : scope.emissions.filter(isHeld),
+    );
+    const entryIds = [...new Set(emissions.flatMap(({ entry }) => entry?.id ?? []))].map(splitEntryId);
+    const ranges: [prefix: string, start: number, end: number][] = [];
+    for (const [prefix, number] of entryIds.sort(
+      (left, right) => left[0].localeCompare(right[0]) || left[1] - right[1],
+    )) {
+      const isAdjacent = ranges.at(-1)?.[0] === prefix && ranges.at(-1)![2] === number;
+      ranges.push([prefix, isAdjacent ? ranges.pop()![1] : number, number + 1]);
+    }
+    return ranges.map(([prefix, start, end]) => `${prefix}.${start}-${end}`);
   }
 
-  /** Returns the tasks outside `savepoint` whose text a batch within it repeats. */
-  listBatchedTaskIds(savepoint: Savepoint): string[] {
-    return this.#batches
-      .filter(({ items }) => items.at(-1)!.savepoint.hasWrites && items.at(-1)!.savepoint.isWithin(savepoint))
-      .flatMap(({ texts, items }) => listJoinedItems(texts, items))
-      .flatMap((item) => (item.savepoint.isWithin(savepoint) ? [] : (item.taskId ?? [])));
+  checkRecords(): void {
+    if (this.#restoreError !== undefined) {
+      throw this.#restoreError;
+    }
+    this.continueReplay(true);
+    const pipedItems = this.queues
+      .flatMap(({ hasLoop, scope, items }) => (hasLoop || scope ? [] : items))
+      .filter(({ payload }) => payload !== undefined);
+    const graphSavepoints = this.runs.map(({ scope }) => scope);
+    this.deliveredItems.checkRecords(pipedItems, () => this.output.listRecords(undefined, graphSavepoints));
+    const outermostRuns = this.runs.filter(({ caller }) => caller === undefined);
+    for (const run of new Map(outermostRuns.map((item) => [item.threadId, item])).values()) {
+      if (run.queues.every(({ isExhausted }) => isExhausted)) {
+        run.checkEntries();
+      }
+    }
+    this.#checkInspectedThreads();
   }
 
-  /** Returns the error message for a restored batch with the text of a failed try. */
-  describeRestoredBatch(): string | undefined {
-    for (const { refusal, batchedTaskIds } of this.restoredOutputs.values()) {
-      if (refusal !== undefined || batchedTaskIds.some((taskId) => this.startedTaskIds.has(taskId))) {
-        return (
-          refusal ??
-          "a restored record that combines a graph's items has the text of a failed try; write each item by itself in the loop, or write the graph's result"
+  /** Only a graph's run can replay its entries. */
+  #checkInspectedThreads(): void {
+    const isLost = ({ id, emissions }: Entry) =>
+      emissions.length === 0 && this.index.loopRecords.get(id)?.length !== 0;
+    for (const [threadId, entries] of this.inspectedThreads) {
+      if (!this.runs.some((run) => run.threadId === threadId) && entries.some(isLost)) {
+        this.failRestore(
+          `an earlier attempt ran the graph on thread ${threadId}, and this one has only read its state; call the graph with the input null, which restores the output of its finished nodes without running them`,
         );
       }
     }
-    return undefined;
-  }
-
-  /** Returns the error message for a loop's batch with the text of a failed and a kept try. */
-  describeMixedBatch(): string | undefined {
-    // A resume repairs a withdrawn batch, unless it restores the output of a later item.
-    const hasKeptSuccessor = (item: StreamItem) =>
-      this.#outermostQueues.some(
-        ({ payloadItems }) =>
-          payloadItems.includes(item) && payloadItems.slice(payloadItems.indexOf(item)).some(isKept),
-      );
-    return this.#batches
-      .filter(({ items, isInLoop }) => isInLoop && !items.every(isKept) && hasKeptSuccessor(items.at(-1)!))
-      .map(({ texts, items }) => describeMixedText(texts, items))
-      .find((message) => message !== undefined);
-  }
-
-  /** A record that combines items cannot be split, so one that repeats the text of a failed try fails the attempt. */
-  checkRecords(): void {
-    const refusal = this.describeRestoredBatch();
-    if (refusal !== undefined) {
-      throw createUsageFailure(refusal);
-    }
-    const items = this.#outermostQueues.flatMap(({ payloadItems }) => payloadItems);
-    if (items.every(isKept)) {
-      return;
-    }
-    const graphSavepoints = this.runs.map(({ savepoint }) => savepoint);
-    const records = this.#output
-      .listRecords(undefined, graphSavepoints)
-      .map((json) => JSON.parse(json) as unknown);
-    const taskIds = new Set(items.filter((item) => !isKept(item)).map(({ taskId }) => taskId));
-    const checkTexts = (texts: unknown[], group: StreamItem[], isRestorable = false) => {
-      const message = describeMixedText(texts, group);
-      if (message !== undefined) {
-        throw isRestorable ? createUsageFailure(message) : new Error(message);
-      }
-    };
-    // A retry that resumes the graph would restore the records of its loop, and commit them.
-    this.#batches.forEach((batch) =>
-      checkTexts(batch.texts, batch.items, batch.isInLoop && this.#logs.size > 0),
-    );
-    checkTexts(records, items);
-    taskIds.forEach((id) =>
-      checkTexts(
-        records,
-        items.filter(({ taskId }) => taskId === id),
-      ),
-    );
   }
 }
 
-function isKept({ savepoint }: StreamItem): boolean {
-  return !savepoint.isRolledBack;
-}
-
-function describeMixedText(texts: unknown[], items: StreamItem[]): string | undefined {
-  const getPayload = ({ payload }: StreamItem) => payload;
-  const text = findMixedText(texts, items.map(getPayload), items.filter(isKept).map(getPayload));
-  return text === undefined
-    ? undefined
-    : `a record that combines a graph's items has the text of a failed try, in ${JSON.stringify(text.slice(0, 80))}; write each item by itself in the loop, or write the graph's result`;
+function splitEntryId(entryId: string): [prefix: string, number: number] {
+  const index = entryId.lastIndexOf(".");
+  return [entryId.slice(0, index), Number(entryId.slice(index + 1))];
 }
 
 export function getGraphs(output: ActivityOutput): AttemptGraphs {

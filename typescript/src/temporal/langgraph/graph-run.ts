@@ -1,259 +1,377 @@
-import { setImmediate } from "node:timers/promises";
-import type { ActivityOutput } from "../activity-output.js";
-import { getGraphs, type RunState, taskStorage } from "./attempt-graphs.js";
-import { GraphOutputs, type Output } from "./graph-outputs.js";
-import type { Cache, Checkpointer, LoopParameters, PregelLoop, PregelTask, Writes } from "./internals.js";
-import { hasResult, isControlFlow, wrapMethod } from "./internals.js";
+import type { Savepoint } from "../../savepoint.js";
+import type { AttemptGraphs } from "./attempt-graphs.js";
+import { type Entry, listVisibleEmissions, UnrestorableValue } from "./entries.js";
+import type { Checkpointer, CheckpointTuple, PregelTask, Writes } from "./internals.js";
+import { hasResult, isControlFlow } from "./internals.js";
 import type { ItemQueue } from "./item-queue.js";
+import { type Journal, MARKER_CHANNEL } from "./journal.js";
+import { Emission, findScope, type Operation, Scope } from "./scopes.js";
 
-/** A subgraph gets its parent's proxy. */
-const checkpointersByProxy = new WeakMap<Checkpointer, Checkpointer>();
+export interface GraphCall {
+  /** A new run with the values of a failed one is its retry, as by `withRetry`. */
+  values: unknown[];
+  signal: AbortSignal | undefined;
+  /** Absent for `invoke`, which needs only the final state. */
+  queue: ItemQueue | undefined;
+  eventQueues: ItemQueue[];
+}
 
-/** Gives each try of a task in one call of a graph a savepoint. */
+/** Follows one call of a graph. It journals what each save depends on, and replays it at a resume. */
 export class GraphRun {
-  readonly #output: ActivityOutput;
-  readonly #state: RunState;
-  readonly #signal: AbortSignal | undefined;
-  /** By the `writes` of each task, its last try. */
-  readonly #tries = new Map<Writes, Output>();
-  readonly #watchedTasks = new WeakSet<PregelTask>();
-  /** The last tries that have neither a result nor an interrupt. */
-  readonly #unfinishedTries = new Set<Output>();
-  /** LangGraph saves an error for a try that throws a command for the parent graph, although it has not failed. */
-  readonly #controlFlowTries = new WeakSet<Output>();
-  /** The tasks that finished after the rollback of their caller, and whose output is thus not stored. */
-  readonly #discardedTries = new Map<unknown, Output>();
-  readonly #stepOutputs = new Map<string, Output>();
-  #outputCount = 0;
+  readonly caller: Scope | undefined;
+  readonly depth: number;
+  readonly scope: Scope;
+  readonly queue: ItemQueue | undefined;
+  /** Those that its items and events can reach. */
+  readonly queues: ItemQueue[];
+  threadId: string | undefined;
+  namespace = "";
+  journal: Journal | undefined;
+  /** The last try of each task. */
+  readonly tries = new Map<string, Scope>();
+  /** By task id, the value to save with the task's result. */
+  readonly markers = new Map<string, string>();
+  /** The tasks whose result must not be saved, because a canceled stream has thrown at one of its items. */
+  readonly incompleteTaskIds = new Set<unknown>();
+  readonly #call: GraphCall;
+  /** LangGraph does not announce the tasks of a step again if all have finished, so their results hold these. */
+  readonly #startEntries = new Map<string, Entry[]>();
+  /** For each skipped task, whether this activity's journal has its items. */
+  readonly #skippedTasks = new Map<string | undefined, boolean>();
+  #manifestId: string | null = null;
+  #stepStartIndex = 0;
+  /** The run that this one continues, until it is known what this one keeps of its output. */
+  #previousRun: GraphRun | undefined;
+  #hasSucceeded = false;
 
-  constructor(output: ActivityOutput, { config }: LoopParameters, queues: ItemQueue[]) {
-    this.#output = output;
-    this.#signal = config.signal;
-    this.#state = { savepoint: output.createLenientSavepoint(), queues, status: "running", callValues: [] };
+  constructor(
+    readonly graphs: AttemptGraphs,
+    call: GraphCall,
+  ) {
+    const savepoint = graphs.output.findSavepoint();
+    this.#call = call;
+    this.caller = findScope(savepoint);
+    this.depth = (this.caller?.run.depth ?? 0) + 1;
+    this.scope = new Scope(this, savepoint);
+    this.scope.isAwaited = true;
+    this.queue = call.queue;
+    this.queues = [...new Set([call.queue ?? [], call.eventQueues, this.caller?.run.queues ?? []].flat())];
   }
 
-  /** Returns a cache that stores only the results without records, because a hit writes nothing. */
-  filterCache(cache: Cache): Cache {
-    const hasNoRecords = ({ value }: { value: Writes }) => {
-      const lastTry = this.#tries.get(value);
-      return lastTry !== undefined && !this.#mayHaveRecords(lastTry);
-    };
-    return {
-      get: (keys) => cache.get(keys),
-      clear: (namespaces) => cache.clear(namespaces),
-      set: (entries) => setImmediate().then(() => cache.set(entries.filter(hasNoRecords))),
-    };
+  findJournal(): Journal | undefined {
+    return this.journal ?? this.caller?.run.findJournal();
   }
 
-  #mayHaveRecords({ savepoint }: Pick<Output, "savepoint">): boolean {
-    const items = this.#state.queues.flatMap((queue) => queue.listPendingItems());
-    return savepoint.hasWrites || items.some((item) => item.savepoint.isWithin(savepoint));
+  isSettled(): boolean {
+    const isRead = ({ scope, hasLoop, isClosed }: ItemQueue) => scope === this.caller && hasLoop && !isClosed;
+    return this.scope.hasEnded && !this.queues.some(isRead);
   }
 
-  async watchLoop(loop: PregelLoop, { input, nodes }: LoopParameters): Promise<void> {
-    const graphs = getGraphs(this.#output);
-    const { thread_id: threadId, checkpoint_ns: namespace = "" } = loop.config.configurable ?? {};
-    this.#state.callValues = [nodes, input, threadId];
-    for (const { status, callValues, savepoint } of loop.isResuming ? [] : graphs.runs) {
-      if (
-        status === "failed" &&
-        callValues.every((value, index) => value === this.#state.callValues[index])
-      ) {
-        this.#output.rollBackSavepoint(savepoint);
+  /** Whether the activity has aborted the graph, or a loop has left it. Either keeps the partial output. */
+  isStopped(): boolean {
+    return (
+      this.#isLoopLeft() || (this.caller ? this.caller.run.isStopped() : this.#call.signal?.aborted === true)
+    );
+  }
+
+  #isLoopLeft(): boolean {
+    return this.queues.some(({ scope, isLoopLeft }) => scope === this.caller && isLoopLeft);
+  }
+
+  withdrawFailure(operation: Operation): void {
+    operation.isCanceled = this.isStopped();
+    if (!operation.isCanceled) {
+      this.graphs.output.rollBackSavepoint(operation);
+    }
+  }
+
+  startGraph(checkpointer: Checkpointer | undefined, threadId: string | undefined, namespace: string): void {
+    this.threadId = threadId?.toString();
+    this.namespace = namespace;
+    if (checkpointer !== undefined && threadId !== undefined) {
+      this.journal = this.graphs.getJournal(checkpointer, threadId);
+      this.journal.isRequired ||= this.queues.some(({ modes }) => modes.has("values"));
+      this.#previousRun = this.graphs.runs.findLast(
+        (run) => run.threadId === this.threadId && run.namespace === namespace && run.caller === this.caller,
+      );
+    }
+    if (this.caller && this.#previousRun?.scope.isAwaited) {
+      this.graphs.output.rollBackSavepoint(this.#previousRun.scope);
+    }
+    this.graphs.runs.push(this);
+  }
+
+  /** Loads what led to the checkpoint `saved`, which LangGraph has just read. */
+  async loadCheckpoint(
+    saved: Required<Omit<CheckpointTuple, "parentConfig">>,
+    isResuming: boolean,
+  ): Promise<void> {
+    const [journal, { manifests }] = [this.journal!, this.graphs.index];
+    const checkpointId = (this.#manifestId = saved.checkpoint.id);
+    await journal.loadRows(
+      checkpointId,
+      saved.pendingWrites,
+      isResuming || this.graphs.output.info.attempt > 1,
+    );
+    if (
+      ["update", "fork"].includes(saved.metadata.source) &&
+      manifests.size > 0 &&
+      !manifests.has(checkpointId)
+    ) {
+      await journal.linkUpdates(await journal.checkpointer.getTuple(saved.config));
+    }
+    if (journal.legacyLog !== undefined && !manifests.has(checkpointId)) {
+      const skippedTaskIds = saved.pendingWrites.flatMap(([taskId, ...write]) =>
+        hasResult([write]) ? [taskId] : [],
+      );
+      journal.addManifest(
+        checkpointId,
+        null,
+        journal.legacyLog.listStepEntries(this, saved.metadata.step + 1, skippedTaskIds),
+      );
+    }
+  }
+
+  #listCheckpointEntries(): Entry[] {
+    return this.graphs.index.manifests.has(this.#manifestId)
+      ? this.graphs.listManifestEntries(this.#manifestId!)
+      : [];
+  }
+
+  /** New input restores nothing, so the graph keeps only what this attempt shows. */
+  acceptInput(): void {
+    for (const run of this.graphs.runs) {
+      const isSameCall = run.#call.values.every((value, index) => value === this.#call.values[index]);
+      if (isSameCall && run.threadId === this.threadId && run.scope.hasFailed) {
+        this.graphs.output.rollBackSavepoint(run.scope);
       }
     }
-    graphs.runs.push(this.#state);
-    this.#watchTasks(loop);
-    if (loop.checkpointer !== undefined && threadId !== undefined) {
-      const checkpointer = checkpointersByProxy.get(loop.checkpointer) ?? loop.checkpointer;
-      const log = graphs.getLog(checkpointer, threadId);
-      await log.loaded;
-      const graphId = `${taskStorage.getStore()?.taskId ?? ""}|${namespace}`;
-      this.#state.outputs = new GraphOutputs(this.#output, this.#state, log, graphId);
-      this.#watchCheckpoints(loop, checkpointer, this.#state.outputs);
-    }
-    this.#watchStepItems(loop);
+    const entries = [
+      ...(this.caller ? [] : this.#listCheckpointEntries()),
+      ...(this.#previousRun?.scope.listEntries() ?? []),
+    ];
+    this.scope.emissions = [...new Set(entries)].flatMap(listVisibleEmissions);
+    this.#manifestId = null;
+    this.#previousRun = undefined;
   }
 
-  /** A resume emits the updates and values of its step again, so those belong to the step, and not to a task. */
-  #watchStepItems(loop: PregelLoop): void {
-    const emitInStep = (mode: string, emitItems: () => void) =>
-      this.#output.runInSavepoint(this.#getStepOutput(loop.step, mode).savepoint, emitItems);
-    wrapMethod(loop, "_outputWrites", (outputWrites) => (taskId, writes, isSkipped) => {
-      if (!hasResult(writes)) {
-        return this.#output.runInSavepoint(this.#state.savepoint, () =>
-          outputWrites(taskId, writes, isSkipped),
+  /** Replays the checkpoint's output. Returns the scope for the values that LangGraph emits. */
+  resumeGraph(isAtInput: boolean, hasUpdate: boolean): Scope {
+    const replayed = this.#replayEntries(this.#listCheckpointEntries(), this.scope, "replay");
+    this.#stepStartIndex = this.scope.emissions.length;
+    const scope = new Scope(this, this.scope);
+    if (this.graphs.index.manifests.get(this.#manifestId)?.coversValues && !hasUpdate) {
+      // A loop without a replayed item may need the state, but its records would repeat.
+      this.graphs.output.rollBackSavepoint(scope);
+      const valuesItems = replayed.filter(
+        ({ entry, storedRecords }) => entry!.mode === "values" && !storedRecords,
+      );
+      scope.mutedQueues = isAtInput ? this.queues : valuesItems.map(({ queue }) => queue!);
+    }
+    return scope;
+  }
+
+  /** Runs once a resumed graph has skipped the finished tasks of its first step. */
+  withdrawDiscardedOutput(): void {
+    if (this.#previousRun !== undefined) {
+      const keptEmissions = new Set(this.scope.emissions);
+      for (const emission of this.#previousRun.scope.emissions) {
+        if (emission.entry !== undefined && !keptEmissions.has(emission)) {
+          this.graphs.output.rollBackSavepoint(emission);
+        }
+      }
+    }
+    this.#previousRun = undefined;
+  }
+
+  /**
+   * Runs before LangGraph saves the checkpoint. It emits the step's values only afterwards, so those belong to the
+   * next step, and a resume's own item replaces them. A fork has no `emitsValues` of its own.
+   */
+  endStep(checkpointId: string, emitsValues: boolean | undefined): void {
+    const parent = this.graphs.index.manifests.get(this.#manifestId);
+    const coversValues = emitsValues === undefined ? parent?.coversValues : !emitsValues;
+    this.journal?.addManifest(
+      checkpointId,
+      this.#manifestId,
+      this.scope.listEntries(this.#stepStartIndex),
+      coversValues,
+    );
+    this.#manifestId = checkpointId;
+    this.#stepStartIndex = this.scope.emissions.length;
+  }
+
+  addStartEntry(taskId: string, entry: Entry): void {
+    this.#startEntries.set(taskId, [...(this.#startEntries.get(taskId) ?? []), entry]);
+  }
+
+  isStartReplayed(taskId: string | undefined): boolean {
+    return this.#skippedTasks.get(taskId) === true;
+  }
+
+  /** Restores a task that LangGraph skips. Returns whether its result's items are included. */
+  replayTask(taskId: string, writes: Writes, parent: Savepoint | undefined): boolean {
+    if (this.journal === undefined || this.tries.has(taskId) || this.#skippedTasks.has(taskId)) {
+      return false;
+    }
+    // The checkpointer keeps the writes of the first attempt that saves the result.
+    const marker = writes.find(([channel, value]) => channel === MARKER_CHANNEL && value)?.[1];
+    const manifestId = this.graphs.parseMarker(marker);
+    const legacyLog = marker === undefined ? this.journal.legacyLog : undefined;
+    const entries = manifestId
+      ? this.graphs.listManifestEntries(manifestId)
+      : legacyLog?.listTaskEntries(this, taskId);
+    this.#skippedTasks.set(taskId, manifestId !== undefined);
+    this.#replayEntries(entries ?? [], new Scope(this, parent), taskId);
+    return manifestId !== undefined;
+  }
+
+  /** Delivers the entries that this attempt does not show, and returns their emissions. */
+  #replayEntries(entries: Entry[], scope: Scope, taskId: string): Emission[] {
+    const { graphs } = this;
+    const { replayActions, lastReplayedItems } = graphs;
+    const replayed = [];
+    const replayedChannels = new Set<string>();
+    for (const entry of entries) {
+      const [visible] = listVisibleEmissions(entry);
+      // To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
+      if (visible && (!replayedChannels.has(entry.kind + entry.depth) || visible.parent === undefined)) {
+        scope.addEmission(visible, entry.depth);
+        continue;
+      }
+      graphs.output.rollBackSavepoint(visible);
+      replayedChannels.add(entry.kind + entry.depth);
+      const queue = this.queues.find(
+        ({ kind, depth, modes }) => kind === entry.kind && depth === entry.depth && modes.has(entry.mode),
+      );
+      const emission = new Emission(graphs, scope, entry, queue);
+      emission.taskId = taskId;
+      emission.storedRecords = this.#selectStoredRecords(entry, queue);
+      scope.addEmission(emission, entry.depth);
+      replayed.push(emission);
+      if (queue === undefined) {
+        replayActions.push([lastReplayedItems.any, () => graphs.appendStoredRecords(emission)]);
+        continue;
+      }
+      if (queue.kind === "events") {
+        replayActions.push([lastReplayedItems.items, () => queue.replayItem(emission)]);
+      } else {
+        queue.replayItem(emission);
+      }
+      lastReplayedItems.any = lastReplayedItems[queue.kind] = emission;
+    }
+    graphs.continueReplay();
+    return replayed;
+  }
+
+  /** Returns the records that replace the entry, or undefined if `queue` can deliver it. */
+  #selectStoredRecords(
+    { id, kind, depth, mode, isExact, value }: Entry,
+    queue: ItemQueue | undefined,
+  ): string[] | undefined {
+    const { loopRecords } = this.graphs.index;
+    const records = kind === "records" ? [value as string] : loopRecords.get(id);
+    if (queue !== undefined && (isExact || records === undefined)) {
+      if (value instanceof UnrestorableValue) {
+        this.graphs.failRestore(
+          `the checkpointer could not serialize an unread stream item: ${value.message}`,
         );
       }
-      if (isSkipped) {
-        this.#state.outputs?.restoreTask(taskId);
-      }
-      emitInStep("updates", () => outputWrites(taskId, writes, isSkipped));
-    });
-    wrapMethod(
-      loop,
-      "_emitValuesWithCheckpointMeta",
-      (emit) => (entries) => emitInStep("values", () => emit(entries)),
-    );
+      return undefined;
+    }
+    if (records === undefined && depth === 0 && [...loopRecords.values()].some(({ length }) => length > 0)) {
+      this.graphs.failRestore(
+        `an earlier attempt had not handled all its ${mode || kind} items, which this attempt does not read; resume the graph with the same loop`,
+      );
+    }
+    return records ?? [];
   }
 
-  #watchTasks(loop: PregelLoop): void {
-    wrapMethod(loop, "tick", (tick) => async (options) => {
-      const hasTasks = await tick(options);
-      this.#finishStepOutputs(loop.step);
-      Object.values(loop.tasks).forEach((task) => this.#watchTask(task, loop.step, false));
-      return hasTasks;
-    });
-    wrapMethod(loop, "acceptPush", (acceptPush) => async (...parameters) => {
-      await this.#state.outputs?.prepareCall();
-      return this.#watchTask(await acceptPush(...parameters), loop.step, true);
-    });
-    wrapMethod(
-      loop,
-      "scheduleErrorHandler",
-      (scheduleHandler) =>
-        (...parameters) =>
-          this.#watchTask(scheduleHandler(...parameters), loop.step, false),
-    );
-    wrapMethod(loop, "putWrites", (putWrites) => (taskId, writes, isCached) => {
-      const lastTry = this.#tries.get(loop.tasks[taskId]?.writes ?? writes);
-      if (lastTry !== undefined) {
-        this.#unfinishedTries.delete(lastTry);
-        const hasError = !hasResult(writes) && writes.some(([channel]) => channel === "__error__");
-        if (hasError && !this.#controlFlowTries.has(lastTry)) {
-          this.#withdrawFailedTry(lastTry);
-        }
-      }
-      putWrites(taskId, writes, isCached);
-    });
-    wrapMethod(loop, "finishAndHandleError", (finishLoop) => (error) => {
-      const hasFailed = error !== undefined && !isControlFlow(error) && !this.#signal?.aborted;
-      this.#state.status = hasFailed ? "failed" : "ended";
-      this.#unfinishedTries.forEach((lastTry) => hasFailed && this.#withdrawFailedTry(lastTry));
-      return finishLoop(error);
-    });
-  }
-
-  #watchCheckpoints(loop: PregelLoop, checkpointer: Checkpointer, outputs: GraphOutputs): void {
-    const isSubgraph = taskStorage.getStore() !== undefined;
-    loop.checkpointer = new Proxy(checkpointer, {
-      get: (target, name) => {
-        const member: unknown = Reflect.get(target, name);
-        if (typeof member !== "function") {
-          return member;
-        }
-        const method = member.bind(target) as (...parameters: unknown[]) => unknown;
-        if (name !== "put" && name !== "putWrites") {
-          return method;
-        }
-        return async (...parameters: unknown[]) => {
-          // A subgraph can outlive its failed parent task, and a resume must not skip what it then writes.
-          if (isSubgraph && this.#state.savepoint.isRolledBack && this.#mayHaveRecords(this.#state)) {
-            return undefined;
-          }
-          // LangGraph counts the step after it has requested the save.
-          await Promise.resolve();
-          this.#finishStepOutputs(loop.step);
-          await outputs.saveOutputs();
-          // Without its result, a resume runs such a task again.
-          const discardedTry = this.#discardedTries.get(parameters[2]);
-          return discardedTry && this.#mayHaveRecords(discardedTry) ? undefined : method(...parameters);
-        };
-      },
-    });
-    checkpointersByProxy.set(loop.checkpointer, checkpointer);
-    let hasStarted = false;
-    wrapMethod(loop, "tick", (tick) => async (options) => {
-      if (hasStarted) {
-        return tick(options);
-      }
-      hasStarted = true;
-      if (loop.isResuming) {
-        const skippedTaskIds = loop.checkpointPendingWrites
-          .filter(([, channel, value]) => hasResult([[channel, value]]))
-          .map(([taskId]) => taskId);
-        await outputs.restoreSteps(loop.step, getGraphs(this.#output).listLostItems(), skippedTaskIds);
+  async runTry(
+    task: PregelTask,
+    runnable: object,
+    parent: Savepoint | undefined,
+    invoke: () => Promise<unknown>,
+  ): Promise<unknown> {
+    const { output } = this.graphs;
+    this.journal?.legacyLog?.checkTask(task.id);
+    // A try that has timed out may still run.
+    output.rollBackSavepoint(this.tries.get(task.id));
+    const scope = new Scope(this, parent, task, runnable);
+    this.tries.set(task.id, scope);
+    try {
+      const result = await output.runInSavepoint(scope, invoke);
+      await Promise.all(scope.callbacks);
+      return result;
+    } catch (error) {
+      scope.hasFailed = !isControlFlow(error);
+      throw error;
+    } finally {
+      scope.hasEnded = true;
+      if (scope.hasFailed) {
+        this.withdrawFailure(scope);
       } else {
-        outputs.deleteHiddenOutputs();
-      }
-      const hasTasks = await tick(options);
-      outputs.deleteHiddenOutputs();
-      return hasTasks;
-    });
-  }
-
-  #finishStepOutputs(currentStep: number): void {
-    for (const [name, output] of this.#stepOutputs) {
-      if (output.step < currentStep) {
-        this.#state.outputs?.finishOutput(output);
-        this.#stepOutputs.delete(name);
+        const lostOperations = scope.operations.filter(
+          ({ isAwaited, isCanceled }) => isAwaited || isCanceled,
+        );
+        lostOperations.forEach((operation) => output.rollBackSavepoint(operation));
       }
     }
   }
 
-  #watchTask(task: PregelTask | undefined, step: number, isCall: boolean): PregelTask | undefined {
-    if (task === undefined || this.#watchedTasks.has(task)) {
-      return task;
+  /** `emitItems` makes LangGraph save a task's `writes`, and emit their items. */
+  recordResult(taskId: string, writes: Writes, emitItems: () => void): void {
+    const lastTry = this.tries.get(taskId);
+    const scope = new Scope(this, lastTry?.parent ?? this.scope);
+    // A resume neither repeats nor withdraws the announcement of an interrupt.
+    scope.isJournaled = hasResult(writes) || writes.every(([channel]) => channel !== "__interrupt__");
+    if (lastTry?.hasEnded === false) {
+      this.withdrawFailure(lastTry);
     }
-    this.#watchedTasks.add(task);
-    const { proc } = task;
-    const invoke = async (input: unknown, config: unknown) => {
-      // A try that has timed out may still run.
-      this.#output.rollBackSavepoint(this.#tries.get(task.writes)?.savepoint);
-      const thisTry = this.#startOutput(task.id, step, isCall);
-      getGraphs(this.#output).startedTaskIds.add(task.id);
-      this.#tries.set(task.writes, thisTry);
-      this.#discardedTries.delete(task.id);
-      this.#unfinishedTries.add(thisTry);
-      const invokeTask = () =>
-        this.#output.runInSavepoint(thisTry.savepoint, () => proc.invoke(input, config));
-      const finishTry = () => {
-        this.#state.outputs?.finishOutput(thisTry);
-        if (thisTry.savepoint.isRolledBack && this.#tries.get(task.writes) === thisTry) {
-          this.#discardedTries.set(task.id, thisTry);
-        }
-      };
-      try {
-        const result = await taskStorage.run({ run: this.#state, taskId: task.id }, invokeTask);
-        finishTry();
-        return result;
-      } catch (error) {
-        if (isControlFlow(error)) {
-          this.#unfinishedTries.delete(thisTry);
-          this.#controlFlowTries.add(thisTry);
-        }
-        if (isControlFlow(error) || hasResult(task.writes)) {
-          finishTry();
-        } else {
-          this.#withdrawFailedTry(thisTry);
-        }
-        throw error;
+    this.incompleteTaskIds.add(taskId);
+    this.graphs.output.runInSavepoint(scope, emitItems);
+    this.incompleteTaskIds.delete(taskId);
+    if (this.journal !== undefined && hasResult(writes)) {
+      const entries = [
+        this.#startEntries.get(taskId) ?? [],
+        lastTry?.listEntries() ?? [],
+        scope.listEntries(),
+      ].flat();
+      if (entries.length > 0 || (lastTry && this.journal.legacyLog)) {
+        const manifestId = this.graphs.createId();
+        this.journal.isRequired = true;
+        this.journal.addManifest(manifestId, null, entries);
+        this.markers.set(taskId, this.graphs.formatMarker(manifestId));
       }
-    };
-    // Tasks of one node share its runnable.
-    task.proc = Object.assign(Object.create(proc) as object, { invoke });
-    return task;
-  }
-
-  /** A caller that stops the graph keeps the partial output. */
-  #withdrawFailedTry({ savepoint }: Output): void {
-    if (!this.#signal?.aborted) {
-      this.#output.rollBackSavepoint(savepoint);
     }
   }
 
-  #getStepOutput(step: number, mode: string): Output {
-    const name = `${step} ${mode}`;
-    const output = this.#stepOutputs.get(name) ?? this.#startOutput(name, step, false);
-    this.#stepOutputs.set(name, output);
-    return output;
+  /** Throws unless the attempt shows each entry of the last checkpoint once. */
+  checkEntries(): void {
+    for (const entry of this.#hasSucceeded && !this.scope.isRolledBack ? this.#listCheckpointEntries() : []) {
+      const count = listVisibleEmissions(entry).length;
+      const isUnread = entry.emissions.some(({ queue }) => queue?.isClosed && !queue.isExhausted);
+      if (count > 1 || (count === 0 && !isUnread)) {
+        this.graphs.failRestore(`entry ${entry.id} occurs ${count} times, expected 1`);
+      }
+    }
   }
 
-  /** A functional task belongs to the savepoint of its caller. */
-  #startOutput(name: string, step: number, isCall: boolean): Output {
-    const savepoint = this.#output.createLenientSavepoint(isCall ? undefined : this.#state.savepoint);
-    const output = { name, step, position: this.#outputCount++, isCall, savepoint };
-    this.#state.outputs?.startOutput(output);
-    return output;
+  endGraph(error: unknown): void {
+    this.scope.hasEnded = true;
+    this.scope.isAwaited = false;
+    this.scope.hasFailed = error !== undefined && !isControlFlow(error) && !this.isStopped();
+    this.#hasSucceeded = error === undefined;
+    for (const lastTry of this.tries.values()) {
+      if (!lastTry.hasEnded) {
+        this.withdrawFailure(lastTry);
+      }
+    }
+    if (this.caller !== undefined) {
+      if (error !== undefined && !isControlFlow(error) && !this.#isLoopLeft()) {
+        this.caller.run.withdrawFailure(this.scope);
+      }
+      this.checkEntries();
+    }
   }
 }

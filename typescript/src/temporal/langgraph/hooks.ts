@@ -2,99 +2,257 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createRequire } from "node:module";
 import { dirname, join } from "node:path";
-import { pathToFileURL } from "node:url";
+import { fileURLToPath, pathToFileURL } from "node:url";
 import { findOutput } from "../activity-output.js";
-import { getGraphs, taskStorage } from "./attempt-graphs.js";
+import { type AttemptGraphs, getGraphs } from "./attempt-graphs.js";
+import {
+  dispatchToken,
+  invokeModel,
+  invokeRunnable,
+  invokeTool,
+  iterateModel,
+  streamRunnable,
+} from "./calls.js";
 import { GraphRun } from "./graph-run.js";
-import { LOOP_METHODS, type LoopParameters, type PregelLoop, wrapMethod } from "./internals.js";
-import type { ItemQueue, ItemStream } from "./item-queue.js";
+import type { CallbackHandler, Checkpointer, LoopParameters, PregelLoop, StreamEvent } from "./internals.js";
+import { LOOP_METHODS, wrapMethod, wrapPrototypeMethod } from "./internals.js";
+import { ItemQueue, type ItemStream } from "./item-queue.js";
+import { filterCache, watchLoop } from "./pregel-loop.js";
+import { detectUnwatchedGraphs } from "./unwatched-graphs.js";
 
-interface LoopModule {
-  PregelLoop: { prototype: PregelLoop; initialize(parameters: LoopParameters): Promise<PregelLoop> };
+type Exports = Record<string, { prototype: object }>;
+
+/** A call of `stream` or `streamEvents` whose graph is about to start. */
+interface StreamCall {
+  items?: ItemQueue;
+  events?: ItemQueue;
+  isInvoke?: boolean;
+  /** A form of streaming whose items cannot be attributed. */
+  refusedForm?: string;
 }
 
-type StreamMethod<Result> = (
-  this: unknown,
-  input: unknown,
-  options?: { version?: string },
-  ...rest: unknown[]
-) => Result;
-
-interface PregelModule {
-  Pregel: {
-    prototype: { stream: StreamMethod<Promise<ItemStream>>; streamEvents: StreamMethod<ItemStream> };
-  };
-}
-
-/** The queues of the calls of `stream` and `streamEvents` whose graph is about to start. */
-const callStorage = new AsyncLocalStorage<{ chunks?: ItemQueue; events?: ItemQueue }>();
+const require = createRequire(import.meta.url);
+const callStorage = new AsyncLocalStorage<StreamCall>();
+/** By the path of a package's module. A program may load several copies, and either build of each. */
+const patchesByPath = new Map<string, Promise<void>>();
+const watchedGraphClasses = new WeakSet<object>();
+/** By the reader with which LangGraph copies a stream into the one that it returns. */
+const queuesByReader = new WeakMap<object, ItemQueue>();
+/** The graph whose `invoke` is about to call `stream`, only for the final state. */
+let invokedGraph: object | undefined;
 let installation: Promise<void> | undefined;
 
-/** Does nothing without LangGraph. The hooks affect only graphs that run in an activity. */
+/** The hooks affect only graphs that run in an activity. */
 export function installLangGraphHooks(): Promise<void> {
-  return (installation ??= patchPackage());
+  return (installation ??= patchPackages());
 }
 
-async function patchPackage(): Promise<void> {
-  const require = createRequire(import.meta.url);
-  let manifestPath: string;
+async function patchPackages(): Promise<void> {
+  detectUnwatchedGraphs();
+  const [graphDirectory, coreDirectory] = ["langgraph", "core"].map((name) =>
+    findPackage(name, import.meta.url),
+  );
+  for (const extension of ["js", "cjs"]) {
+    if (graphDirectory !== undefined) {
+      await patchLangGraph(graphDirectory, extension);
+    } else if (coreDirectory !== undefined) {
+      await patchCore(coreDirectory, extension);
+    }
+  }
+}
+
+function findPackage(name: string, importer: string): string | undefined {
   try {
-    manifestPath = require.resolve("@langchain/langgraph/package.json");
+    return dirname(createRequire(importer).resolve(`@langchain/${name}/package.json`));
   } catch (error) {
     if ((error as { code?: string }).code === "MODULE_NOT_FOUND") {
-      return;
+      return undefined;
     }
     throw error;
   }
-  // A program may load either build of the package, or both.
-  const getPath = (name: string) => join(dirname(manifestPath), "dist/pregel", name);
-  const loaders = [
-    (name: string) => import(pathToFileURL(getPath(`${name}.js`)).href) as Promise<unknown>,
-    (name: string) => require(getPath(`${name}.cjs`)) as unknown,
-  ];
-  for (const loadModule of loaders) {
-    const { Pregel } = (await loadModule("index")) as PregelModule;
-    const { PregelLoop } = (await loadModule("loop")) as LoopModule;
-    const missingName = LOOP_METHODS.find((name) => !(name in PregelLoop.prototype));
-    if (missingName !== undefined) {
-      const { version } = require(manifestPath) as { version: string };
-      throw new Error(
-        `@langchain/langgraph ${version} lacks PregelLoop.${missingName}, which epochstream needs to withdraw the output of retried nodes; install a version in epochstream's peerDependencies`,
-      );
+}
+
+/** Calls `patch` once for each build, with the exports of its modules `names`. */
+function patchModules(
+  directory: string,
+  extension: string,
+  names: string[],
+  patch: (exports: Exports) => unknown,
+): Promise<void> {
+  const paths = names.map((name) => join(directory, "dist", `${name}.${extension}`));
+  const loadAndPatch = async () => {
+    const exports = {};
+    for (const path of paths) {
+      Object.assign(exports, extension === "js" ? await import(pathToFileURL(path).href) : require(path));
     }
-    patchStreams(Pregel.prototype);
-    wrapMethod(PregelLoop, "initialize", (initialize) => (parameters) => startRun(initialize, parameters));
+    await patch(exports);
+  };
+  return patchesByPath.get(paths[0]!) ?? patchesByPath.set(paths[0]!, loadAndPatch()).get(paths[0]!)!;
+}
+
+function checkNames(directory: string, names: [owner: object | undefined, name: string][]): void {
+  const [, missingName] = names.find(([owner, name]) => !(name in (owner ?? {}))) ?? [];
+  if (missingName !== undefined) {
+    const { name, version } = require(join(directory, "package.json")) as { name: string; version: string };
+    throw new Error(
+      `${name} ${version} in ${directory} lacks ${missingName}, which epochstream needs to withdraw the output of retried nodes; install a version in epochstream's peerDependencies`,
+    );
   }
 }
 
-/** `invoke` and `streamEvents` call `stream`. */
-function patchStreams(prototype: PregelModule["Pregel"]["prototype"]): void {
-  const { stream, streamEvents } = prototype;
-  prototype.stream = async function (...parameters) {
-    const queue = createLoopQueue();
-    if (queue === undefined) {
-      return stream.apply(this, parameters);
-    }
-    const call = { events: callStorage.getStore()?.events, chunks: queue };
-    try {
-      return queue.watchStream(await callStorage.run(call, () => stream.apply(this, parameters)));
-    } catch (error) {
-      queue.endLoop();
-      throw error;
-    }
-  };
-  prototype.streamEvents = function (...parameters) {
-    const queue = parameters[1]?.version === "v2" ? createLoopQueue() : undefined;
-    return queue === undefined
-      ? streamEvents.apply(this, parameters)
-      : queue.watchStream(callStorage.run({ events: queue }, () => streamEvents.apply(this, parameters)));
-  };
+function patchLangGraph(directory: string, extension: string): Promise<void> {
+  return patchModules(
+    directory,
+    extension,
+    ["pregel/index", "pregel/loop", "pregel/stream"],
+    async (exports) => {
+      const { Pregel, PregelLoop, IterableReadableStreamWithAbortSignal } = exports;
+      const OuterStream = IterableReadableStreamWithAbortSignal as
+        (new (inner: object) => object) | undefined;
+      checkNames(directory, [
+        ...LOOP_METHODS.map((name): [object | undefined, string] => [PregelLoop?.prototype, name]),
+        [OuterStream && new OuterStream(new ReadableStream()), "_innerReader"],
+      ]);
+      await patchCore(findPackage("core", join(directory, "package.json"))!, extension);
+      wrapPrototypeMethod(Pregel!, "invoke", markInvoke);
+      wrapPrototypeMethod(Pregel!, "getState", inspectState);
+      const loopClass = PregelLoop as unknown as {
+        initialize(parameters: LoopParameters): Promise<PregelLoop>;
+      };
+      wrapMethod(loopClass, "initialize", (initialize) => (parameters) => startRun(initialize, parameters));
+    },
+  );
 }
 
-function createLoopQueue(): ItemQueue | undefined {
+/** The copies of LangGraph share this package, which is their peer dependency. */
+function patchCore(directory: string, extension: string): Promise<void> {
+  const names = [
+    "runnables/index",
+    "language_models/chat_models",
+    "language_models/llms",
+    "tools/index",
+    "callbacks/manager",
+    "utils/stream",
+  ];
+  return patchModules(directory, extension, names, (exports) => {
+    const wrappers: [
+      className: string,
+      name: string,
+      wrap: (instance: object, call: () => never, parameters: unknown[]) => unknown,
+    ][] = [
+      ["Runnable", "stream", watchStream],
+      ["Runnable", "streamEvents", watchEvents],
+      ["IterableReadableStream", "next", watchFirstRead],
+      ["RunnableBinding", "invoke", invokeRunnable],
+      ["RunnableLambda", "invoke", invokeRunnable],
+      ["RunnableLambda", "stream", streamRunnable],
+      ["RunnableSequence", "invoke", invokeRunnable],
+      ["StructuredTool", "call", invokeTool],
+      ["BaseChatModel", "generate", invokeModel],
+      ["BaseChatModel", "_streamIterator", iterateModel],
+      ["CallbackManagerForLLMRun", "handleLLMNewToken", dispatchToken],
+      ["BaseLLM", "generate", invokeModel],
+      ["BaseLLM", "_streamIterator", iterateModel],
+    ];
+    checkNames(
+      directory,
+      wrappers.map(([className, name]) => [exports[className]?.prototype, name]),
+    );
+    for (const [className, name, wrap] of wrappers) {
+      wrapPrototypeMethod(
+        exports[className]!,
+        name,
+        wrap as (instance: object, call: () => unknown, parameters: unknown[]) => unknown,
+      );
+    }
+  });
+}
+
+function markInvoke(graph: object, invoke: () => unknown, [, options]: unknown[]): unknown {
+  const streamMode = (options as { streamMode?: unknown } | undefined)?.streamMode ?? "values";
+  invokedGraph = streamMode === "values" ? graph : undefined;
+  try {
+    return invoke();
+  } finally {
+    invokedGraph = undefined;
+  }
+}
+
+/** A graph's `invoke`, `stream` and `streamEvents` all call this method of its base class. */
+async function watchStream(
+  runnable: object,
+  createStream: () => Promise<ItemStream>,
+  [, options]: unknown[],
+): Promise<ItemStream> {
   const output = findOutput();
-  const isOutermost = taskStorage.getStore() === undefined && callStorage.getStore()?.events === undefined;
-  return output && Object.assign(getGraphs(output).createQueue(isOutermost), { hasLoop: true });
+  if (output === undefined || !("lg_is_pregel" in runnable)) {
+    return streamRunnable(runnable, createStream);
+  }
+  const isInvoke = invokedGraph === runnable;
+  const items = isInvoke ? undefined : new ItemQueue(getGraphs(output), "items");
+  const { version, encoding } = (options ?? {}) as { version?: string; encoding?: string };
+  const call = { ...callStorage.getStore(), items, isInvoke };
+  call.refusedForm ??= version === "v3" ? 'version "v3"' : encoding && `the encoding "${encoding}"`;
+  try {
+    const graphClass = Object.getPrototypeOf(runnable) as object;
+    if (!watchedGraphClasses.has(graphClass)) {
+      await patchCallingCopy();
+      watchedGraphClasses.add(graphClass);
+    }
+    const stream = await callStorage.run(call, createStream);
+    return items === undefined ? stream : watchLoopOver(stream, items);
+  } catch (error) {
+    items?.closeQueue();
+    throw error;
+  }
+}
+
+/** Only the call stack says which copy of LangGraph a graph belongs to. A bundle has no such module. */
+async function patchCallingCopy(): Promise<void> {
+  // eslint-disable-next-line @typescript-eslint/unbound-method
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  Object.assign(Error, { prepareStackTrace: (_error: Error, sites: unknown) => sites, stackTraceLimit: 5 });
+  const callSites = new Error().stack as unknown as NodeJS.CallSite[];
+  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  for (const fileName of callSites.map((site) => site.getFileName() ?? "")) {
+    const path = fileName.startsWith("file:") ? fileURLToPath(fileName) : fileName;
+    const [, directory, extension] = /^(.*)[\\/]dist[\\/]pregel[\\/]index\.(c?js)$/.exec(path) ?? [];
+    if (directory !== undefined) {
+      return patchLangGraph(directory, extension!);
+    }
+  }
+}
+
+function watchEvents(_runnable: object, createStream: () => ItemStream, [, options]: unknown[]): ItemStream {
+  const output = findOutput();
+  if (output === undefined) {
+    return createStream();
+  }
+  const { encoding } = options as { encoding?: string };
+  const events = new ItemQueue(getGraphs(output), "events");
+  const call = { events, refusedForm: encoding && `the encoding "${encoding}"` };
+  return watchLoopOver(callStorage.run(call, createStream), events);
+}
+
+/** The loop reads either `stream`, or the one that LangGraph copies it into. */
+function watchLoopOver(stream: ItemStream, queue: ItemQueue): ItemStream {
+  queuesByReader.set(stream, queue);
+  wrapMethod(stream as { getReader(): object }, "getReader", (getReader) => () => {
+    const reader = getReader();
+    queuesByReader.set(reader, queue);
+    return reader;
+  });
+  return stream;
+}
+
+function watchFirstRead(instance: object, readNext: () => Promise<IteratorResult<unknown>>): unknown {
+  const stream = instance as ItemStream & { _innerReader?: object };
+  const queue = queuesByReader.get(stream._innerReader ?? stream);
+  if (queue === undefined) {
+    return readNext();
+  }
+  queue.watchStream(stream, readNext);
+  return stream.next();
 }
 
 async function startRun(
@@ -106,25 +264,84 @@ async function startRun(
     return initialize(parameters);
   }
   const graphs = getGraphs(output);
-  const parentQueues = taskStorage.getStore()?.run.queues;
-  // A chain that contains the graph calls neither `stream` nor `streamEvents`, so its loop is unknown.
-  const call = callStorage.getStore() ?? {};
-  const { chunks = graphs.createQueue(!parentQueues), events } = call;
-  call.chunks = call.events = undefined;
-  graphs.watchChunks(parameters.stream, chunks);
-  const { manager, cache, config } = parameters;
+  const { input, nodes, manager, cache, config, stream } = parameters;
   const handlers = manager?.inheritableHandlers ?? [];
+  // A chain that contains the graph does not call `stream`, so its loop is unknown.
+  const call = callStorage.getStore() ?? {};
+  const { isInvoke, items = isInvoke ? undefined : new ItemQueue(graphs, "items"), events } = call;
+  const hasLogTracer = handlers.some(({ name }) => name === "log_stream_tracer");
+  const refusedForm = hasLogTracer ? 'version "v1" or streamLog' : call.refusedForm;
+  call.items = call.events = call.isInvoke = undefined;
+  if (refusedForm !== undefined) {
+    graphs.refusal = `cannot write after a graph has streamed with ${refusedForm}, because the output of its retried nodes would stay; use stream, or version "v2", without an encoding`;
+  }
+  if (items !== undefined) {
+    watchChunks(stream, items);
+  }
   const eventQueues = handlers
     .filter(({ name }) => name === "event_stream_tracer")
-    .map((handler) => graphs.watchEvents(handler, () => events ?? graphs.createQueue(!parentQueues)));
-  if (manager !== undefined && !handlers.some(({ name }) => name === "epochstream")) {
-    // It must see a token before the handlers that stream it.
-    manager.inheritableHandlers = [graphs.createModelHandler(config.signal), ...handlers];
-  }
-  const run = new GraphRun(output, parameters, [
-    ...new Set([chunks, ...eventQueues, ...(parentQueues ?? [])]),
-  ]);
-  const loop = await initialize({ ...parameters, cache: cache && run.filterCache(cache) });
-  await run.watchLoop(loop, parameters);
+    .map((handler) => watchTracer(graphs, handler, events));
+  const run = new GraphRun(graphs, {
+    values: [nodes, input],
+    signal: config.signal,
+    queue: items,
+    eventQueues,
+  });
+  const loop = await initialize({ ...parameters, cache: cache && filterCache(run, cache) });
+  await watchLoop(run, loop);
   return loop;
+}
+
+function watchChunks(stream: LoopParameters["stream"], queue: ItemQueue): void {
+  queue.modes = stream.modes;
+  wrapMethod(stream, "push", (push) => {
+    queue.sendValue = push;
+    return (chunk) => void ((!stream.modes.has(chunk[1]) || queue.captureItem(chunk)) && push(chunk));
+  });
+}
+
+function watchTracer(
+  graphs: AttemptGraphs,
+  handler: CallbackHandler,
+  newQueue: ItemQueue | undefined,
+): ItemQueue {
+  const knownQueue = graphs.eventQueues.get(handler);
+  const queue = knownQueue ?? newQueue ?? new ItemQueue(graphs, "events");
+  if (knownQueue === undefined) {
+    graphs.eventQueues.set(handler, queue);
+    wrapMethod(handler.writer!, "write", (write) => {
+      queue.sendValue = (event: StreamEvent) => void write(event).catch(() => {});
+      // Once the loop is left, nothing reads the events, and a task that waited for one would block the loop's end.
+      return (event) => Promise.resolve(void (queue.captureItem(event) && queue.sendValue(event as never)));
+    });
+  }
+  return queue;
+}
+
+interface StateSnapshot {
+  createdAt?: string;
+  config: { configurable?: { thread_id: string; checkpoint_ns?: string; checkpoint_id: string } };
+}
+
+/** A retry that finds a finished state may return it, without the graph's output. */
+async function inspectState(graph: object, getState: () => Promise<StateSnapshot>): Promise<StateSnapshot> {
+  const [output, state] = [findOutput(), await getState()];
+  const { checkpointer } = graph as { checkpointer?: Checkpointer | boolean };
+  const fields = state.createdAt === undefined ? undefined : state.config.configurable;
+  if (
+    output !== undefined &&
+    output.info.attempt > 1 &&
+    typeof checkpointer === "object" &&
+    fields &&
+    !fields.checkpoint_ns
+  ) {
+    const [graphs, threadId] = [getGraphs(output), String(fields.thread_id)];
+    if (graphs.runs.every((run) => run.threadId !== threadId)) {
+      await graphs.getJournal(checkpointer, fields.thread_id).loadRows(fields.checkpoint_id, [], true);
+      if (graphs.index.manifests.has(fields.checkpoint_id)) {
+        graphs.inspectedThreads.set(threadId, graphs.listManifestEntries(fields.checkpoint_id));
+      }
+    }
+  }
+  return state;
 }

@@ -12,11 +12,31 @@ export interface StreamEvent {
 export interface PregelTask {
   id: string;
   writes: Writes;
-  proc: { invoke(input: unknown, config: unknown): Promise<unknown> };
+  proc: { invoke(input: unknown, config: { signal?: AbortSignal }): Promise<unknown> };
+}
+
+export type PendingWrite = [taskId: string, channel: string, value: unknown];
+
+export interface CheckpointTuple {
+  config: object;
+  checkpoint: {
+    id: string;
+    channel_versions: Record<string, unknown>;
+    versions_seen: Record<string, object>;
+  };
+  metadata?: { source: string; step: number };
+  parentConfig?: object;
+  pendingWrites?: PendingWrite[];
+}
+
+export interface Serializer {
+  dumpsTyped(value: unknown): Promise<[string, Uint8Array]>;
+  loadsTyped(typeName: string, data: Uint8Array): Promise<unknown>;
 }
 
 export interface Checkpointer {
-  getTuple(config: object): Promise<{ pendingWrites?: [string, string, unknown][] } | undefined>;
+  serde: Serializer;
+  getTuple(config: object): Promise<CheckpointTuple | undefined>;
   put(config: object, checkpoint: object, metadata: object, newVersions: object): Promise<unknown>;
   putWrites(config: object, writes: Writes, taskId: string): Promise<void>;
 }
@@ -29,6 +49,9 @@ export interface Cache {
 
 export interface CallbackHandler {
   name: string;
+  awaitHandlers?: boolean;
+  ignoreLLM?: boolean;
+  handleLLMNewToken?(...parameters: unknown[]): unknown;
   /** Of the handler that `streamEvents` adds. */
   writer?: { write(event: StreamEvent): Promise<void> };
 }
@@ -44,9 +67,13 @@ export interface LoopParameters {
 
 /** One call of a graph. */
 export interface PregelLoop {
-  readonly checkpointPendingWrites: [taskId: string, channel: string, value: unknown][];
+  readonly input: unknown;
+  readonly checkpoint: CheckpointTuple["checkpoint"];
+  readonly checkpointConfig: object;
+  readonly checkpointMetadata: { source: string; step: number };
+  readonly checkpointPendingWrites: PendingWrite[];
   readonly isResuming: boolean;
-  step: number;
+  readonly outputKeys: string | string[];
   config: { configurable?: { thread_id?: unknown; checkpoint_ns?: string } };
   checkpointer?: Checkpointer;
   tasks: Record<string, PregelTask>;
@@ -57,6 +84,8 @@ export interface PregelLoop {
   finishAndHandleError(error?: unknown): Promise<boolean>;
   _outputWrites(taskId: string, writes: Writes, isCached?: boolean): void;
   _emitValuesWithCheckpointMeta(entries: unknown): void;
+  _first(inputKeys: unknown): Promise<void>;
+  _putCheckpoint(metadata: { source: string }): unknown;
 }
 
 export const LOOP_METHODS = [
@@ -67,9 +96,11 @@ export const LOOP_METHODS = [
   "_outputWrites",
   "_emitValuesWithCheckpointMeta",
   "scheduleErrorHandler",
+  "_first",
+  "_putCheckpoint",
 ] as const;
 
-const CONTROL_CHANNELS = ["__error__", "__error_source_node__", "__interrupt__", "__resume__"];
+export const CONTROL_CHANNELS = ["__error__", "__error_source_node__", "__interrupt__", "__resume__"];
 
 /** A resume skips a task with such writes, even if it failed afterwards, as in an edge. */
 export function hasResult(writes: Writes): boolean {
@@ -90,4 +121,17 @@ export function wrapMethod<Name extends string, Owner extends Record<Name, Metho
   wrap: (original: Owner[Name]) => Owner[Name],
 ): void {
   owner[name] = wrap(owner[name].bind(owner) as Owner[Name]);
+}
+
+/** Replaces a method of all instances of a class. `wrap` gets the instance, and its call of the original. */
+export function wrapPrototypeMethod<Result>(
+  owner: { prototype: object },
+  name: string,
+  wrap: (instance: object, callOriginal: () => Result, parameters: unknown[]) => Result,
+): void {
+  const methods = owner.prototype as Record<string, (...parameters: unknown[]) => Result>;
+  const original = methods[name]!;
+  methods[name] = function (...parameters) {
+    return wrap(this, () => original.apply(this, parameters), parameters);
+  };
 }

@@ -1,166 +1,196 @@
-import type { Savepoint } from "../../savepoint.js";
-import type { ActivityOutput, WriteScope } from "../activity-output.js";
-
-export interface StreamItem {
-  id: string;
-  /** A chunk in LangGraph's own form, or an event. */
-  value: unknown;
-  /** What the loop gets, by itself or as the last element of an array. */
-  identity: unknown;
-  /** The custom data or the model's message within `value`. */
-  payload: unknown;
-  /** The same for all tries of the task that emitted it. */
-  taskId: string | undefined;
-  /** Holds what the loop writes for it. It is nested in the savepoint that emitted it. */
-  savepoint: Savepoint;
-  /** If the loop wrote nothing for it, the savepoint of the next item for which it did. */
-  batchSavepoint?: Savepoint;
-}
+import type { WriteScope } from "../activity-output.js";
+import type { AttemptGraphs } from "./attempt-graphs.js";
+import { createItemEntry } from "./entries.js";
+import type { Chunk, StreamEvent } from "./internals.js";
+import { Emission, findScope, type Scope } from "./scopes.js";
 
 /** The stream that `stream` and `streamEvents` return. */
 export type ItemStream = ReadableStream & AsyncIterator<unknown>;
 
-/** Mirrors one of LangGraph's streams, whose items do not say which try of which task emitted them. */
+/** Mirrors one of LangGraph's streams, and attributes the writes of the loop over it to its items. */
 export class ItemQueue {
-  /** Emits an item that an earlier attempt has stored. */
-  emitValue: (value: never) => void = () => {};
-  /** The items that the loop has yet to handle, including `currentItem`. */
-  readonly unreadItems: StreamItem[] = [];
-  /** The items with a payload, if the activity's own code reads them. */
-  readonly payloadItems: StreamItem[] = [];
-  /** Those of `payloadItems` that the loop has received since the activity's own code last wrote. */
-  readonly batchItems: StreamItem[] = [];
-  /** The items with a `batchSavepoint` that has another source, and can thus fail alone. */
-  readonly bufferedItems: StreamItem[] = [];
-  currentItem: StreamItem | undefined;
-  hasLoopWrites = false;
-  /** Whether a loop reads the items, or may yet do so. */
+  /** The scope of the loop's body. */
+  readonly scope: Scope | undefined;
+  readonly depth: number;
+  modes: ReadonlySet<string> = new Set([""]);
+  /** The items that the loop has yet to get. If a pipe reads the stream, these are all. */
+  readonly items: Emission[] = [];
+  currentItem: Emission | undefined;
+  /** Passes an item to LangGraph's stream. */
+  sendValue: (value: never) => void = () => {};
   hasLoop = false;
-  hasLoopStarted = false;
-  readonly #output: ActivityOutput;
-  /** Those of `payloadItems` that the loop has handled since its body last wrote. */
-  readonly #unwrittenItems: StreamItem[] = [];
-  #scope: WriteScope | undefined;
-  #drainListeners: (() => void)[] = [];
+  isClosed = false;
+  /** Whether the loop has read it to its end. */
+  isExhausted = false;
+  /** Whether the loop has ended by a `break`, as opposed to an error or a timeout. */
+  isLoopLeft = false;
+  readonly #graphs: AttemptGraphs;
+  #writeScope: WriteScope | undefined;
+  #isReading = false;
 
   constructor(
-    output: ActivityOutput,
-    readonly isOutermost: boolean,
+    graphs: AttemptGraphs,
+    readonly kind: "items" | "events",
   ) {
-    this.#output = output;
+    this.#graphs = graphs;
+    this.scope = findScope(graphs.output.findSavepoint());
+    this.depth = this.scope?.run.depth ?? 0;
+    graphs.queues.push(this);
   }
 
-  addItem(item: StreamItem): void {
-    this.unreadItems.push(item);
-    if (this.isOutermost && item.payload !== undefined) {
-      this.payloadItems.push(item);
+  /** Runs in the emitting context, because an item does not name its try. Returns whether the loop gets it. */
+  captureItem(value: Chunk | StreamEvent): boolean {
+    const graphs = this.#graphs;
+    const source = graphs.output.findSavepoint();
+    const sourceScope = findScope(source);
+    // A replay does not supply what the loop's own scope emits, because that scope runs again.
+    const scope = sourceScope && sourceScope.run.depth > this.depth ? sourceScope : undefined;
+    const startedTaskId = scope === scope?.run.scope ? findStartedTaskId(value) : undefined;
+    if (scope?.mutedQueues.includes(this) || scope?.run.isStartReplayed(startedTaskId)) {
+      return false;
+    }
+    const serde = scope?.isJournaled ? scope.run.findJournal()?.checkpointer.serde : undefined;
+    const fields = { kind: this.kind, depth: this.depth, mode: Array.isArray(value) ? value[1] : "", value };
+    const entry = serde && createItemEntry(serde, { id: graphs.createId(), ...fields });
+    const emission = new Emission(graphs, source, entry, this);
+    emission.taskId = scope?.task?.id;
+    scope?.addEmission(emission, this.depth);
+    if (startedTaskId !== undefined && entry !== undefined) {
+      scope!.run.addStartEntry(startedTaskId, entry);
+    }
+    if (scope !== undefined && this.kind === "events") {
+      graphs.continueReplay(true);
+    }
+    this.#addItem(emission, value);
+    return true;
+  }
+
+  replayItem(emission: Emission): void {
+    if (emission.storedRecords === undefined) {
+      this.#addItem(emission, emission.entry!.value as Chunk | StreamEvent);
+      this.sendValue(emission.entry!.value as never);
+    } else {
+      this.items.push(emission);
+      this.#appendStoredRecords();
     }
   }
 
-  /** Returns the items that may yet become records. A loop may collect those for which it writes nothing. */
-  listPendingItems(): StreamItem[] {
-    const unreadItems = this.hasLoop || this.hasLoopStarted ? this.unreadItems : [];
-    const unwrittenItems = this.hasLoopWrites ? this.#unwrittenItems : this.payloadItems;
-    return [...new Set([...unwrittenItems, ...unreadItems])];
-  }
-
-  /** Resolves once the loop has handled all items, or has ended. */
-  async waitForLoop(): Promise<void> {
-    if (this.hasLoop && this.unreadItems.length > 0) {
-      await new Promise<void>((resolve) => this.#drainListeners.push(resolve));
+  #addItem(emission: Emission, value: Chunk | StreamEvent): void {
+    if (Array.isArray(value)) {
+      const [, mode, data] = value;
+      emission.identity = data;
+      emission.payload = mode === "messages" ? (data as unknown[])[0] : mode === "custom" ? data : undefined;
+    } else {
+      emission.identity = value;
+      const isToken = value.event === "on_chat_model_stream";
+      emission.payload = isToken
+        ? value.data?.chunk
+        : value.event === "on_custom_event"
+          ? value.data
+          : undefined;
     }
+    this.items.push(emission);
   }
 
   /** Makes the writes of a loop over `stream` belong to the item that the loop handles. */
-  watchStream<Stream extends ItemStream>(stream: Stream): Stream {
-    const readNext = stream.next.bind(stream);
+  watchStream(stream: ItemStream, readNext: () => Promise<IteratorResult<unknown>>): void {
     stream.next = async () => {
-      this.hasLoopStarted = true;
+      this.hasLoop = this.#isReading = true;
       this.#endItem();
       // Before the first `await`, this changes the caller's context, in which the loop's body continues.
-      const scope = this.#output.enterScope();
-      const result = await readNext().catch((error: unknown) => {
-        this.endLoop();
+      const writeScope = this.#graphs.output.enterScope();
+      try {
+        const result = await readNext();
+        if (result.done) {
+          this.isExhausted = !this.isClosed;
+          this.#skipItems(this.isExhausted ? this.items.length : 0);
+          this.closeQueue();
+          await this.#graphs.saveLoopRecords(this);
+        } else {
+          this.#startItem(result.value, writeScope);
+        }
+        return result;
+      } catch (error) {
+        this.closeQueue();
+        await this.#graphs.saveLoopRecords(this);
         throw error;
-      });
-      if (result.done) {
-        this.endLoop();
-      } else {
-        this.#startItem(result.value, scope);
+      } finally {
+        this.#isReading = false;
       }
-      return result;
     };
-    // `next` itself calls `getReader`.
     const methods = stream as unknown as Record<string, (...parameters: unknown[]) => unknown>;
-    for (const name of ["return", "throw", "cancel", "getReader", "pipeThrough", "pipeTo", "tee"]) {
+    for (const name of ["return", "throw", "cancel"]) {
       const method = methods[name]!.bind(stream);
       methods[name] = (...parameters) => {
-        if (name !== "getReader" || !this.hasLoopStarted) {
-          this.endLoop();
-        }
+        this.isLoopLeft ||= !this.#isReading && !this.isClosed;
+        this.closeQueue();
         return method(...parameters);
       };
     }
-    return stream;
   }
 
-  /** The item at which the loop was left stays unread, because an exception may have left it. */
-  endLoop(): void {
-    this.hasLoop = false;
+  closeQueue(): void {
+    this.isClosed = true;
     this.#leaveItem();
-    this.#notifyListeners();
+    this.#graphs.continueReplay();
   }
 
-  #startItem(value: unknown, scope: WriteScope): void {
+  #startItem(value: unknown, writeScope: WriteScope): void {
     const lastElement: unknown = Array.isArray(value) ? value.at(-1) : value;
-    const index = this.unreadItems.findIndex(
-      ({ identity }) => Object.is(identity, value) || Object.is(identity, lastElement),
+    const index = this.items.findIndex(
+      ({ identity, storedRecords }) =>
+        !storedRecords && (Object.is(identity, value) || Object.is(identity, lastElement)),
     );
-    if (index >= 0) {
-      this.unreadItems.splice(0, index);
-      this.currentItem = this.unreadItems[0]!;
-      if (this.isOutermost && this.currentItem.payload !== undefined) {
-        this.batchItems.push(this.currentItem);
+    if (index >= 0 && !this.isClosed) {
+      this.#skipItems(index);
+      const item = (this.currentItem = this.items.shift()!);
+      item.isDelivered = true;
+      this.#writeScope = Object.assign(writeScope, { savepoint: item });
+      if (this.scope === undefined && item.payload !== undefined) {
+        this.#graphs.deliveredItems.addItem(item);
       }
-      this.#scope = Object.assign(scope, { savepoint: this.currentItem.savepoint });
+    }
+  }
+
+  /** LangGraph and the runnables around a graph do not pass on every item. */
+  #skipItems(count: number): void {
+    for (const item of this.items.splice(0, count)) {
+      this.#graphs.appendStoredRecords(item);
+      this.#graphs.continueReplay();
     }
   }
 
   #endItem(): void {
     if (this.currentItem !== undefined) {
-      this.unreadItems.shift();
-      this.#trackBatch(this.currentItem);
-      this.#leaveItem();
+      this.currentItem.isHandled = true;
     }
-    if (this.unreadItems.length === 0) {
-      this.#notifyListeners();
-    }
+    this.#leaveItem();
+    this.#graphs.continueReplay();
+    this.#appendStoredRecords();
   }
 
-  /** A record may hold earlier items too. A resume emits them again only if it does not restore that record. */
-  #trackBatch(item: StreamItem): void {
-    if (item.savepoint.hasWrites) {
-      for (const unwrittenItem of this.#unwrittenItems.splice(0)) {
-        unwrittenItem.batchSavepoint = item.savepoint;
-        if (unwrittenItem.savepoint.parent !== item.savepoint.parent) {
-          this.bufferedItems.push(unwrittenItem);
-        }
-      }
-    } else if (this.isOutermost && item.payload !== undefined) {
-      this.#unwrittenItems.push(item);
+  #appendStoredRecords(): void {
+    while (this.currentItem === undefined && !this.isClosed && this.items[0]?.storedRecords) {
+      this.#skipItems(1);
     }
   }
 
   /** The tasks that the loop's body has started return to the loop's own savepoint. */
   #leaveItem(): void {
-    this.hasLoopWrites ||= this.currentItem?.savepoint.hasWrites ?? false;
-    if (this.#scope !== undefined) {
-      this.#scope.savepoint = undefined;
+    if (this.#writeScope !== undefined) {
+      this.#writeScope.savepoint = undefined;
     }
-    this.currentItem = this.#scope = undefined;
+    this.currentItem = this.#writeScope = undefined;
   }
+}
 
-  #notifyListeners(): void {
-    this.#drainListeners.splice(0).forEach((resolve) => resolve());
+/** Returns the task whose start an item of the mode `tasks` or `debug` announces. */
+function findStartedTaskId(value: Chunk | StreamEvent): string | undefined {
+  if (!Array.isArray(value) || (value[1] !== "tasks" && value[1] !== "debug")) {
+    return undefined;
   }
+  const task = (value[1] === "debug" ? (value[2] as { payload: unknown }).payload : value[2]) as {
+    id: string;
+  };
+  return "triggers" in task ? task.id : undefined;
 }

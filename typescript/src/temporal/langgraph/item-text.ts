@@ -35,20 +35,6 @@ function normalizeTexts(texts: string[]): string {
     .toLowerCase();
 }
 
-/** Returns the `items` that have text in a field whose joined text `writtenTexts` repeat. */
-export function listJoinedItems<Item extends { payload: unknown }>(
-  writtenTexts: string[],
-  items: Item[],
-): Item[] {
-  const writtenText = normalizeTexts(writtenTexts);
-  const paths = [...listTextsByField(items.map(({ payload }) => payload))]
-    .filter(([, texts]) => writtenText.includes(normalizeTexts(texts)))
-    .map(([path]) => path);
-  return items.filter(({ payload }) =>
-    paths.some((path) => normalizeTexts(listTextsByField([payload]).get(path) ?? []) !== ""),
-  );
-}
-
 /** Returns the text of `payloads` if `records` repeat it, and it differs from that of `keptPayloads`. */
 export function findMixedText(
   records: unknown[],

@@ -131,7 +131,10 @@ class Journal:
         """An update applies the results of all pending tasks, which consumes triggers, or none."""
         if _list_seen_versions(update.checkpoint) == _list_seen_versions(parent.checkpoint):
             return []
-        writes = parent.pending_writes or ()
+        writes = parent.pending_writes or []
+        # The result of a functional task counts only as part of its caller's.
+        call_ids = {task_id for task_id, channel, _ in writes if channel == "__return__"}
+        writes = [write for write in writes if write[0] not in call_ids]
         markers = {
             task: value for task, channel, value in writes[::-1] if channel == MARKER_CHANNEL
         }

@@ -1,0 +1,202 @@
+// What the checkpointer stores for a resume, and the resumes that cannot deliver an item again.
+import { Context } from "@temporalio/activity";
+import { Command, interrupt, MemorySaver, Send, START, StateGraph } from "@langchain/langgraph";
+import { expect, test, vi } from "vitest";
+import { findOutput } from "../dist/temporal/activity-output.js";
+import { write } from "../dist/temporal/index.js";
+import { encodePosition, POSITION_HEADER } from "../dist/temporal/position.js";
+import { hashText } from "../dist/temporal/stream-address.js";
+import { expectFailure } from "./support/known-issues.js";
+import {
+  buildGraph,
+  CONFIG,
+  ModelError,
+  RETRY,
+  runAttempts,
+  Scenario,
+  State,
+} from "./support/langgraph-scenario.js";
+
+const CUSTOM = { ...CONFIG, streamMode: "custom" };
+const LOG_CHECKPOINT_ID = "00000000-0000-6000-8000-000000000000";
+
+const getInput = (attempt) => (attempt === 1 ? { text: "" } : null);
+const buildStoredGraph = (...steps) => buildGraph(steps, {}, { checkpointer: new MemorySaver() });
+
+function failFirstAttempt() {
+  if (Context.current().info.attempt === 1) throw new ModelError();
+}
+
+function buildResumedGraph() {
+  const scenario = new Scenario("stream");
+  return buildStoredGraph(
+    { plan: scenario.createNode("Plan. ") },
+    { answer: scenario.createNode("Canberra", 1) },
+  );
+}
+
+async function writeItems(items, convertItem = (item) => item) {
+  for await (const item of await items) await write(convertItem(item));
+}
+
+function createLegacyConfig() {
+  const { workflowExecution, activityId } = Context.current().info;
+  const namespace = `epochstream-${hashText(`${workflowExecution.runId}/${activityId}`)}`;
+  return { configurable: { thread_id: "1", checkpoint_ns: namespace, checkpoint_id: LOG_CHECKPOINT_ID } };
+}
+
+/** `plan` finishes beside `answer`, which then fails in the first attempt. */
+function buildParallelGraph(usesSend) {
+  const plan = () => write("Plan. ").then(() => ({ text: "Plan. " }));
+  const answer = () =>
+    vi.waitUntil(async () => (await graph.getState(CONFIG)).values.text, 60_000).then(failFirstAttempt);
+  const graph = new StateGraph(State)
+    .addNode({ plan, answer })
+    .addConditionalEdges(START, () =>
+      ["plan", "answer"].map((name) => (usesSend ? new Send(name, {}) : name)),
+    )
+    .compile({ checkpointer: new MemorySaver() });
+  return graph;
+}
+
+test.each([null, 1n])(
+  "stored records replace an item that serialization alters, with the field %s",
+  async (field) => {
+    class Status {
+      field = field;
+      getText = () => "b";
+    }
+    const plan = (_, { writer }) => ["a", new Status(), "c"].forEach((item) => writer(item));
+    let isHandled = false;
+    const end = () => vi.waitUntil(() => isHandled, 60_000).then(failFirstAttempt);
+    const graph = buildStoredGraph({ plan }, { end });
+    const convertItem = (item) => ((isHandled ||= item === "c"), item.getText?.() ?? item);
+    const records = await runAttempts((attempt) =>
+      writeItems(graph.stream(getInput(attempt), CUSTOM), convertItem),
+    );
+    expect(records).toEqual(["a", "b", "c"]);
+  },
+);
+
+test("a retry without a loop restores the records of the first loop", async () => {
+  const graph = buildStoredGraph({ plan: new Scenario("stream").createNode("Plan. ") });
+  const records = await runAttempts((attempt) =>
+    attempt === 1 ? writeItems(graph.stream({}, CUSTOM)).then(failFirstAttempt) : graph.invoke(null, CONFIG),
+  );
+  expect(records).toEqual(["P", "lan. "]);
+});
+
+test("a resume emits no values for a step that had none", async () => {
+  const graph = buildStoredGraph(
+    { plan: () => ({ text: "Plan. " }) },
+    { wait: () => {} },
+    { end: failFirstAttempt },
+  );
+  const options = { ...CONFIG, streamMode: "values" };
+  const records = await runAttempts((attempt) =>
+    writeItems(graph.stream(getInput(attempt), options), ({ text }) => text),
+  );
+  expect(records).toEqual(["", "Plan. "]);
+});
+
+test("a retry that only reads the finished state is refused", async () => {
+  const graph = buildStoredGraph({ answer: new Scenario("stream").createNode("Canberra") });
+  const result = runAttempts(async () => {
+    if (!(await graph.getState(CONFIG)).values.text) await writeItems(graph.stream({}, CUSTOM));
+    failFirstAttempt();
+  });
+  await expect(result).rejects.toThrow("has only read its state");
+});
+
+test.each([
+  [false, false, ["Plan. ", "PLAN. "]],
+  [true, false, ["Plan. ", "PLAN. "]],
+  [false, true, [""]],
+  [true, true, [""]],
+])(
+  "an update keeps the records of the results that it applies (send %s, id %s)",
+  async (usesSend, hasId, expected) => {
+    const graph = buildParallelGraph(usesSend);
+    const records = await runAttempts(async (attempt) => {
+      if (attempt > 1)
+        await graph.updateState(hasId ? (await graph.getState(CONFIG)).config : CONFIG, {}, "answer");
+      await write((await graph.invoke(getInput(attempt), CONFIG)).text.toUpperCase());
+    });
+    expect(records).toEqual(expected);
+  },
+);
+
+test("a missing manifest is an error", async () => {
+  const graph = buildParallelGraph(false);
+  const { writes } = graph.checkpointer;
+  const result = runAttempts((attempt) => {
+    Object.keys(writes).forEach((key) => key.includes("epochstream-") && delete writes[key]);
+    return graph.invoke(getInput(attempt), CONFIG).catch(failFirstAttempt);
+  });
+  await expect(result).rejects.toThrow("lacks row");
+});
+
+test("a later activity with the same id restores nothing", async () => {
+  const graph = buildStoredGraph(
+    { plan: () => write("Plan. ") },
+    { book: () => (interrupt("?"), write("Booked.")) },
+  );
+  const runActivity = (number, input) =>
+    runAttempts(() => {
+      findOutput().headers[POSITION_HEADER] = encodePosition(number, []);
+      return graph.invoke(input, CONFIG);
+    });
+  expect([await runActivity(1, {}), await runActivity(2, new Command({ resume: "yes" }))]).toEqual([
+    ["Plan. "],
+    ["Booked."],
+  ]);
+});
+
+test("the task log of release 0.4.0 is restored", async () => {
+  const graph = buildResumedGraph();
+  await expect(graph.invoke({ text: "" }, CONFIG)).rejects.toThrow(ModelError);
+  const change = {
+    id: "000000000000001-000000000000001-000000000000000",
+    key: "| 4a0e4b0c-5d0b-3c57-9a55-0b0b1f1e3f6d",
+    output: {
+      ...{ graphId: "|", step: 1, position: 2, isCall: false, writtenItemIds: [], batchedTaskIds: [] },
+      ...{ records: ['"P"'], items: [[0, [[], "custom", "lan. "], "9f1c"]] },
+    },
+  };
+  const records = await runAttempts(async () => {
+    const checkpoint = {
+      v: 4,
+      id: LOG_CHECKPOINT_ID,
+      channel_values: {},
+      channel_versions: {},
+      versions_seen: {},
+    };
+    await graph.checkpointer.put(createLegacyConfig(), checkpoint, { step: -1 }, {});
+    await graph.checkpointer.putWrites(createLegacyConfig(), [["epochstream1", [change]]], change.id);
+    await writeItems(graph.stream(null, CUSTOM));
+    failFirstAttempt();
+  });
+  expect(records.join("")).toBe("Plan. Canberra");
+});
+
+test("the journal has a change without the id that release 0.4.0 needs to load it", async () => {
+  const graph = buildResumedGraph();
+  const records = await runAttempts(async (attempt) => {
+    await writeItems(graph.stream(getInput(attempt), CUSTOM));
+    const { pendingWrites } = await graph.checkpointer.getTuple(createLegacyConfig());
+    await write(pendingWrites.flatMap(([, , changes]) => changes.map((change) => "id" in change)));
+  });
+  expect(records.at(-1)).toEqual([false]);
+});
+
+test("a count of items omits those of a failed try", async () => {
+  const graph = buildGraph([{ answer: new Scenario("stream").createNode("Canberra", 1) }], RETRY);
+  const records = await runAttempts(async () => {
+    const items = [];
+    for await (const item of await graph.stream({}, CUSTOM)) items.push(item);
+    await write(items.length);
+  });
+  await expectFailure("A count or an excerpt of LangGraph items includes failed tries", /\[ 4 \]/, () =>
+    expect(records).toEqual([2]),
+  );
+});
