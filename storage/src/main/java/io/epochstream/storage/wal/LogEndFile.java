@@ -5,6 +5,7 @@ import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.StorageOwner;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 
 /**
  * Records the durable position outside the segments. Without it, a log that has lost its end looks
@@ -51,6 +52,14 @@ final class LogEndFile {
     return owner.acceptsStamp(stamp) && input.equals(encodeContents(stamp, position))
         ? position
         : -1;
+  }
+
+  /**
+   * Returns whether the log of {@code segments} may have lost its end unnoticed, given the result
+   * of {@link #readPosition}.
+   */
+  static boolean isLost(long position, Collection<Segment> segments) {
+    return position < 0 && segments.stream().anyMatch(Segment::requiresEndFile);
   }
 
   /** Records {@code durablePosition}, unless another thread has passed a higher one. Blocks. */

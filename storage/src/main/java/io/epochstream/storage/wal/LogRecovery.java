@@ -63,8 +63,7 @@ final class LogRecovery {
       recovery.replaySegments(Segment.listFileNames(disk));
       recovery.verifySkippedEntries(storedStates);
       long expectedEndPosition = LogEndFile.readPosition(disk, owner);
-      if (expectedEndPosition < 0
-          && recovery.segments.values().stream().anyMatch(Segment::requiresEndFile)) {
+      if (LogEndFile.isLost(expectedEndPosition, recovery.segments.values())) {
         throw new CorruptLogException(
             LogEndFile.FILE_NAME + " is missing or damaged, so the log may have lost its end");
       }

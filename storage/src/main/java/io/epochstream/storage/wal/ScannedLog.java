@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScannedLog implements Closeable {
   private final List<DiskFile> files = new ArrayList<>();
+  private final List<Segment> segments = new ArrayList<>();
   private final SortedMap<Integer, ScannedGroup> groups = new TreeMap<>();
   private final Map<Integer, DamagedRange> rangesByGapIndex = new HashMap<>();
 
@@ -35,7 +36,8 @@ public final class ScannedLog implements Closeable {
   public ScannedLog(Disk disk, StorageOwner owner) {
     try {
       List<String> names = Segment.listFileNames(disk);
-      durablePosition = Math.max(0, LogEndFile.readPosition(disk, owner));
+      long recordedPosition = LogEndFile.readPosition(disk, owner);
+      durablePosition = Math.max(0, recordedPosition);
       List<BlockCopy> copies = BlockCopy.readAll(disk);
 
       for (int i = 0; i < names.size(); i++) {
@@ -46,7 +48,8 @@ public final class ScannedLog implements Closeable {
             copies,
             i + 1 < names.size() ? Segment.parseBasePosition(names.get(i + 1)) : durablePosition);
       }
-      gapCount += durablePosition > endPosition ? 1 : 0;
+      gapCount +=
+          durablePosition > endPosition || LogEndFile.isLost(recordedPosition, segments) ? 1 : 0;
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -149,6 +152,7 @@ public final class ScannedLog implements Closeable {
     }
 
     owner.checkStamp("log segment " + fileName, segment.getOwnerStamp());
+    segments.add(segment);
     long fileSize = replaceDamagedBlocks(segment, copies);
     endPosition = endPosition < 0 ? segment.basePosition : endPosition;
     endPosition += Segment.HEADER_BYTES;

@@ -127,6 +127,22 @@ class LogDamageTest {
     assertThatThrownBy(() -> openLog(crashed)).hasMessageContaining("wal.end");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logWithoutAValidEndFileHasNoIntactEnd(boolean isDeleted) {
+    MemoryDisk crashed = damageAcknowledgedBlock();
+    if (isDeleted) {
+      crashed.deleteFile(LogEndFile.FILE_NAME);
+    } else {
+      crashed.openFile(LogEndFile.FILE_NAME).write(0, ByteBuffer.allocate(16));
+    }
+
+    try (ScannedLog scanned = new ScannedLog(crashed, OWNER)) {
+      assertThat(scanned.getGroup(1).getLastIndex()).isEqualTo(1);
+      assertThat(scanned.hasIntactEnd(1)).isFalse();
+    }
+  }
+
   /** Each block is a segment, so entry N is in the Nth file. The marker is at entry 4. */
   @ParameterizedTest
   @ValueSource(ints = {0, Segment.HEADER_BYTES, Segment.HEADER_BYTES + Segment.BLOCK_HEADER_BYTES})
