@@ -10,12 +10,17 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.ShardRoute;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.shard.request.RequestContext;
 import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.Table;
+import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -161,6 +166,28 @@ class DataLossTest {
     assertThat(shard.log.size() - entryCount)
         .as("the election's entry and a wall clock reading")
         .isLessThanOrEqualTo(2);
+  }
+
+  /** A later loss would otherwise treat every write since that time as unproven. */
+  @Test
+  void sweepEndsIfASplitHasNarrowedTheRangeBelowItsPosition() {
+    ShardRoute route = new ShardRoute(1, 0, StreamHash.END / 2, List.of());
+    MemoryKeyValueStore store = new MemoryKeyValueStore();
+    TestShard parent = new TestShard(List.of(store), route, ReplicaSettings.DEFAULT, 1);
+    parent.runFor(100);
+    parent.writeCheckpoints();
+    ShardRow row = ShardRow.read(store, route);
+    row.state().recordUnprovenEntries(0);
+    row.state().recordDataLoss(new Random(1), 1);
+    row.state().setDataLoss(row.state().getDataLoss().withSweptHash(route.endHash() + 1));
+    row.writeTo(store);
+
+    TestShard narrowed = new TestShard(List.of(store), route, ReplicaSettings.DEFAULT, 2);
+    narrowed.runFor(2_000);
+    narrowed.writeCheckpoints();
+
+    assertThat(ShardRow.read(store, route).state().getDataLoss())
+        .isEqualTo(row.state().getDataLoss().withSweptHash(StreamHash.END));
   }
 
   private static Command createStream(String name) {

@@ -62,6 +62,10 @@ final class DataLossRecorder {
   /** Sweeps at most one page. Must not be called once the leader has proposed a split. */
   void runTick() {
     DataLoss loss = speculativeShard.getDataLoss();
+    if (sweptHash >= state.route.endHash()) {
+      // A split may also have ended the range below the sweep's position.
+      sweptHash = StreamHash.END;
+    }
     if (sweptHash > loss.sweptHash()) {
       logDataLoss(loss.withSweptHash(sweptHash));
     }
@@ -87,7 +91,7 @@ final class DataLossRecorder {
     Runnable callback =
         () -> {
           if (--pendingStreamCount == 0) {
-            sweptHash = page.endHash() < state.route.endHash() ? page.endHash() : StreamHash.END;
+            sweptHash = page.endHash();
             phase = Phase.READY;
           }
         };
