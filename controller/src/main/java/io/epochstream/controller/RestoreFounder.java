@@ -1,5 +1,6 @@
 package io.epochstream.controller;
 
+import com.google.common.math.IntMath;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterIds;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -15,10 +16,13 @@ import io.epochstream.controller.network.Enlistment;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -35,11 +39,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Only a node that has stored the proposal before the founding keeps its data under the new id.
  * So the cluster never meets data from the source cluster's later history, or from another restore.
+ *
+ * <p>An operator may correct a node's mark at any time before the founding. So only a node's latest
+ * report counts, for a limited time, and only the founder passes on what others have declared.
  */
 public final class RestoreFounder implements ControlSession.RequestHandler {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreFounder.class);
   private static final long MIN_RETRY_NANOS = 100_000_000;
   private static final long MAX_RETRY_NANOS = 2_000_000_000L;
+
+  /** Covers several attempts of the reporting node. */
+  private static final long REPORT_LIFETIME_NANOS = 10_000_000_000L;
+
   private static final int ATTEMPTS_PER_LOG_LINE = 10;
   private static final int MAX_LISTED_NODES = 10;
 
@@ -54,6 +65,10 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
   /** The merged maps, with the addresses of the source cluster. */
   private final ClusterMap map = new ClusterMap();
 
+  private final List<Integer> ownLostNodeIds;
+  private final Map<Integer, Report> reportsByNodeId = new TreeMap<>();
+
+  /** The union over {@link #ownLostNodeIds} and the reports. */
   private final Set<Integer> lostNodeIds = new TreeSet<>();
 
   /** The id that this process proposes while it is the founder. */
@@ -64,6 +79,9 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
   private String lastResult = "";
   private int attemptCount;
   private boolean finished;
+
+  /** The latest state of another node. {@code isEnlisted} if it has stored {@link #proposedId}. */
+  private record Report(List<Integer> lostNodeIds, boolean isEnlisted, long receivedNanos) {}
 
   /**
    * One marked data directory.
@@ -94,7 +112,8 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
     plan = markedNode.plan();
     node = plan.relocateNode(markedNode.node());
     markedNode.records().forEach(map::mergeRecord);
-    lostNodeIds.addAll(markedNode.lostNodeIds());
+    ownLostNodeIds = markedNode.lostNodeIds();
+    lostNodeIds.addAll(ownLostNodeIds);
     proposedId = ClusterIds.createRestoredId(plan, loop.getRandom());
     mergedNodeIds.add(node.id());
     enlistedNodeIds.add(node.id());
@@ -106,6 +125,10 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
 
   /** Returns what the restore is waiting for. */
   public String describeProgress() {
+    if (lostNodeIds.contains(node.id())) {
+      return "another node's --lost-nodes names node %d. To restore its data, repeat 'epochstream cluster restore' on that node with the right ids%s"
+          .formatted(node.id(), describeLastResult());
+    }
     List<NodeInfo> awaited =
         isFounder()
             ? listMembersWithout(isProposing() ? enlistedNodeIds : mergedNodeIds)
@@ -116,7 +139,11 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
                 .limit(MAX_LISTED_NODES)
                 .map(member -> member.id() + " at " + member.address())
                 .toList(),
-            lastResult.isEmpty() ? "" : ". The last request: " + lastResult);
+            describeLastResult());
+  }
+
+  private String describeLastResult() {
+    return lastResult.isEmpty() ? "" : ". The last request: " + lastResult;
   }
 
   @Override
@@ -124,12 +151,14 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
     if (finished || !(request instanceof RestoreState state)) {
       replyCallback.accept(new ControlMessage.Unavailable("the cluster is being restored"));
     } else if (!state.plan().equals(plan)) {
+      reportsByNodeId.remove(state.nodeId());
+      combineReports();
       lastResult =
           "node %d restores %s, but node %d restores %s; repeat the command with equal options"
               .formatted(node.id(), plan, state.nodeId(), state.plan());
       replyCallback.accept(new ControlMessage.Unavailable(lastResult));
     } else {
-      mergeState(state);
+      mergeState(state, state.clusterId().equals(proposedId));
       boolean isExcluded = lostNodeIds.contains(state.nodeId()) || isRemoved(state.nodeId());
       replyCallback.accept(
           createState(
@@ -139,15 +168,32 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
     }
   }
 
-  private void mergeState(RestoreState state) {
+  private void mergeState(RestoreState state, boolean isEnlisted) {
     state.records().forEach(map::mergeRecord);
-    lostNodeIds.addAll(state.lostNodeIds());
     if (!state.records().isEmpty() || state.mapChecksum() == map.computeChecksum()) {
       mergedNodeIds.add(state.nodeId());
     }
-    if (state.clusterId().equals(proposedId)) {
-      enlistedNodeIds.add(state.nodeId());
-    }
+    reportsByNodeId.put(
+        state.nodeId(), new Report(state.lostNodeIds(), isEnlisted, loop.nanoTime()));
+    combineReports();
+  }
+
+  /** Drops the expired reports, and derives the lost and the enlisted nodes from the others. */
+  private void combineReports() {
+    long nowNanos = loop.nanoTime();
+    reportsByNodeId
+        .values()
+        .removeIf(report -> nowNanos - report.receivedNanos() > REPORT_LIFETIME_NANOS);
+    lostNodeIds.clear();
+    lostNodeIds.addAll(ownLostNodeIds);
+    enlistedNodeIds.retainAll(Set.of(node.id()));
+    reportsByNodeId.forEach(
+        (nodeId, report) -> {
+          lostNodeIds.addAll(report.lostNodeIds());
+          if (report.isEnlisted()) {
+            enlistedNodeIds.add(nodeId);
+          }
+        });
   }
 
   private RestoreState createState(String clusterId, boolean includesMap) {
@@ -155,7 +201,7 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
         plan,
         node.id(),
         clusterId,
-        List.copyOf(lostNodeIds),
+        isFounder() ? List.copyOf(lostNodeIds) : ownLostNodeIds,
         map.computeChecksum(),
         includesMap ? map.listRecords() : List.of());
   }
@@ -176,19 +222,19 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
   }
 
   private void runAttempt(boolean prefersFounder) {
-    if (lostNodeIds.contains(node.id()) || isRemoved(node.id())) {
+    combineReports();
+    if (isRemoved(node.id())) {
       finish(
           new ControlMessage.Refused(
-              "node %d %s, so its data is not part of the restore. Start it with an empty --data-dir and --join"
-                  .formatted(
-                      node.id(), isRemoved(node.id()) ? "was removed" : "is in --lost-nodes")));
+              "node %d was removed, so its data is not part of the restore. Start it with an empty --data-dir and --join"
+                  .formatted(node.id())));
     }
     foundIfComplete();
     if (finished) {
       return;
     }
     List<HostAndPort> addresses = listCandidateAddresses(prefersFounder);
-    HostAndPort address = addresses.get(loop.getRandom().nextInt(addresses.size()));
+    HostAndPort address = addresses.get(drawIndex(addresses.size()));
     sendRequest(
         "",
         address,
@@ -207,6 +253,12 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
                 !prefersFounder);
           }
         });
+  }
+
+  /** Favors low indexes, because the founder is the lowest member that is not lost. */
+  private int drawIndex(int size) {
+    int boundBits = loop.getRandom().nextInt(IntMath.log2(size, RoundingMode.CEILING) + 1);
+    return loop.getRandom().nextInt(Math.min(size, 2 << boundBits));
   }
 
   /** Any node may have a map that names another founder, so the founder asks other nodes too. */
@@ -230,7 +282,8 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
             scheduleAttempt(describeFailure(reply), !prefersFounder);
             return;
           }
-          mergeState(state);
+          // Only a request states its sender's enlistment.
+          mergeState(state, enlistedNodeIds.contains(state.nodeId()));
           boolean acceptsProposal =
               !state.clusterId().isEmpty()
                   && !state.clusterId().equals(enlistment.getClusterId())

@@ -63,9 +63,22 @@ public record RestoreRequest(RestorePlan plan, List<Integer> lostNodeIds) {
     RestoreRequest request = createRequest(disk, kind, addressChanges, lostNodeIds);
     readSourceIdentity(disk).writeTo(disk);
     // A backup can hold an enlistment, which would let it into the cluster of an earlier restore.
-    EnlistmentFile.deleteFrom(disk);
+    // One beside a mark is later than that mark, and the founder may already count it.
+    if (!hasMark(disk, request.plan())) {
+      EnlistmentFile.deleteFrom(disk);
+    }
     disk.replaceFile(FILE_NAME, MetadataCodec.encodeValue(request));
     return request;
+  }
+
+  private static boolean hasMark(Disk disk, RestorePlan plan) {
+    byte[] contents = disk.readFile(FILE_NAME);
+    try {
+      return contents != null
+          && MetadataCodec.decodeValue(contents, RestoreRequest.class).plan().equals(plan);
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   private static RestoreRequest createRequest(
