@@ -2,9 +2,11 @@ package io.epochstream.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Joiner;
+import com.google.common.base.Stopwatch;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.RebuildReport;
 import java.io.IOException;
@@ -25,6 +27,9 @@ import picocli.CommandLine.Option;
 final class ClusterRebuildCommand implements Callable<Integer> {
   private static final long POLL_INTERVAL_MS = 500;
   private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A node in which the rebuild finds damage restarts, and does not answer meanwhile. */
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(15);
 
   @Mixin ClientOptions options = new ClientOptions();
 
@@ -49,7 +54,7 @@ final class ClusterRebuildCommand implements Callable<Integer> {
   @Option(
       names = "--keep-damaged-shards",
       description =
-          "Prefer a later state that has lost stored records to an earlier, undamaged one.")
+          "Prefer a later state that has lost stored records, even if an earlier, undamaged one loses less.")
   boolean keepsDamagedShards;
 
   @Option(
@@ -91,7 +96,8 @@ final class ClusterRebuildCommand implements Callable<Integer> {
     while (true) {
       RebuildReport report =
           mapper.treeToValue(
-              ClusterCommand.sendChange(api, path, RESEND_TIMEOUT), RebuildReport.class);
+              runRound(api, path, printed == null ? Duration.ZERO : RESTART_TIMEOUT),
+              RebuildReport.class);
       if (!report.equals(printed)) {
         printReport(report);
       }
@@ -99,6 +105,22 @@ final class ClusterRebuildCommand implements Callable<Integer> {
         return 0;
       }
       printed = report;
+      Thread.sleep(POLL_INTERVAL_MS);
+    }
+  }
+
+  /** Repeats a failed round until {@code retryTimeout} has elapsed. */
+  private static JsonNode runRound(ClusterApi api, String path, Duration retryTimeout)
+      throws IOException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    while (true) {
+      try {
+        return ClusterCommand.sendChange(api, path, RESEND_TIMEOUT);
+      } catch (IOException | ClusterApi.RefusedException e) {
+        if (stopwatch.elapsed().compareTo(retryTimeout) >= 0) {
+          throw e;
+        }
+      }
       Thread.sleep(POLL_INTERVAL_MS);
     }
   }
@@ -161,7 +183,7 @@ final class ClusterRebuildCommand implements Callable<Integer> {
           case BACKUP ->
               "from index %d of shard %d in the backup"
                   .formatted(source.last().index(), source.groupId());
-          case NONE -> "EMPTY, because no running node has any of its data";
+          case NONE -> "EMPTY, because no running node has a usable state of it";
         };
     return "%s (hashes %d to %d): rebuilt %s, on nodes %s. %s"
         .formatted(

@@ -14,9 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a recent copy of a {@link ClusterMap} on disk, so that a restarted node finds its peers
  * without the controller.
+ *
+ * <p>An old file is usable unless it precedes a {@link Rebuild}, without which the node cannot
+ * identify its own groups. So a map with such a record has a second file, which an operator who
+ * replaces the first leaves in place.
  */
 public final class ClusterMapFile {
   public static final String FILE_NAME = "cluster.map";
+  private static final String COPY_FILE_NAME = "cluster.map.copy";
   private static final long MIN_DELAY_NANOS = 100_000_000;
 
   /**
@@ -45,7 +50,11 @@ public final class ClusterMapFile {
       List<MetadataRecord> records) {
     /** Returns null if the file is missing or damaged. */
     public static @Nullable Contents readFrom(Disk disk) {
-      byte[] encoded = disk.readFile(FILE_NAME);
+      return readFrom(disk, FILE_NAME);
+    }
+
+    private static @Nullable Contents readFrom(Disk disk, String fileName) {
+      byte[] encoded = disk.readFile(fileName);
       try {
         return encoded == null ? null : MetadataCodec.decodeValue(encoded, Contents.class);
       } catch (MalformedDataException e) {
@@ -54,7 +63,11 @@ public final class ClusterMapFile {
     }
 
     public void writeTo(Disk disk) {
-      disk.replaceFile(FILE_NAME, MetadataCodec.encodeValue(this));
+      byte[] encoded = MetadataCodec.encodeValue(this);
+      disk.replaceFile(FILE_NAME, encoded);
+      if (records.stream().anyMatch(Rebuild.class::isInstance)) {
+        disk.replaceFile(COPY_FILE_NAME, encoded);
+      }
     }
   }
 
@@ -119,6 +132,10 @@ public final class ClusterMapFile {
     }
     ClusterMap map = new ClusterMap();
     contents.records().forEach(map::mergeRecord);
+    Contents copy = Contents.readFrom(disk, COPY_FILE_NAME);
+    if (copy != null && copy.clusterId().equals(contents.clusterId())) {
+      copy.records().forEach(map::mergeRecord);
+    }
     return map;
   }
 }

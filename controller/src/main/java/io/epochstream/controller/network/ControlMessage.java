@@ -2,8 +2,10 @@ package io.epochstream.controller.network;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.FeatureLevelRecord;
@@ -27,6 +29,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One frame of {@link Service#CONTROL}. A connection carries either one request and its reply, or a
@@ -232,8 +235,16 @@ public sealed interface ControlMessage {
   /**
    * Asks the replica of {@code groupId} on {@code nodeId}, if it is in {@code term}, for the
    * records of a damaged row. It answers {@link Refused} if it has no state.
+   *
+   * @param salvagedHistory null unless the row is from a salvage. A replica whose commits fit this
+   *     history then answers in any term and role
    */
-  record RepairRow(int nodeId, int groupId, long term, byte[] encodedRequest)
+  record RepairRow(
+      int nodeId,
+      int groupId,
+      long term,
+      byte[] encodedRequest,
+      @JsonSetter(nulls = Nulls.SET) @Nullable CommitHistory salvagedHistory)
       implements ControlMessage {}
 
   /** The answer to {@link RepairRow}. */

@@ -1,5 +1,8 @@
 package io.epochstream.controller.network;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.LogLoss;
@@ -24,6 +27,9 @@ public record NodeSurvey(
     List<Integer> buildingIds,
     boolean hasLogsToSalvage,
     Salvage salvage) {
+  /** The most damaged streams that a survey names per shard, so that it fits in one frame. */
+  public static final int MAX_LISTED_STREAMS = 200;
+
   /** What a node does before it answers. */
   public enum Action {
     INSPECT,
@@ -40,6 +46,7 @@ public record NodeSurvey(
    * @param logNodeIds the nodes whose logs a salvage reads, or none if it is not needed
    * @param firstNewGroupId no group from this id on exists yet, so the node has lost none of them
    * @param discardedGroupIds the groups whose stopped replicas the node deletes
+   * @param backups the states in a backup that the salvage also extends with its logs
    */
   public record Task(
       Action action,
@@ -47,10 +54,18 @@ public record NodeSurvey(
       List<Integer> logNodeIds,
       int firstNewGroupId,
       boolean acceptsUnstampedSegments,
-      List<Integer> discardedGroupIds) {
+      List<Integer> discardedGroupIds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackupState> backups) {
     public static final Task INSPECT =
-        new Task(Action.INSPECT, List.of(), List.of(), 0, false, List.of());
+        new Task(Action.INSPECT, List.of(), List.of(), 0, false, List.of(), List.of());
   }
+
+  /**
+   * The state that a backup has of {@code route}.
+   *
+   * @param history that of the shard {@code route.id()} through {@code source.last()}
+   */
+  public record BackupState(ShardRoute route, Rebuild.Source source, CommitHistory history) {}
 
   /** The condition of a replica. */
   public enum Condition {
@@ -73,6 +88,7 @@ public record NodeSurvey(
    * @param appliedIndex can exceed the log, which an old disk or a crash has shortened
    * @param markerIndex the replica can install no state below this index
    * @param retained whether a rebuild has replaced it, and only an operator may delete it
+   * @param damagedStreams in a preview, the streams with unreadable records
    */
   public record Replica(
       ShardRoute route,
@@ -85,7 +101,8 @@ public record NodeSurvey(
       LogLoss.Cause loss,
       List<Integer> awaitedNodeIds,
       LogSummary log,
-      CommitHistory history) {}
+      CommitHistory history,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> damagedStreams) {}
 
   /** The progress of a node's salvage. */
   public enum SalvageState {
@@ -108,7 +125,9 @@ public record NodeSurvey(
   public enum Origin {
     /** The running replica, whose log a seal extends. */
     REPLICA,
-    /** A store in quarantine, the copy of a sealed replica, or the first entry of a log. */
+    /**
+     * A store in quarantine, the copy of a sealed replica, a backup, or the first entry of a log.
+     */
     DAMAGED_FILES,
     /** Files that the salvage of an earlier release replaced, which may hold another history. */
     REPLACED_FILES
@@ -119,7 +138,8 @@ public record NodeSurvey(
    *
    * @param history is empty for {@link Origin#REPLICA}, whose {@link Replica} has it
    * @param lastSeenIndex the highest index of the shard in any of the logs
-   * @param damagedStreams the streams that have lost stored records
+   * @param damagedStreams the first of the streams that have lost stored records
+   * @param unlistedStreamCount the number of the others
    */
   public record SalvagedShard(
       ShardRoute route,
@@ -127,5 +147,10 @@ public record NodeSurvey(
       LogSummary log,
       CommitHistory history,
       long lastSeenIndex,
-      List<String> damagedStreams) {}
+      List<String> damagedStreams,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int unlistedStreamCount) {
+    public int countDamagedStreams() {
+      return damagedStreams.size() + unlistedStreamCount;
+    }
+  }
 }

@@ -23,6 +23,7 @@ final class BackupSelector {
           .thenComparingLong(source -> source.last().index());
 
   private final RangeMap<Long, BackupSource> latestSources = TreeRangeMap.create();
+  private final ClusterMap map;
   private final boolean keepsDamagedShards;
 
   /**
@@ -30,6 +31,7 @@ final class BackupSelector {
    * in another cluster's backup.
    */
   BackupSelector(ClusterMap map, List<BackupSource> sources, boolean keepsDamagedShards) {
+    this.map = map;
     this.keepsDamagedShards = keepsDamagedShards;
     Stream<BackupSource> pending =
         map.getShards().stream()
@@ -62,15 +64,13 @@ final class BackupSelector {
     return hashes;
   }
 
-  /** Returns whether {@code backup} would replace a source of {@code planned}. */
-  static boolean isUseful(
-      BackupSource backup, List<Replacement> planned, boolean keepsDamagedShards) {
-    return planned.stream()
-        .anyMatch(
-            replacement ->
-                replacement.range().startHash() < backup.endHash()
-                    && backup.startHash() < replacement.range().endHash()
-                    && isBetter(backup, replacement, keepsDamagedShards));
+  /** Returns whether {@code backup} may replace {@code planned}, once logs have extended it. */
+  static boolean isUseful(BackupSource backup, Replacement planned) {
+    SourceSelector.Candidate candidate = planned.candidate();
+    return planned.range().startHash() < backup.endHash()
+        && backup.startHash() < planned.range().endHash()
+        && (isBetter(backup, planned)
+            || (candidate != null && !candidate.damagedStreams().isEmpty()));
   }
 
   private static Range<Long> getHashes(Replacement replacement) {
@@ -86,7 +86,7 @@ final class BackupSelector {
         .asMapOfRanges()
         .forEach(
             (hashes, backup) -> {
-              if (isBetter(backup, planned, keepsDamagedShards)) {
+              if (isBetter(backup, planned) || losesLess(backup, planned.candidate())) {
                 sources.put(hashes, Optional.of(backup));
               }
             });
@@ -109,15 +109,18 @@ final class BackupSelector {
         backup == null ? planned.candidate() : null);
   }
 
+  private boolean losesLess(BackupSource backup, SourceSelector.@Nullable Candidate candidate) {
+    return !keepsDamagedShards
+        && candidate != null
+        && candidate.losesMoreThan(map, backup.groupId(), backup.last().index());
+  }
+
   /** A backup has only committed entries, so a log that lacks its last one lacks a commit. */
-  private static boolean isBetter(
-      BackupSource backup, Replacement planned, boolean keepsDamagedShards) {
+  private static boolean isBetter(BackupSource backup, Replacement planned) {
     SourceSelector.Candidate candidate = planned.candidate();
     if (planned.lossless()) {
       return false;
-    } else if (candidate == null
-        || candidate.trust() == SourceSelector.Trust.REPLACED
-        || (!keepsDamagedShards && !candidate.damagedStreams().isEmpty())) {
+    } else if (candidate == null || candidate.trust() == SourceSelector.Trust.REPLACED) {
       return true;
     }
     return backup.groupId() != candidate.route().id()

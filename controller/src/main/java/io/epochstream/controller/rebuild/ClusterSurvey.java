@@ -2,6 +2,9 @@ package io.epochstream.controller.rebuild;
 
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
@@ -95,6 +98,42 @@ final class ClusterSurvey {
         .map(HostedReplica::nodeId)
         .distinct()
         .count();
+  }
+
+  /**
+   * Returns whether each failed group and range has a state from a declared restore, and provably
+   * has not continued since.
+   */
+  boolean hasOnlyRestoredFailures() {
+    RangeSet<Long> restoredHashes = TreeRangeSet.create();
+    failedGroupIds.stream()
+        .flatMap(this::streamReplicas)
+        .filter(NodeSurvey.Replica::hasState)
+        .map(NodeSurvey.Replica::route)
+        .forEach(route -> restoredHashes.add(Range.closedOpen(route.startHash(), route.endHash())));
+    return failedGroupIds.stream().allMatch(this::isUnchangedSinceRestore)
+        && (!hasControllerFailed()
+            || streamReplicas(map.getControllerId()).anyMatch(NodeSurvey.Replica::hasState))
+        && listFailedRanges().stream()
+            .allMatch(
+                range ->
+                    restoredHashes.encloses(Range.closedOpen(range.startHash(), range.endHash())));
+  }
+
+  /** A commit since the restore would be in one of the logs, unless a majority is erased. */
+  private boolean isUnchangedSinceRestore(int groupId) {
+    long erasedCount =
+        streamReplicas(groupId).filter(replica -> replica.loss() == LogLoss.Cause.ERASED).count();
+    return 2 * erasedCount < map.getReplicationFactor()
+        && streamReplicas(groupId)
+            .allMatch(
+                replica ->
+                    switch (replica.loss()) {
+                      case RESTORED -> !replica.diverged();
+                      case ERASED -> true;
+                      case NONE -> replica.log().last().index() == 0;
+                      case DAMAGED, COPIED, UPGRADED -> false;
+                    });
   }
 
   List<Integer> listLeaderlessGroupIds() {

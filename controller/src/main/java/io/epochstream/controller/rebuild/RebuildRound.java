@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -74,6 +75,11 @@ public final class RebuildRound {
 
   /** Passes exactly one report to the callback. */
   public void start() {
+    startIf(survey -> true);
+  }
+
+  /** Like {@link #start}, but changes nothing unless the nodes' reports meet {@code condition}. */
+  void startIf(Predicate<ClusterSurvey> condition) {
     for (int nodeId : Iterables.concat(request.lostNodeIds(), request.discardingNodeIds())) {
       if (map.findNode(nodeId) == null) {
         refuse("the cluster has no node " + nodeId);
@@ -91,7 +97,15 @@ public final class RebuildRound {
         replies -> {
           List<Integer> runningIds = listNodeIds(replies, ControlMessage.Pong.class::isInstance);
           if (runningIds.isEmpty()) {
-            surveyNodes(nodeId -> NodeSurvey.Task.INSPECT, this::selectStep);
+            surveyNodes(
+                nodeId -> NodeSurvey.Task.INSPECT,
+                survey -> {
+                  if (condition.test(survey)) {
+                    selectStep(survey);
+                  } else {
+                    refuse("they need 'epochstream cluster rebuild'");
+                  }
+                });
           } else {
             refuse(
                 "nodes %s are running. Omit them from --lost-nodes, or stop them"
@@ -147,7 +161,8 @@ public final class RebuildRound {
                               replica.nodeId() == nodeId
                                   && request.discardingNodeIds().contains(nodeId))
                       .map(RebuildReport.StoppedReplica::shardId)
-                      .toList()),
+                      .toList(),
+                  List.of()),
           unused ->
               reportProgress(
                   "deleting the stopped replicas of nodes " + request.discardingNodeIds()));
@@ -224,6 +239,20 @@ public final class RebuildRound {
       reportProgress(shortage);
       return;
     }
+    surveySources(
+        survey, ranges, action, List.of(), prepared -> findBackups(prepared, ranges, action));
+  }
+
+  /**
+   * Has the nodes salvage {@code ranges} and extend {@code backups}. Runs {@code next} if all have
+   * finished, and otherwise ends the round.
+   */
+  private void surveySources(
+      ClusterSurvey survey,
+      List<ClusterSurvey.FailedRange> ranges,
+      NodeSurvey.Action action,
+      List<NodeSurvey.BackupState> backups,
+      Consumer<ClusterSurvey> next) {
     List<ShardRoute> groups = survey.listEndedGroups(ranges);
     int firstNewGroupId = map.getHighestGroupId() + 1;
     int rebuildCount = map.getRebuilds().size();
@@ -237,14 +266,17 @@ public final class RebuildRound {
                 listLogNodeIds(survey, hostSets, nodeId),
                 firstNewGroupId,
                 request.acceptsUnstampedSegments(),
-                List.of()),
+                List.of(),
+                backups.stream()
+                    .filter(backup -> backup.source().nodeIds().contains(nodeId))
+                    .toList()),
         prepared -> {
-          if (prepared.listFailedRanges().equals(ranges)
-              && prepared.listEndedGroups(ranges).equals(groups)
-              && rebuildCount == map.getRebuilds().size()) {
-            finishShards(prepared, ranges, groups);
-          } else {
+          if (!prepared.listFailedRanges().equals(ranges)
+              || !prepared.listEndedGroups(ranges).equals(groups)
+              || rebuildCount != map.getRebuilds().size()) {
             reportProgress("the failed shards are changing");
+          } else if (checkSalvages(prepared)) {
+            next.accept(prepared);
           }
         });
   }
@@ -277,26 +309,103 @@ public final class RebuildRound {
     return isNeeded ? List.copyOf(nodeIds) : List.of();
   }
 
-  private void finishShards(
-      ClusterSurvey survey, List<ClusterSurvey.FailedRange> ranges, List<ShardRoute> groups) {
-    List<String> notes = new ArrayList<>();
+  /** Returns whether all salvages have finished, and otherwise ends the round. */
+  private boolean checkSalvages(ClusterSurvey survey) {
     for (Map.Entry<Integer, NodeSurvey> node : survey.nodes.entrySet()) {
       NodeSurvey.Salvage salvage = node.getValue().salvage();
       if (salvage.state() == NodeSurvey.SalvageState.FAILED) {
         refuse(
             "node %d cannot salvage its files: %s"
                 .formatted(node.getKey(), String.join("; ", salvage.notes())));
-        return;
+        return false;
       } else if (salvage.state() == NodeSurvey.SalvageState.RUNNING) {
         reportProgress("node %d is reading its logs and replicas".formatted(node.getKey()));
-        return;
+        return false;
       }
-      salvage.notes().forEach(note -> notes.add("Node %d: %s".formatted(node.getKey(), note)));
     }
-    List<Replacement> replacements = addBackupSources(planShards(survey, ranges), notes);
-    if (replacements == null) {
+    return true;
+  }
+
+  /** Adds the backup's states, and their extensions by the nodes' logs, to the lossy sources. */
+  private void findBackups(
+      ClusterSurvey survey, List<ClusterSurvey.FailedRange> ranges, NodeSurvey.Action action) {
+    List<Replacement> planned = planShards(survey, ranges);
+    RangeSet<Long> hashes = BackupSelector.listLossyHashes(planned);
+    if (request.ignoresBackup() || hashes.isEmpty()) {
+      finishShards(survey, ranges, planned, List.of());
       return;
     }
+    BackupSourceFinder.Result found =
+        backupSources.pollSources(
+            hashes,
+            source -> planned.stream().anyMatch(range -> BackupSelector.isUseful(source, range)));
+    if (found == null) {
+      reportProgress("reading the backup");
+      return;
+    } else if (found.failure() != null) {
+      refuse(
+          "the backup may have later writes, but %s. Repeat the command, or add --without-backup"
+              .formatted(found.failure()));
+      return;
+    }
+    BackupSelector selector =
+        new BackupSelector(map, found.sources(), request.keepsDamagedShards());
+    Consumer<ClusterSurvey> finisher =
+        extended ->
+            finishShards(
+                extended,
+                ranges,
+                planShards(extended, ranges).stream()
+                    .flatMap(replacement -> selector.selectSources(replacement).stream())
+                    .toList(),
+                found.notes());
+    List<NodeSurvey.BackupState> backups =
+        found.sources().stream()
+            .flatMap(source -> assignBackup(survey, planned, source).stream())
+            .toList();
+    if (backups.isEmpty()) {
+      finisher.accept(survey);
+    } else {
+      surveySources(survey, ranges, action, backups, finisher);
+    }
+  }
+
+  /** Selects the node that extends {@code source}, which is the same one in every round. */
+  private Optional<NodeSurvey.BackupState> assignBackup(
+      ClusterSurvey survey, List<Replacement> planned, BackupSource source) {
+    List<Integer> hostIds = List.copyOf(listHostIds(survey, source.groupId()));
+    if (hostIds.isEmpty()
+        || hostIds.stream()
+            .map(survey.nodes::get)
+            .noneMatch(node -> node != null && node.hasLogsToSalvage())
+        || planned.stream().noneMatch(range -> BackupSelector.isUseful(source, range))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new NodeSurvey.BackupState(
+            new ShardRoute(source.groupId(), source.startHash(), source.endHash(), List.of()),
+            source.toSource(hostIds.get(source.groupId() % hostIds.size())),
+            source.history()));
+  }
+
+  private void finishShards(
+      ClusterSurvey survey,
+      List<ClusterSurvey.FailedRange> ranges,
+      List<Replacement> selected,
+      List<String> backupNotes) {
+    List<String> notes = new ArrayList<>();
+    survey.nodes.forEach(
+        (nodeId, node) ->
+            node.salvage()
+                .notes()
+                .forEach(note -> notes.add("Node %d: %s".formatted(nodeId, note))));
+    backupNotes.forEach(note -> notes.add("Backup: " + note));
+    SourceSelector sources = new SourceSelector(survey, request.keepsDamagedShards());
+    selected.stream()
+        .flatMap(replacement -> sources.describeLaterState(replacement.source()).stream())
+        .distinct()
+        .forEach(notes::add);
+    List<Replacement> replacements = new ArrayList<>(selected);
     String shortage = findMachineShortage(replacements);
     if (shortage != null && request.acceptsDataLoss()) {
       reportProgress(shortage);
@@ -315,7 +424,11 @@ public final class RebuildRound {
       return;
     }
     List<Integer> replacedIds =
-        groups.stream().map(ShardRoute::id).filter(id -> id > 0).distinct().toList();
+        survey.listEndedGroups(ranges).stream()
+            .map(ShardRoute::id)
+            .filter(id -> id > 0)
+            .distinct()
+            .toList();
     if (replacedIds.stream()
         .flatMap(id -> survey.listReplicas(id).stream())
         .anyMatch(host -> host.replica().condition() != NodeSurvey.Condition.SEALED)) {
@@ -340,34 +453,6 @@ public final class RebuildRound {
                 reportProgress("waiting for the controller");
               }
             });
-  }
-
-  /** Returns null after ending the round, if the backup has not been read. */
-  private @Nullable List<Replacement> addBackupSources(
-      List<Replacement> planned, List<String> notes) {
-    RangeSet<Long> hashes = BackupSelector.listLossyHashes(planned);
-    if (request.ignoresBackup() || hashes.isEmpty()) {
-      return planned;
-    }
-    BackupSourceFinder.Result found =
-        backupSources.pollSources(
-            hashes,
-            source -> BackupSelector.isUseful(source, planned, request.keepsDamagedShards()));
-    if (found == null) {
-      reportProgress("reading the backup");
-      return null;
-    } else if (found.failure() != null) {
-      refuse(
-          "the backup may have later writes, but %s. Repeat the command, or add --without-backup"
-              .formatted(found.failure()));
-      return null;
-    }
-    found.notes().forEach(note -> notes.add("Backup: " + note));
-    BackupSelector selector =
-        new BackupSelector(map, found.sources(), request.keepsDamagedShards());
-    List<Replacement> replacements = new ArrayList<>();
-    planned.forEach(replacement -> replacements.addAll(selector.selectSources(replacement)));
-    return replacements;
   }
 
   private List<Replacement> planShards(

@@ -1,5 +1,6 @@
 package io.epochstream.controller.rebuild;
 
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.network.NodeSurvey;
@@ -28,6 +29,7 @@ final class SourceSelector {
   private final ClusterSurvey survey;
   private final List<Candidate> candidates = new ArrayList<>();
   private final Comparator<Candidate> order;
+  private final boolean keepsDamagedShards;
 
   /** A state that one node has, after applying {@code log}. It is then at {@code stateIndex}. */
   record Candidate(
@@ -39,7 +41,27 @@ final class SourceSelector {
       long stateIndex,
       Trust trust,
       long lastSeenIndex,
-      List<String> damagedStreams) {}
+      List<String> damagedStreams,
+      int damagedStreamCount) {
+    /**
+     * Returns whether the undamaged state of {@code groupId} at {@code index} loses less: it lacks
+     * fewer of this state's entries than this state has damaged streams.
+     */
+    boolean losesMoreThan(ClusterMap map, int groupId, long index) {
+      int ancestorId = route.id();
+      long entryCount = stateIndex;
+      while (ancestorId != groupId) {
+        Rebuild.Group rebuilt = map.findRebuiltGroup(ancestorId);
+        // The source of a restored group is from another cluster, and may have any id.
+        if (rebuilt == null || rebuilt.source().groupId() >= ancestorId) {
+          return false;
+        }
+        entryCount += rebuilt.source().last().index() - Rebuild.STATE_INDEX;
+        ancestorId = rebuilt.source().groupId();
+      }
+      return damagedStreamCount > 0 && entryCount - index < damagedStreamCount;
+    }
+  }
 
   /** How far a candidate's log position identifies its contents, in ascending order. */
   enum Trust {
@@ -55,17 +77,17 @@ final class SourceSelector {
 
   SourceSelector(ClusterSurvey survey, boolean keepsDamagedShards) {
     this.survey = survey;
+    this.keepsDamagedShards = keepsDamagedShards;
     survey.nodes.forEach(this::addCandidates);
     // A split's child and a rebuilt shard have higher ids than the shard whose state they continue.
     order =
         Comparator.<Candidate, Boolean>comparing(candidate -> candidate.trust() != Trust.REPLACED)
-            .thenComparing(candidate -> keepsDamagedShards || candidate.damagedStreams().isEmpty())
             .thenComparingInt(candidate -> candidate.route().id())
             .thenComparing(candidate -> !isSuperseded(candidate))
             .thenComparing(this::reachesAppliedEntries)
             .thenComparing(candidate -> candidate.log().last())
             .thenComparingLong(Candidate::stateIndex)
-            .thenComparingInt(candidate -> -candidate.damagedStreams().size())
+            .thenComparingInt(candidate -> -candidate.damagedStreamCount())
             .thenComparing(candidate -> candidate.kind() == Rebuild.SourceKind.REPLICA)
             .thenComparingInt(candidate -> -candidate.nodeId());
   }
@@ -87,10 +109,10 @@ final class SourceSelector {
     for (long endHash : bounds.subSet(range.startHash(), false, range.endHash(), true)) {
       long hash = startHash;
       Candidate source =
-          overlapping.stream()
-              .filter(candidate -> candidate.route().containsHash(hash))
-              .max(order)
-              .orElse(null);
+          selectCandidate(
+              overlapping.stream()
+                  .filter(candidate -> candidate.route().containsHash(hash))
+                  .toList());
       int lastIndex = selections.size() - 1;
       if (lastIndex >= 0 && Objects.equals(selections.get(lastIndex).source(), source)) {
         startHash = selections.remove(lastIndex).range().startHash();
@@ -101,6 +123,42 @@ final class SourceSelector {
       startHash = endHash;
     }
     return selections;
+  }
+
+  /** Returns the latest of {@code alternatives}, unless an undamaged one loses less. */
+  private @Nullable Candidate selectCandidate(List<Candidate> alternatives) {
+    Candidate latest = alternatives.stream().max(order).orElse(null);
+    if (latest == null || keepsDamagedShards) {
+      return latest;
+    }
+    return alternatives.stream()
+        .filter(
+            other ->
+                other.damagedStreams().isEmpty()
+                    && (other.trust() != Trust.REPLACED || latest.trust() == Trust.REPLACED)
+                    && latest.losesMoreThan(survey.map, other.route().id(), other.stateIndex()))
+        .max(order)
+        .orElse(latest);
+  }
+
+  /** Tells the operator of a damaged state that reaches further than {@code source}. */
+  Optional<String> describeLaterState(Rebuild.Source source) {
+    return candidates.stream()
+        .filter(
+            candidate ->
+                !keepsDamagedShards
+                    && !candidate.damagedStreams().isEmpty()
+                    && candidate.route().id() == source.groupId()
+                    && candidate.stateIndex() > source.last().index())
+        .max(order)
+        .map(
+            later ->
+                "Node %d has shard %d through index %d, but %d of its streams have lost records. --keep-damaged-shards selects that state"
+                    .formatted(
+                        later.nodeId(),
+                        source.groupId(),
+                        later.stateIndex(),
+                        later.damagedStreamCount()));
   }
 
   /**
@@ -201,7 +259,8 @@ final class SourceSelector {
                 Math.max(replica.appliedIndex(), replica.log().last().index()),
                 replica.diverged() ? Trust.DIVERGED : Trust.FULL,
                 findLastSeenIndex(replica),
-                List.of()));
+                replica.damagedStreams(),
+                replica.damagedStreams().size()));
       }
     }
     for (NodeSurvey.SalvagedShard shard : node.salvage().shards()) {
@@ -214,6 +273,10 @@ final class SourceSelector {
         // Only a preview reaches further than the replica itself.
         continue;
       }
+      List<String> damagedStreams =
+          shard.origin() == NodeSurvey.Origin.REPLICA
+              ? listDamagedStreams(node, shard.route().id())
+              : shard.damagedStreams();
       candidates.add(
           new Candidate(
               nodeId,
@@ -226,8 +289,16 @@ final class SourceSelector {
               shard.log().last().index(),
               shard.origin() == NodeSurvey.Origin.REPLACED_FILES ? Trust.REPLACED : Trust.FULL,
               shard.lastSeenIndex(),
-              shard.damagedStreams()));
+              damagedStreams,
+              damagedStreams.size() + shard.unlistedStreamCount()));
     }
+  }
+
+  private static List<String> listDamagedStreams(NodeSurvey node, int groupId) {
+    return node.replicas().stream()
+        .filter(replica -> replica.route().id() == groupId)
+        .flatMap(replica -> replica.damagedStreams().stream())
+        .toList();
   }
 
   private long findLastSeenIndex(NodeSurvey.Replica replica) {

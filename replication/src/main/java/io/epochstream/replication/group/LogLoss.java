@@ -3,7 +3,8 @@ package io.epochstream.replication.group;
 /**
  * A node's report that it may have lost entries of one group.
  *
- * @param committed the latest position that the remains of the lost log prove to be committed
+ * @param committed the latest position that the remains of the lost log prove to be committed. For
+ *     {@link Cause#RESTORED}, a probe reply has {@link RestoredLog#end} here
  */
 public record LogLoss(Cause cause, LogPosition committed) {
   public static final LogLoss NONE = new LogLoss(Cause.NONE, LogPosition.ORIGIN);

@@ -58,4 +58,16 @@ public record LogSummary(
         && !latest.canCommitAlone(mayHoldLaterCommit, minVoterCount)
         && !committed.canCommitAlone(mayHoldLaterCommit, minVoterCount);
   }
+
+  /** Returns a copy for which {@link #hasAllCommits} is false. */
+  public LogSummary withoutVoters() {
+    return new LogSummary(
+        last,
+        Membership.NONE,
+        committed,
+        suspendedIds,
+        promotedIds,
+        generation,
+        committedGeneration);
+  }
 }

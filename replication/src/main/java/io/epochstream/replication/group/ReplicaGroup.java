@@ -40,6 +40,14 @@ public interface ReplicaGroup {
     return new long[] {getMajorityWallClockMs()};
   }
 
+  /**
+   * After a declared restore, returns an index that the source cluster has provably committed. That
+   * cluster may have replaced the later entries, although this one commits them.
+   */
+  default long getProvenIndex() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns how far a leader must slow down for the other voters. */
   default Pressure getFollowerPressure() {
     return Pressure.NONE;

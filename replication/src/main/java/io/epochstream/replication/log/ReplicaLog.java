@@ -9,6 +9,8 @@ import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.Quorum;
+import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.replication.group.RestoredLog;
 import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.storage.wal.HardState;
 import io.epochstream.storage.wal.LogEntry;
@@ -50,6 +52,9 @@ public final class ReplicaLog {
 
   /** The commit index in the marker, at which the next start resumes. */
   private long savedCommitIndex;
+
+  /** After a declared restore, an index that the source cluster has provably committed. */
+  private long provenIndex;
 
   private LogPosition splitPosition;
   private int divergedNodeId;
@@ -186,6 +191,32 @@ public final class ReplicaLog {
     checkState(
         index <= getLastIndex(), "commit index %s is beyond the log of group %s", index, groupId);
     commitIndex = Math.max(commitIndex, index);
+  }
+
+  public long getProvenIndex() {
+    return provenIndex;
+  }
+
+  public void advanceProvenIndex(long index) {
+    provenIndex = Math.max(provenIndex, index);
+  }
+
+  /**
+   * Returns what this log, and a state at {@code appliedIndex}, prove about commits. The rules are
+   * those of {@link SalvagedLog#findProvenCommit}.
+   */
+  public RestoredLog describeRestoredLog(long appliedIndex) {
+    long index = getLastIndex();
+    while (index > commitIndex && getTerm(index - 1) != getTerm(index)) {
+      index--;
+    }
+    long lowestIndex = Math.max(commitIndex, index - ReplicaGroup.MAX_UNAPPLIED_PROPOSALS - 1);
+    while (index > lowestIndex && getTerm(index - 1) == getTerm(index)) {
+      index--;
+    }
+    LogPosition last = getLastPosition();
+    return new RestoredLog(
+        last.term() == getCurrentTerm() ? last : LogPosition.ORIGIN, Math.max(index, appliedIndex));
   }
 
   /** Returns the membership in effect, which is the latest in the log, committed or not. */

@@ -164,7 +164,36 @@ public final class SalvagedLog {
           stored.configuration(),
           stored.termJumps());
     }
-    // Without the history, a gap can hide a later term or configuration.
+    return findLoggedStart(groupId, appliedIndex, logs);
+  }
+
+  /**
+   * Returns the start at the last entry of a backup, or null unless a current log has that entry
+   * and continues the backup's {@code history}.
+   *
+   * @param last has the term 0 if the backup does not name it
+   */
+  public static @Nullable Start findBackupStart(
+      int groupId, LogPosition last, CommitHistory history, SalvageLogs logs) {
+    long term =
+        history.findLastPosition().index() == last.index()
+            ? history.findLastPosition().term()
+            : last.term();
+
+    for (ScannedLog log : logs.current()) {
+      ScannedGroup group = log.getGroup(groupId);
+      if (group.hasTerm(last.index()) && (term == 0 || group.estimateTerm(last.index()) == term)) {
+        Start start = findLoggedStart(groupId, last.index(), List.of(log));
+        if (!start.history.contradicts(history)) {
+          return start;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** A gap in the first of {@code logs} can hide a later term or configuration. */
+  private static Start findLoggedStart(int groupId, long appliedIndex, List<ScannedLog> logs) {
     ScannedGroup local = logs.get(0).getGroup(groupId);
     Map.Entry<Long, SnapshotMarker> marker = local.getMarkers().floorEntry(appliedIndex);
     LogEntry change =

@@ -2,6 +2,7 @@ package io.epochstream.replication.raft;
 
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LostLog;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.ReplicationSettings;
@@ -51,6 +52,10 @@ public record NodeContext(
 
   public boolean isCopied(int groupId) {
     return lostLog.getLoss(groupId).cause().mayBeCopy();
+  }
+
+  public boolean isRestored(int groupId) {
+    return lostLog.getLoss(groupId).cause() == LogLoss.Cause.RESTORED;
   }
 
   public boolean isDiskStalled() {

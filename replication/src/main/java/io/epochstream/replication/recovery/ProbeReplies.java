@@ -118,6 +118,11 @@ public record ProbeReplies(
           .forEach(nodeIds::add);
     }
     nodeIds.addAll(nodeIds.isEmpty() ? seedNodeIds : best.committed().membership().voters());
+    if (isRestored(localId) && !hasEstablishedLeader()) {
+      // Any member's snapshot may be the latest one.
+      nodeIds.addAll(best.membership().learners());
+      nodeIds.addAll(seedNodeIds);
+    }
     // A voter of the best log may have been replaced, and then have lost its tombstone.
     best.membership().voters().stream()
         .filter(repliesByPeer::containsKey)
@@ -188,9 +193,39 @@ public record ProbeReplies(
         && best.membership().canCommitAlone(lostIds::contains, minVoterCount)) {
       return lostIds;
     }
-    return Stream.concat(Stream.of(localId), repliesByPeer.keySet().stream())
-        .filter(nodeId -> !best.last().isAtLeast(getLoss(nodeId).committed()))
+    return streamAnsweredIds()
+        .filter(
+            nodeId -> !isRestored(nodeId) && !best.last().isAtLeast(getLoss(nodeId).committed()))
         .toList();
+  }
+
+  /**
+   * Returns the highest index that the restored replicas prove to have committed in the source
+   * cluster, or 0: one of them knows that, or a majority has stored the entry within its term.
+   */
+  long findProvenIndex() {
+    return streamAnsweredIds()
+        .filter(this::isRestored)
+        .map(this::getReply)
+        .mapToLong(
+            reply ->
+                reply.membership().hasQuorum(id -> hasRestoredEntry(id, reply.loss().committed()))
+                    ? Math.max(reply.commitIndex(), reply.loss().committed().index())
+                    : reply.commitIndex())
+        .reduce(0, Math::max);
+  }
+
+  private boolean hasRestoredEntry(int nodeId, LogPosition entry) {
+    LogPosition end = getLoss(nodeId).committed();
+    return isRestored(nodeId) && end.term() == entry.term() && end.index() >= entry.index();
+  }
+
+  private boolean isRestored(int nodeId) {
+    return getLoss(nodeId).cause() == LogLoss.Cause.RESTORED;
+  }
+
+  private Stream<Integer> streamAnsweredIds() {
+    return Stream.concat(Stream.of(localId), repliesByPeer.keySet().stream());
   }
 
   /**

@@ -55,6 +55,14 @@ public final class Recovery {
   /** The nodes of the latest complete round of probes, if none of them had a state. */
   private List<Integer> nodeIdsWithoutState = List.of();
 
+  /**
+   * After a restore, the node with the best log but no state whose latest transfer has failed, or
+   * 0. The tombstone of a replica that moved between two snapshots names entries that no node has.
+   */
+  private int unusableSourceId;
+
+  private long unusableSinceNanos;
+
   private @Nullable StateTransfer transfer;
   private long transferTimeoutNanos = StateTransfer.INITIAL_TIMEOUT_NANOS;
   private boolean mayHaveLostState;
@@ -271,6 +279,9 @@ public final class Recovery {
     if (log.getDivergedNodeId() != 0) {
       return List.of(log.getDivergedNodeId());
     }
+    if (unusableSourceId != 0 && elapsedNanos - unusableSinceNanos >= WARNING_DELAY_NANOS) {
+      return List.of(unusableSourceId);
+    }
     List<Integer> nodeIds =
         transfer == null && getAwaitedNodeIds().isEmpty() ? listBlockingLossIds() : List.of();
     // Without the delay, this would list a child whose peers are about to apply the split.
@@ -315,6 +326,7 @@ public final class Recovery {
   }
 
   private void evaluateReplies() {
+    log.advanceProvenIndex(getReplies().findProvenIndex());
     if (isHeldForOperator() || !hasEnoughReplies()) {
       return;
     }
@@ -482,12 +494,22 @@ public final class Recovery {
     } else if (result == StateTransfer.Result.DIVERGED) {
       handleDivergence(sourceId);
     } else if (transfer != null) {
+      recordFailedSource(sourceId);
       transferTimeoutNanos = transfer.getRetryTimeoutNanos();
       failedSourceId =
           elapsedNanos - progressNanos > StateTransfer.INITIAL_TIMEOUT_NANOS ? sourceId : 0;
     }
     transfer = null;
     discardReplies();
+  }
+
+  private void recordFailedSource(int sourceId) {
+    boolean isUnusable =
+        node.isRestored(log.getGroupId()) && !getReplies().getReply(sourceId).hasState();
+    if (!isUnusable || sourceId != unusableSourceId) {
+      unusableSinceNanos = elapsedNanos;
+    }
+    unusableSourceId = isUnusable ? sourceId : 0;
   }
 
   /**

@@ -1,9 +1,11 @@
 package io.epochstream.replication.recovery;
 
 import io.epochstream.replication.group.Configuration;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.ReplicatedStateMachine.SnapshotReader;
+import io.epochstream.replication.group.RestoredLog;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.log.StateMachineDriver;
 import io.epochstream.replication.peer.PeerMessage;
@@ -41,19 +43,25 @@ public final class TransferSource {
     this.driver = driver;
   }
 
+  /** A restored replica reports only the commits and the log end from before the restore. */
   static ProbeReply answerProbe(
       NodeContext node, Probe probe, ReplicaLog log, boolean hasState, boolean leading) {
+    RestoredLog restored = node.lostLog().findRestoredLog(log.getGroupId());
     return new ProbeReply(
         probe.nonce(),
         log.getCurrentTerm(),
         log.getLastPosition(),
-        log.getCommitIndex(),
+        restored == null
+            ? log.getCommitIndex()
+            : Math.min(restored.provenIndex(), log.getLastIndex()),
         log.getConfiguration(),
         log.getQuorum().committed(),
         hasState,
         leading,
         listReferredIds(node, log),
-        node.lostLog().getLoss(log.getGroupId()));
+        restored == null
+            ? node.lostLog().getLoss(log.getGroupId())
+            : new LogLoss(LogLoss.Cause.RESTORED, restored.end()));
   }
 
   private static List<Integer> listReferredIds(NodeContext node, ReplicaLog log) {

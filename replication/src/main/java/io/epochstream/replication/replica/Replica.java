@@ -28,6 +28,7 @@ import io.epochstream.replication.recovery.TransferSource;
 import io.epochstream.storage.Mutation;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -92,16 +93,32 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     log.loadMemberships(
         log.getMarkerIndex(),
         () -> stopped,
-        () -> {
-          if (!stopped) {
-            started = true;
-            driver.start();
-            if (!log.isSealed()) {
-              startRecovery(seedNodeIds, true);
-            }
-            driver.applyCommitted();
-          }
-        });
+        () -> recordRestoredLog(() -> finishStart(seedNodeIds)));
+  }
+
+  private void recordRestoredLog(Runnable callback) {
+    int groupId = log.getGroupId();
+    if (!stopped && node.isRestored(groupId) && node.lostLog().findRestoredLog(groupId) == null) {
+      node.lostLog()
+          .recordRestoredLog(
+              groupId, log.describeRestoredLog(stateMachine.getAppliedIndex()), callback);
+    } else {
+      callback.run();
+    }
+  }
+
+  private void finishStart(List<Integer> seedNodeIds) {
+    if (stopped) {
+      return;
+    }
+    started = true;
+    Optional.ofNullable(node.lostLog().findRestoredLog(log.getGroupId()))
+        .ifPresent(restored -> log.advanceProvenIndex(restored.provenIndex()));
+    driver.start();
+    if (!log.isSealed()) {
+      startRecovery(seedNodeIds, true);
+    }
+    driver.applyCommitted();
   }
 
   /** Joins a group that no earlier boot of this node can have taken part in. */
@@ -252,6 +269,11 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
                     ? node.loop().currentTimeMillis()
                     : node.transport().getWallClockMs(voterId))
         .toArray();
+  }
+
+  @Override
+  public long getProvenIndex() {
+    return log.getProvenIndex();
   }
 
   @Override

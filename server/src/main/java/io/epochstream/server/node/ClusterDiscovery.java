@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +50,16 @@ final class ClusterDiscovery {
   private final ServerOptions options;
   private final Network network;
   private final NodePort port;
+  private final CompletableFuture<Throwable> loopFailure;
 
+  /** {@code loopFailure} gets the first exception that a task on the port's loop throws. */
   ClusterDiscovery(
-      DataDirectory directory, ServerOptions options, TransportSecurity security, NodePort port) {
+      DataDirectory directory,
+      ServerOptions options,
+      TransportSecurity security,
+      NodePort port,
+      CompletableFuture<Throwable> loopFailure) {
+    this.loopFailure = loopFailure;
     this.port = port;
     network = new NettyNetwork(port.getLoop(), security);
     this.directory = directory;
@@ -115,7 +123,7 @@ final class ClusterDiscovery {
     port.setProgress(founder::describeProgress);
     serveControlRequests("", founder);
     port.getLoop().execute(founder::start);
-    ControlMessage reply = result.join();
+    ControlMessage reply = awaitResult(result);
     if (reply instanceof ControlMessage.Joined) {
       // The files are this cluster's originals. The mark stays until the restore has recorded that.
       directory.markOriginal();
@@ -203,7 +211,7 @@ final class ClusterDiscovery {
     serveControlRequests(clusterId, (request, callback) -> callback.accept(unavailable));
     client.setFeatureLevels(options.getFeatureLevels());
     client.start();
-    return NodeIdentity.storeJoinReply(disk, reply.join());
+    return NodeIdentity.storeJoinReply(disk, awaitResult(reply));
   }
 
   /**
@@ -250,7 +258,7 @@ final class ClusterDiscovery {
         queryResult = queryNodes(listOtherSeeds())) {
       List<NodeInfo> nodes =
           queryResult.permitsFounding()
-              ? CompletableFuture.supplyAsync(founder::listMembers, port.getLoop()).join()
+              ? awaitResult(CompletableFuture.supplyAsync(founder::listMembers, port.getLoop()))
               : List.of();
       if (!nodes.isEmpty()) {
         return nodes;
@@ -277,7 +285,16 @@ final class ClusterDiscovery {
             () ->
                 SeedQueryResult.querySeeds(
                     port.getLoop(), network, addresses, queryResult::complete));
-    return queryResult.join();
+    return awaitResult(queryResult);
+  }
+
+  /** Throws if a task on the loop fails, because that task schedules no further attempt. */
+  private <T> T awaitResult(CompletableFuture<T> result) {
+    CompletableFuture.anyOf(result, loopFailure).join();
+    if (loopFailure.isDone()) {
+      throw new CompletionException(loopFailure.join());
+    }
+    return result.join();
   }
 
   private NodeInfo describeNode() {

@@ -31,6 +31,7 @@ import io.epochstream.controller.rebuild.BackupSourceFinder;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
 import io.epochstream.controller.rebuild.RebuildRound;
+import io.epochstream.controller.rebuild.RestoreCompleter;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.group.GroupStatus;
@@ -71,6 +72,7 @@ public final class ControlPlane {
   private final ReplicaReconciler reconciler;
 
   private final RebuildExecutor rebuilds;
+  private final RestoreCompleter restoreCompleter;
   private final NodeSurveyor surveyor;
   private final LogServer logServer;
   private final BackupSourceFinder backupSources;
@@ -99,7 +101,8 @@ public final class ControlPlane {
       LostLogFile lostLog,
       ShardContext shardContext,
       SalvageEnvironment salvageEnvironment,
-      NodeBackup backup) {
+      NodeBackup backup,
+      @Nullable Scrubber scrubber) {
     backupSources = backup.sourceFinder;
     this.context = context;
     this.featureLevels = featureLevels;
@@ -122,7 +125,7 @@ public final class ControlPlane {
             environment.disk(),
             context.loop(),
             environment.storeFlushExecutor());
-    SalvageRunner salvages = new SalvageRunner(salvageEnvironment);
+    SalvageRunner salvages = new SalvageRunner(salvageEnvironment, backup.restorer);
     rebuilds =
         new RebuildExecutor(
             context,
@@ -131,12 +134,20 @@ public final class ControlPlane {
             new ShardBuilder(
                 context,
                 environment,
+                shardContext,
                 replicas,
                 salvages,
                 salvageEnvironment.snapshots(),
                 backup.restorer,
                 this::requestPass));
-    surveyor = new NodeSurveyor(salvageEnvironment, replicas, rebuilds, lostLog, salvages);
+    surveyor =
+        new NodeSurveyor(
+            salvageEnvironment,
+            replicas,
+            rebuilds,
+            lostLog,
+            salvages,
+            new DamagePreview(environment));
     logServer =
         new LogServer(
             environment.disk(),
@@ -150,11 +161,11 @@ public final class ControlPlane {
                 .flatMap(status -> status.listAbsentVoterIds().stream())
                 .filter(nodeId -> nodeId != context.nodeId())
                 .distinct());
+    restoreCompleter = new RestoreCompleter(context, lostLog, this::createController);
     failureReporter = new FailureReporter(context);
     loadMonitor = new LoadMonitor(context, replicas);
     diskMonitor = new DiskSpaceMonitor(context, replicas, shardContext);
     healthProbe = new HealthProbe(context);
-    Scrubber scrubber = environment.store().enableRepair();
     scrubScheduler =
         scrubber == null
             ? null
@@ -287,16 +298,12 @@ public final class ControlPlane {
       callback.accept(RebuildReport.of(RebuildReport.State.REFUSED, StoppedHistoryFile.PROBLEM));
       return;
     }
-    new RebuildRound(
-            context,
-            request,
-            backupSources,
-            group -> {
-              rebuilds.createController(group);
-              requestPass();
-            },
-            callback)
-        .start();
+    new RebuildRound(context, request, backupSources, this::createController, callback).start();
+  }
+
+  private void createController(Rebuild.Group group) {
+    rebuilds.createController(group);
+    requestPass();
   }
 
   private void storeRebuild(Rebuild rebuild, Consumer<ControlMessage> callback) {
@@ -346,6 +353,7 @@ public final class ControlPlane {
   /** Stops changing replicas. The relay continues, so that clients still learn of new routes. */
   void stopReconciling() {
     reconciler.close();
+    restoreCompleter.close();
     failureReporter.close();
     loadMonitor.close();
     diskMonitor.close();

@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.epochstream.server.salvage.SalvageFiles;
+import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.IndexRollback;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.RocksDbStore;
 import io.epochstream.storage.StorageOwner;
@@ -60,6 +62,24 @@ final class DirectorySalvageFiles implements SalvageFiles {
     if (!Files.isDirectory(sourcePath)) {
       return createStore();
     }
+    Acceptance widest =
+        identity.hasRelocatedStamp() ? Acceptance.UNKNOWN_STAMP : Acceptance.NO_STAMP;
+    Acceptance acceptance = acceptsUnstampedSegments ? widest : Acceptance.KNOWN_STAMP;
+    Path path = copyFiles(sourcePath);
+    try {
+      return openStore(path, entry.owner(), acceptance);
+    } catch (CorruptStorageException e) {
+      // The failed open may have rewritten the manifest.
+      deleteDirectory(path);
+      Path secondPath = copyFiles(sourcePath);
+      if (!IndexRollback.dropDamagedFlushes(secondPath)) {
+        throw e;
+      }
+      return openStore(secondPath, entry.owner(), acceptance);
+    }
+  }
+
+  private Path copyFiles(Path sourcePath) {
     Disk source = new FileDisk(sourcePath);
     Path path = createPath();
     Disk copy = new FileDisk(path);
@@ -75,10 +95,7 @@ final class DirectorySalvageFiles implements SalvageFiles {
     source.listFiles().stream()
         .filter(name -> !name.equals(CorruptionMarker.FILE_NAME))
         .forEach(name -> source.copyFile(name, copy));
-    Acceptance widest =
-        identity.hasRelocatedStamp() ? Acceptance.UNKNOWN_STAMP : Acceptance.NO_STAMP;
-    return openStore(
-        path, entry.owner(), acceptsUnstampedSegments ? widest : Acceptance.KNOWN_STAMP);
+    return path;
   }
 
   @Override
@@ -95,12 +112,16 @@ final class DirectorySalvageFiles implements SalvageFiles {
   public synchronized void deleteTemporaryFiles() {
     openStores.forEach(KeyValueStore::close);
     openStores.clear();
+    deleteDirectory(temporaryPath);
+  }
+
+  private static void deleteDirectory(Path path) {
     try {
-      if (Files.exists(temporaryPath)) {
-        MoreFiles.deleteRecursively(temporaryPath, RecursiveDeleteOption.ALLOW_INSECURE);
+      if (Files.exists(path)) {
+        MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
       }
     } catch (IOException e) {
-      LOG.warn("Cannot delete {}: {}", temporaryPath, e.toString());
+      LOG.warn("Cannot delete {}: {}", path, e.toString());
     }
   }
 

@@ -8,6 +8,7 @@ import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.replication.group.ReplicatedStateMachine;
@@ -41,6 +42,7 @@ final class LocalReplicas {
   private final ControlContext context;
   private final NodeEnvironment environment;
   private final WriteAheadLog log;
+  private final LostLogFile lostLog;
   private final ShardContext shardContext;
   private final LocalShardDirectory directory;
   private final Map<Integer, ShardReplica> shards = new TreeMap<>();
@@ -56,11 +58,13 @@ final class LocalReplicas {
       ControlContext context,
       NodeEnvironment environment,
       WriteAheadLog log,
+      LostLogFile lostLog,
       ShardContext shardContext,
       LocalShardDirectory directory) {
     this.context = context;
     this.environment = environment;
     this.log = log;
+    this.lostLog = lostLog;
     this.shardContext = shardContext;
     this.directory = directory;
   }
@@ -232,13 +236,17 @@ final class LocalReplicas {
   }
 
   /**
-   * Returns whether {@code lostLog} affects no group that may have this node as a member. It is
-   * false while the map lacks the child of a split that a local replica has skipped by a snapshot.
+   * Returns whether the lost log affects no group that may have this node as a member. It is false
+   * while the map lacks the child of a split that a local replica has skipped by a snapshot.
    */
-  boolean hasRecoveredFrom(LostLogFile lostLog) {
+  boolean hasRecoveredFromLoss() {
     Set<Long> boundaryHashes = new HashSet<>(Set.of(StreamHash.END));
     for (ShardDescriptor shard : context.map().getShards()) {
-      if ((lostLog.isCopy() || shard.membership().contains(context.nodeId()))
+      // The map of a restore can be later than the replicas, and omit the only ones with a state.
+      boolean isRestoredHere =
+          groups.containsKey(shard.id())
+              && lostLog.getLoss(shard.id()).cause() == LogLoss.Cause.RESTORED;
+      if ((lostLog.isCopy() || isRestoredHere || shard.membership().contains(context.nodeId()))
           && lostLog.affectsGroup(shard.id())) {
         return false;
       }
@@ -266,17 +274,23 @@ final class LocalReplicas {
 
   private ReplicaGroup startGroup(
       int groupId, ReplicatedStateMachine stateMachine, boolean create) {
-    ShardDescriptor known = context.map().findShard(groupId);
     ReplicaGroup group =
         context
             .replication()
-            .startGroup(
-                groupId,
-                known == null ? List.of(context.nodeId()) : known.membership().voters(),
-                stateMachine,
-                create);
+            .startGroup(groupId, listSeedIds(groupId, create), stateMachine, create);
     groups.put(groupId, group);
     return group;
+  }
+
+  /** After a restore, a learner that only the map knows may have the latest log. */
+  private List<Integer> listSeedIds(int groupId, boolean create) {
+    ShardDescriptor known = context.map().findShard(groupId);
+    if (known == null) {
+      return List.of(context.nodeId());
+    }
+    return !create && lostLog.getLoss(groupId).cause() == LogLoss.Cause.RESTORED
+        ? known.membership().getMembers()
+        : known.membership().voters();
   }
 
   private void attachShard(ShardReplica replica, ReplicaGroup group) {

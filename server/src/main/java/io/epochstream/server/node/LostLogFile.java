@@ -8,6 +8,7 @@ import io.epochstream.protocol.MalformedDataException;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.LostLog;
+import io.epochstream.replication.group.RestoredLog;
 import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.Disk;
@@ -49,6 +50,7 @@ final class LostLogFile implements LostLog {
   /** The last position of each group whose damaged log has an intact end. */
   private final Map<Integer, LogPosition> intactEnds = new TreeMap<>();
 
+  private final Map<Integer, RestoredLog> restoredLogs = new TreeMap<>();
   private final Set<Integer> recoveredGroupIds = new TreeSet<>();
 
   /** The groups that had recovered from {@link #cause} before the files were copied. */
@@ -71,7 +73,8 @@ final class LostLogFile implements LostLog {
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogLoss.Cause> copyCausesByGroupId,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, LogPosition> intactEnds,
       @JsonSetter(nulls = Nulls.AS_EMPTY) int firstUnaffectedId,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isCopy) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean isCopy,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Integer, RestoredLog> restoredLogs) {}
 
   /** Reads the file, if any. Blocks. Later writes use {@code executor}, which must be serial. */
   LostLogFile(Disk disk, BlockingExecutor executor) {
@@ -85,6 +88,7 @@ final class LostLogFile implements LostLog {
       Contents contents = MetadataCodec.decodeValue(encoded, Contents.class);
       cause = contents.cause();
       intactEnds.putAll(contents.intactEnds());
+      restoredLogs.putAll(contents.restoredLogs());
       firstUnaffectedId = contents.firstUnaffectedId();
       isCopy = contents.isCopy() || cause == LogLoss.Cause.COPIED;
       provenCommits.putAll(contents.provenCommits());
@@ -193,7 +197,20 @@ final class LostLogFile implements LostLog {
   }
 
   @Override
+  public @Nullable RestoredLog findRestoredLog(int groupId) {
+    return getLoss(groupId).cause() == LogLoss.Cause.RESTORED ? restoredLogs.get(groupId) : null;
+  }
+
+  @Override
+  public void recordRestoredLog(int groupId, RestoredLog log, Runnable callback) {
+    restoredLogs.put(groupId, log);
+    byte[] encoded = encodeContents();
+    runBlocking(() -> disk.replaceFile(FILE_NAME, encoded), callback);
+  }
+
+  @Override
   public void recordRecovery(int groupId, Runnable callback) {
+    restoredLogs.remove(groupId);
     if (cause == LogLoss.Cause.NONE || !recoveredGroupIds.add(groupId)) {
       callback.run();
     } else if (completenessCheck.getAsBoolean()) {
@@ -227,7 +244,8 @@ final class LostLogFile implements LostLog {
             copyCausesByGroupId,
             intactEnds,
             firstUnaffectedId,
-            isCopy));
+            isCopy,
+            restoredLogs));
   }
 
   private void runBlocking(Runnable operation, Runnable callback) {

@@ -19,6 +19,7 @@ import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.shard.leader.Admission;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.ShardRow;
+import io.epochstream.storage.Scrubber;
 import io.epochstream.storage.wal.CorruptLogException;
 import io.epochstream.storage.wal.ScannedLog;
 import io.epochstream.storage.wal.WriteAheadLog;
@@ -126,8 +127,11 @@ public final class Node {
             new ControlClient(environment.loop(), environment.network(), identity.clusterId()),
             replication,
             settings.controller());
-    LocalReplicas replicas = new LocalReplicas(context, environment, log, shardContext, directory);
-    lostLog.setCompletenessCheck(() -> replicas.hasRecoveredFrom(lostLog));
+    // Replicas and compactions read blocks on other threads as soon as they start.
+    Scrubber scrubber = environment.store().enableRepair();
+    LocalReplicas replicas =
+        new LocalReplicas(context, environment, log, lostLog, shardContext, directory);
+    lostLog.setCompletenessCheck(replicas::hasRecoveredFromLoss);
     if (StoppedHistoryFile.existsOn(environment.disk())) {
       LOG.error("No replica starts, because {}", StoppedHistoryFile.PROBLEM);
     } else {
@@ -174,7 +178,8 @@ public final class Node {
             lostLog,
             shardContext,
             salvage,
-            backup);
+            backup,
+            scrubber);
     clockMonitor = new ClockMonitor(environment.loop(), identity.node(), map, replication);
     if (identity.createsShards()) {
       NodeIdentity initialized = identity.withCreatedShards().withPreviousStamp(null);

@@ -1,13 +1,16 @@
 package io.epochstream.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import com.google.common.primitives.Longs;
 import io.epochstream.runtime.netty.NettyEventLoop;
 import io.epochstream.server.security.NodeSecurity;
-import io.epochstream.storage.DamagedBlockException;
+import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.FullDisk;
+import io.epochstream.storage.UnreadableFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -26,8 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the process running when a write finds the disk full. It stops the {@link NodeServer} as a
  * crash would, releases the {@link SpaceReserve}, and starts another, which recovers from the log.
- * See journal/full-disk.md. A damaged row that cannot be repaired causes such a restart too, which
- * quarantines the store, so that a rebuild finds the node running.
+ * See journal/full-disk.md. Damage that the running node cannot repair causes such a restart too,
+ * which quarantines the files, so that the node recovers from its peers or awaits a rebuild.
  */
 final class NodeSupervisor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSupervisor.class);
@@ -78,10 +81,10 @@ final class NodeSupervisor implements AutoCloseable {
         superviseServer(restartCause);
       }
       Throwable failure = restartCause.get();
-      if (failure instanceof DamagedBlockException) {
+      if (isDamage(failure)) {
         LOG.error(
-            "The node restarts, because no replica or backup has a damaged row: {}",
-            failure.getMessage());
+            "The node restarts, because it cannot repair this damage while it runs: {}",
+            requireNonNull(failure).getMessage());
       } else if (failure != null) {
         hasFailed = true;
         LOG.error(
@@ -95,14 +98,16 @@ final class NodeSupervisor implements AutoCloseable {
     }
   }
 
+  private static boolean isDamage(@Nullable Throwable failure) {
+    return failure instanceof CorruptStorageException || failure instanceof UnreadableFileException;
+  }
+
   private boolean tryStartServer(AtomicReference<@Nullable Throwable> restartCause)
       throws IOException {
     Consumer<Throwable> handler =
         failure -> {
           // A server that is being stopped fails in other ways too.
-          if (FullDisk.isCauseOf(failure)
-              || failure instanceof DamagedBlockException
-              || restartCause.get() != null) {
+          if (FullDisk.isCauseOf(failure) || isDamage(failure) || restartCause.get() != null) {
             restartCause.compareAndSet(null, failure);
           } else {
             failureHandler.accept(failure);

@@ -30,13 +30,16 @@ final class NodeSurveyor {
   private final SalvageRunner salvages;
   private final GroupReplacer replacer;
   private final ReplicaVerifier verifier = new ReplicaVerifier();
+  private final DamagePreview damagePreview;
 
   NodeSurveyor(
       SalvageEnvironment environment,
       LocalReplicas replicas,
       RebuildExecutor rebuilds,
       LostLogFile lostLog,
-      SalvageRunner salvages) {
+      SalvageRunner salvages,
+      DamagePreview damagePreview) {
+    this.damagePreview = damagePreview;
     this.environment = environment;
     this.replicas = replicas;
     this.rebuilds = rebuilds;
@@ -85,7 +88,7 @@ final class NodeSurveyor {
     List<NodeSurvey.Replica> described =
         context.replication().getGroupStatuses().stream()
             .filter(status -> replicas.findGroup(status.shardId()) != null)
-            .map(this::describeReplica)
+            .map(status -> describeReplica(status, request.task().action()))
             .toList();
     Map<Integer, LogPosition> intactEnds = new TreeMap<>();
     described.forEach(
@@ -114,7 +117,7 @@ final class NodeSurveyor {
     }
   }
 
-  private NodeSurvey.Replica describeReplica(GroupStatus status) {
+  private NodeSurvey.Replica describeReplica(GroupStatus status, NodeSurvey.Action action) {
     int groupId = status.shardId();
     ShardReplica shard = replicas.findShard(groupId);
     ShardRoute route =
@@ -133,7 +136,8 @@ final class NodeSurveyor {
         lostLog.getLoss(groupId).cause(),
         status.awaitedNodeIds(),
         replacer.summarizeLog(groupId),
-        context.replication().getLogs().getCommitHistory(groupId));
+        context.replication().getLogs().getCommitHistory(groupId),
+        action == NodeSurvey.Action.PREVIEW ? damagePreview.getDamagedStreams(groupId) : List.of());
   }
 
   private NodeSurvey.Condition getCondition(GroupStatus status) {
@@ -185,10 +189,11 @@ final class NodeSurveyor {
                     context.replication().isReplaying(route.id())
                         || requireNonNull(replicas.findShard(route.id())).isSplitting());
     boolean isBusy = isReplaying && salvage.state() == NodeSurvey.SalvageState.FINISHED;
-    if (task.action() == NodeSurvey.Action.SEAL) {
-      for (ShardRoute route : routes) {
-        isBusy |= !verifier.pollVerification(requireNonNull(replicas.findShard(route.id())));
-      }
+    for (ShardRoute route : routes) {
+      isBusy |=
+          task.action() == NodeSurvey.Action.SEAL
+              ? !verifier.pollVerification(requireNonNull(replicas.findShard(route.id())))
+              : !damagePreview.pollCompletion(route);
     }
     return isBusy && salvage.state() != NodeSurvey.SalvageState.FAILED
         ? NodeSurvey.Salvage.RUNNING

@@ -127,11 +127,25 @@ final class RebuildExecutor {
       for (Rebuild.Group group : rebuild.groups()) {
         if (group.id() > groupId
             && group.toDescriptor().toRoute().containsHash(shard.getRoute().startHash())) {
-          return last.index() > 0 && !isCovered(groupId, rebuild, group);
+          return last.index() > 0
+              && !hasOnlySourceOf(group, groupId, last)
+              && !isCovered(groupId, rebuild, group);
         }
       }
     }
     return false;
+  }
+
+  /**
+   * Returns whether {@code groupId} has logged nothing, and {@code successor} repeats its salvage.
+   * The salvage that selects that source can also complete the sealed group, after its survey.
+   */
+  private boolean hasOnlySourceOf(Rebuild.Group successor, int groupId, LogPosition last) {
+    Rebuild.Group group = map.findRebuiltGroup(groupId);
+    return group != null
+        && last.index() == Rebuild.STATE_INDEX
+        && group.source().kind() == Rebuild.SourceKind.SALVAGE
+        && group.source().equals(successor.source());
   }
 
   /**

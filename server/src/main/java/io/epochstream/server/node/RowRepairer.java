@@ -9,6 +9,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.protocol.ShardRoute;
+import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.replica.GroupReplacer;
 import io.epochstream.runtime.BlockingExecutor;
@@ -138,7 +139,6 @@ final class RowRepairer {
     return null;
   }
 
-  /** Only replicas that take part in the same term are known to have one history. */
   void answerRequest(ControlMessage.RepairRow message, Consumer<ControlMessage> callback) {
     ShardReplica shard = replicas.findShard(message.groupId());
     GroupStatus status = context.replication().getGroupStatus(message.groupId());
@@ -147,8 +147,8 @@ final class RowRepairer {
         || status == null
         || (replacer.isStarted(message.groupId()) && !replacer.hasState(message.groupId()))) {
       callback.accept(new ControlMessage.Refused("the node has no state of the shard"));
-    } else if (!status.takesPartInRaft() || status.term() != message.term()) {
-      callback.accept(new ControlMessage.Unavailable("the replica is not in that term"));
+    } else if (!hasSameHistory(status, message)) {
+      callback.accept(new ControlMessage.Unavailable("the replica may have another history"));
     } else {
       ShardRoute route = shard.getRoute();
       RowRepair.Request request =
@@ -162,6 +162,16 @@ final class RowRepairer {
             callback.accept(new ControlMessage.RepairedRow(MetadataCodec.encodeValue(reply)));
           });
     }
+  }
+
+  /** Replicas that take part in the same term have one history. */
+  private boolean hasSameHistory(GroupStatus status, ControlMessage.RepairRow message) {
+    CommitHistory salvaged = message.salvagedHistory();
+    int groupId = message.groupId();
+    return salvaged == null
+        ? status.takesPartInRaft() && status.term() == message.term()
+        : !context.replication().getReplacer().hasDiverged(groupId)
+            && !context.replication().getLogs().getCommitHistory(groupId).contradicts(salvaged);
   }
 
   private void requestWrite(int shardId) {
@@ -226,7 +236,7 @@ final class RowRepairer {
                   .sendRequest(
                       address,
                       new ControlMessage.RepairRow(
-                          peerId, status.shardId(), status.term(), request),
+                          peerId, status.shardId(), status.term(), request, null),
                       REQUEST_TIMEOUT_NANOS,
                       reply -> handleReply(peerId, reply, attemptNumbers.isEmpty())));
     }

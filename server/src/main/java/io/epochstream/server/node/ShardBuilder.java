@@ -15,6 +15,7 @@ import io.epochstream.server.salvage.SalvageRunner;
 import io.epochstream.server.salvage.SealedSnapshots;
 import io.epochstream.server.salvage.Steps;
 import io.epochstream.shard.ShardReplica;
+import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.RangeReassignment;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.KeyValueStore;
@@ -37,6 +38,7 @@ final class ShardBuilder {
 
   private final ControlContext context;
   private final NodeEnvironment environment;
+  private final ShardContext shardContext;
   private final LocalReplicas replicas;
   private final GroupReplacer replacer;
   private final SalvageRunner salvages;
@@ -52,6 +54,7 @@ final class ShardBuilder {
   ShardBuilder(
       ControlContext context,
       NodeEnvironment environment,
+      ShardContext shardContext,
       LocalReplicas replicas,
       SalvageRunner salvages,
       SealedSnapshots snapshots,
@@ -60,6 +63,7 @@ final class ShardBuilder {
     this.snapshots = snapshots;
     this.context = context;
     this.environment = environment;
+    this.shardContext = shardContext;
     this.replicas = replicas;
     this.salvages = salvages;
     this.restorer = restorer;
@@ -227,16 +231,22 @@ final class ShardBuilder {
       callback.run();
       return;
     }
+    long provenIndex = requireNonNull(replicas.findGroup(replica.getRoute().id())).getProvenIndex();
     replacer.readPayloads(
         replica.getRoute().id(),
         replica.getAppliedIndex() + 1,
         payloads -> {
           for (byte[] payload : payloads) {
-            replica.applyUnproven(
-                replica.getAppliedIndex() + 1,
+            long index = replica.getAppliedIndex() + 1;
+            byte[] entry =
                 ShardReplica.findChildRoute(payload, replica.getRoute()) == null
                     ? payload
-                    : new byte[0]);
+                    : new byte[0];
+            if (index <= provenIndex) {
+              replica.apply(index, entry);
+            } else {
+              replica.applyUnproven(index, entry);
+            }
           }
           Steps.awaitApplied(context.loop(), replica, () -> applyLog(replica, lastIndex, callback));
         });
@@ -273,12 +283,13 @@ final class ShardBuilder {
                     }));
   }
 
-  private static ShardRow createRow(Rebuild rebuild, Rebuild.Group group, ShardState sourceState) {
+  private ShardRow createRow(Rebuild rebuild, Rebuild.Group group, ShardState sourceState) {
     ShardState state = sourceState.copy();
-    if (group.lossless()) {
-      state.clearUnprovenEntries();
-    } else {
+    if (!group.lossless()) {
       state.recordDataLoss(new Random(rebuild.seed() + group.id()), rebuild.timeMs());
+    } else if (!shardContext.precedesRestore(state)) {
+      // Otherwise the source cluster has continued, and the first leader logs these entries.
+      state.clearUnprovenEntries();
     }
     return new ShardRow(
         group.toDescriptor().toRoute(), Rebuild.STATE_INDEX, Rebuild.STATE_INDEX, state);

@@ -22,6 +22,7 @@ import io.epochstream.storage.object.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -102,6 +103,17 @@ final class BackupReplay {
 
   /** Stops, deletes the temporary store, and then runs {@code callback}. */
   void close(Runnable callback) {
+    stop(
+        () ->
+            environment
+                .readExecutor()
+                .submit(
+                    Executors.callable(files::deleteTemporaryFiles, true),
+                    unused -> callback.run()));
+  }
+
+  /** Like {@link #close}, but keeps the temporary store. */
+  void stop(Runnable callback) {
     if (context != null) {
       context.close();
     }
@@ -112,7 +124,6 @@ final class BackupReplay {
                 .submit(
                     () -> {
                       objects.close();
-                      files.deleteTemporaryFiles();
                       return true;
                     },
                     unused -> callback.run()));

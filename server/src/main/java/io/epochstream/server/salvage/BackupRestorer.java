@@ -25,7 +25,7 @@ public final class BackupRestorer {
   private static final long RETRY_NANOS = 10_000_000_000L;
 
   private final SalvageEnvironment environment;
-  private final BackupEnvironment backup;
+  final BackupEnvironment backup;
   private final SalvageFiles files;
   private final EventLoop loop;
 

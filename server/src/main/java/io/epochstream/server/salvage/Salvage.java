@@ -18,6 +18,7 @@ import io.epochstream.replication.log.SalvageLogs;
 import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.replication.replica.GroupReplacer;
 import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.state.ShardContext;
 import io.epochstream.shard.store.RecordRows;
@@ -29,13 +30,18 @@ import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.ScannedLog;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +51,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings each state that one node has of the failed shards as far as the logs of all their nodes
  * reach. Those states are the node's running replicas, copies of its quarantined stores, its {@link
- * SealedSnapshots}, and the empty state before a log's first entry. Owned by the shard loop.
+ * SealedSnapshots}, the empty state before a log's first entry, and on request those in a backup.
+ * Owned by the shard loop.
  */
 public final class Salvage {
   private static final Logger LOG = LoggerFactory.getLogger(Salvage.class);
 
   private final SalvageEnvironment environment;
+  private final BackupLoader backupLoader;
   private final NodeSurvey.Task task;
   private final List<ShardRoute> replicaRoutes;
   private final OperationScope scope =
@@ -67,6 +75,8 @@ public final class Salvage {
   private final List<ScannedLog> localLogs = new ArrayList<>();
   private final SalvageLogs logs = new SalvageLogs(new ArrayList<>(), new ArrayList<>());
 
+  private final Set<NodeSurvey.BackupState> extendedBackups = new HashSet<>();
+  private boolean isExtendingBackup;
   private NodeSurvey.Salvage report = NodeSurvey.Salvage.RUNNING;
 
   private record StoredShard(SalvagedShard shard, KeyValueStore store, ShardRoute storedRoute) {}
@@ -82,7 +92,11 @@ public final class Salvage {
 
   /** {@code replicaRoutes} are those of the node's failed replicas that have a state. */
   public Salvage(
-      SalvageEnvironment environment, NodeSurvey.Task task, List<ShardRoute> replicaRoutes) {
+      SalvageEnvironment environment,
+      BackupEnvironment backup,
+      NodeSurvey.Task task,
+      List<ShardRoute> replicaRoutes) {
+    backupLoader = new BackupLoader(environment, backup);
     this.environment = environment;
     this.task = task;
     this.replicaRoutes = replicaRoutes;
@@ -122,8 +136,23 @@ public final class Salvage {
         && replicaRoutes.equals(otherRoutes);
   }
 
-  public NodeSurvey.Salvage getReport() {
-    return report;
+  /** Returns the progress, which includes the extension of {@code backups}, one at a time. */
+  public NodeSurvey.Salvage pollReport(List<NodeSurvey.BackupState> backups) {
+    if (report.state() != SalvageState.FINISHED || extendedBackups.containsAll(backups)) {
+      return report;
+    }
+    if (!isExtendingBackup) {
+      isExtendingBackup = true;
+      Steps.forEach(
+          backups.stream().filter(backup -> !extendedBackups.contains(backup)).toList(),
+          this::extendBackup,
+          () -> {
+            extendedBackups.addAll(backups);
+            isExtendingBackup = false;
+            finish();
+          });
+    }
+    return NodeSurvey.Salvage.RUNNING;
   }
 
   /**
@@ -140,7 +169,7 @@ public final class Salvage {
                     && stored.shard().route().containsHash(group.endHash() - 1))
         .min(
             Comparator.<StoredShard, Origin>comparing(stored -> stored.shard().origin())
-                .thenComparingInt(stored -> stored.shard().damagedStreams().size()))
+                .thenComparingInt(stored -> stored.shard().countDamagedStreams()))
         .map(stored -> new Rows(stored.store(), stored.storedRoute()))
         .orElse(null);
   }
@@ -148,17 +177,19 @@ public final class Salvage {
   /** Stops, deletes the temporary files, and then runs {@code callback}. */
   public void close(Runnable callback) {
     contexts.forEach(ShardContext::close);
-    scope.close(
-        () ->
-            environment
-                .readExecutor()
-                .submit(
-                    () -> {
-                      logs.listAll().forEach(ScannedLog::close);
-                      environment.files().deleteTemporaryFiles();
-                      return true;
-                    },
-                    unused -> callback.run()));
+    scope.close(() -> backupLoader.close(() -> deleteFiles(callback)));
+  }
+
+  private void deleteFiles(Runnable callback) {
+    environment
+        .readExecutor()
+        .submit(
+            () -> {
+              logs.listAll().forEach(ScannedLog::close);
+              environment.files().deleteTemporaryFiles();
+              return true;
+            },
+            unused -> callback.run());
   }
 
   private void finish() {
@@ -314,30 +345,50 @@ public final class Salvage {
 
   private void replayRow(ShardReplay.Workspace workspace, ReplayPlan plan, Runnable callback) {
     List<ShardReplay.Result> results = new ArrayList<>();
+    Consumer<List<String>> finisher =
+        damagedStreams -> {
+          for (ShardReplay.Result result : results) {
+            addStoredShard(
+                workspace, result, result.route(), plan.origins().apply(result), damagedStreams);
+          }
+          callback.run();
+        };
     readExecutor.submit(
         () -> new SalvagedLog(plan.row().route().id(), plan.start(), plan.logs()),
         log ->
             new ShardReplay(workspace, plan.row(), log)
-                .run(
-                    results::add,
-                    () ->
-                        readExecutor.submit(
-                            () -> listDamagedStreams(workspace.store()),
-                            names -> {
-                              results.forEach(
-                                  result ->
-                                      addStoredShard(
-                                          workspace,
-                                          result,
-                                          result.route(),
-                                          plan.origins().apply(result),
-                                          names));
-                              callback.run();
-                            })));
+                .run(results::add, () -> fetchLostRows(workspace, results, finisher)));
   }
 
-  private static List<String> listDamagedStreams(KeyValueStore store) {
-    return RecordRows.listLostRows(store).stream()
+  /** Passes the streams with a row that no running replica has either to {@code callback}. */
+  private void fetchLostRows(
+      ShardReplay.Workspace workspace,
+      List<ShardReplay.Result> results,
+      Consumer<List<String>> callback) {
+    readExecutor.submit(
+        () -> new ArrayDeque<>(RecordRows.listLostRows(workspace.store())),
+        keys ->
+            Steps.forEach(
+                results,
+                (result, nextResult) ->
+                    Steps.forEach(
+                        task.logNodeIds(),
+                        (nodeId, nextNode) ->
+                            new LostRowFetcher(
+                                    environment.context(),
+                                    workspace,
+                                    result,
+                                    nodeId,
+                                    keys,
+                                    nextNode)
+                                .fetchNextRow(),
+                        nextResult),
+                () ->
+                    readExecutor.submit(() -> listOwnerNames(workspace.store(), keys), callback)));
+  }
+
+  private static List<String> listOwnerNames(KeyValueStore store, Collection<byte[]> keys) {
+    return keys.stream()
         .flatMap(key -> StoredStream.findOwnerName(store, key).stream())
         .distinct()
         .toList();
@@ -365,10 +416,20 @@ public final class Salvage {
             .flatMap(
                 log ->
                     log.getGroupIds().stream().filter(groupId -> log.getGroup(groupId).hasTerm(1)))
-            .filter(
-                groupId -> !map.isControllerId(groupId) && map.findRebuiltGroup(groupId) == null)
+            .filter(groupId -> isFoundingShard(map, groupId))
             .distinct()
             .toList();
+  }
+
+  /**
+   * Of the groups with a first entry, one that {@code map} lacks is from a rebuild that it lacks.
+   */
+  private static boolean isFoundingShard(ClusterMap map, int groupId) {
+    return !map.isControllerId(groupId)
+        && map.findRebuiltGroup(groupId) == null
+        && (map.findShard(groupId) != null
+            || map.getRebuilds().stream()
+                .anyMatch(rebuild -> rebuild.replacedIds().contains(groupId)));
   }
 
   /**
@@ -439,6 +500,20 @@ public final class Salvage {
       ShardRoute route,
       Origin origin,
       List<String> damagedStreams) {
+    List<String> names =
+        damagedStreams.stream()
+            .filter(name -> route.containsHash(StreamHash.hashName(name)))
+            .toList();
+    int listedCount = Math.min(names.size(), NodeSurvey.MAX_LISTED_STREAMS);
+    List<String> unlistedNames = names.subList(listedCount, names.size());
+    if (!unlistedNames.isEmpty()) {
+      notes.add(
+          "%d more streams of shard %d have lost records than the report names. The node logs them during the rebuild"
+              .formatted(unlistedNames.size(), route.id()));
+    }
+    if (task.action() == NodeSurvey.Action.SEAL) {
+      unlistedNames.forEach(name -> LOG.warn("The salvaged stream {} has lost records", name));
+    }
     SalvagedShard shard =
         new SalvagedShard(
             route,
@@ -446,11 +521,74 @@ public final class Salvage {
             result.log(),
             result.history(),
             findLastSeenIndex(route.id()),
-            damagedStreams.stream()
-                .filter(name -> route.containsHash(StreamHash.hashName(name)))
-                .toList());
+            List.copyOf(names.subList(0, listedCount)),
+            unlistedNames.size());
     shards.add(shard);
     storedShards.add(new StoredShard(shard, workspace.store(), result.route()));
+  }
+
+  /** Loads {@code backup} only if a log of the same history has its last position. */
+  private void extendBackup(NodeSurvey.BackupState backup, Runnable callback) {
+    readExecutor.submit(
+        () ->
+            Optional.ofNullable(
+                SalvagedLog.findBackupStart(
+                    backup.route().id(), backup.source().last(), backup.history(), logs)),
+        start -> {
+          if (start.isEmpty()) {
+            callback.run();
+            return;
+          }
+          backupLoader.loadRows(
+              backup,
+              rows -> replayBackup(backup, rows, start.get(), callback),
+              failure -> {
+                notes.add(
+                    "its logs cannot extend the backup of shard %d: %s"
+                        .formatted(backup.route().id(), failure.getMessage()));
+                callback.run();
+              });
+        });
+  }
+
+  private void replayBackup(
+      NodeSurvey.BackupState backup, Rows rows, SalvagedLog.Start start, Runnable callback) {
+    int groupId = backup.route().id();
+    notes.add(
+        "shard %d continues from index %d in the backup, with the later entries of the logs"
+            .formatted(groupId, start.getPosition().index()));
+    readExecutor.submit(
+        () ->
+            Map.entry(
+                requireNonNull(ShardRow.read(rows.store(), rows.route())),
+                new SalvagedLog(groupId, start, logs)),
+        opened -> {
+          ShardReplay.Workspace workspace =
+              createWorkspace(createContext(rows.store()), rows.store(), logs);
+          new ShardReplay(workspace, opened.getKey(), opened.getValue())
+              .run(
+                  result -> addBackupResult(workspace, backup.route(), rows.route().id(), result),
+                  callback);
+        });
+  }
+
+  /** The rows keep the id and the range of the base, {@code baseId}, which may precede splits. */
+  private void addBackupResult(
+      ShardReplay.Workspace workspace, ShardRoute backup, int baseId, ShardReplay.Result result) {
+    long startHash = Math.max(backup.startHash(), result.route().startHash());
+    long endHash = Math.min(backup.endHash(), result.route().endHash());
+    if (startHash >= endHash) {
+      return;
+    }
+    int groupId = result.route().id() == baseId ? backup.id() : result.route().id();
+    // A child's feed is then under its parent's start hash, so the state is not an exact replica.
+    LogSummary log = groupId == result.route().id() ? result.log() : result.log().withoutVoters();
+    addStoredShard(
+        workspace,
+        new ShardReplay.Result(result.route(), log, result.history(), result.coveredIds()),
+        new ShardRoute(groupId, startHash, endHash, List.of()),
+        Origin.DAMAGED_FILES,
+        List.of());
   }
 
   /** Reads the entries twice, because they replace the replica's own only if they reach further. */
@@ -496,7 +634,8 @@ public final class Salvage {
             log,
             CommitHistory.EMPTY,
             findLastSeenIndex(route.id()),
-            List.of()));
+            List.of(),
+            0));
   }
 
   private static LogSummary summarizeLog(SalvagedLog log) {

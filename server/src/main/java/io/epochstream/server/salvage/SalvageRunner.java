@@ -4,6 +4,7 @@ import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.network.NodeSurvey;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.runtime.Cancellable;
+import io.epochstream.server.backup.BackupEnvironment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +16,14 @@ public final class SalvageRunner {
   private static final long IDLE_TIMEOUT_NANOS = 60_000_000_000L;
 
   private final SalvageEnvironment environment;
+  private final BackupEnvironment backup;
   private @Nullable Salvage salvage;
   private boolean closing;
   private int readerCount;
   private Cancellable idleTimer = () -> {};
 
-  public SalvageRunner(SalvageEnvironment environment) {
+  public SalvageRunner(SalvageEnvironment environment, BackupRestorer restorer) {
+    backup = restorer.backup;
     this.environment = environment;
   }
 
@@ -31,7 +34,7 @@ public final class SalvageRunner {
   public NodeSurvey.Salvage pollSalvage(NodeSurvey.Task task, List<ShardRoute> replicaRoutes) {
     restartIdleTimer();
     if (salvage != null && salvage.matches(task, replicaRoutes)) {
-      NodeSurvey.Salvage report = salvage.getReport();
+      NodeSurvey.Salvage report = salvage.pollReport(task.backups());
       if (report.state() == NodeSurvey.SalvageState.FAILED) {
         closeSalvage();
       }
@@ -39,7 +42,7 @@ public final class SalvageRunner {
     }
     closeSalvage();
     if (salvage == null && !closing) {
-      salvage = new Salvage(environment, task, replicaRoutes);
+      salvage = new Salvage(environment, backup, task, replicaRoutes);
       salvage.start();
     }
     return NodeSurvey.Salvage.RUNNING;

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.RestorePlan.Kind;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.storage.FileDisk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,6 +141,24 @@ class ClusterRestoreTest {
     assertThat(nodes.stream().map(node -> readIdentity(node).clusterId()).distinct()).hasSize(1);
     for (Future<NodeServer> start : starts) {
       start.get().close();
+    }
+  }
+
+  /** The write of the enlistment fails on the event loop, as it does on a full disk. */
+  @Test
+  void failedWriteEndsTheStartAndALaterOneCompletesTheRestore() throws Exception {
+    Path node = DirectoryFixtures.writeCluster(directory, 1, "a").get(0);
+    NodeInfo info = readIdentity(node).node();
+    RestoreRequest.markDirectory(node, Kind.MOVE, List.of(), List.of());
+    Path obstacle = Files.createDirectories(node.resolve("cluster.enlisted.tmp/entry"));
+
+    assertThatThrownBy(() -> startNode(node, info, "--io-threads=1").get(1, TimeUnit.MINUTES))
+        .hasCauseInstanceOf(UncheckedIOException.class);
+
+    MoreFiles.deleteRecursively(obstacle.getParent());
+    try (NodeServer server = startNode(node, info, "--io-threads=1").get()) {
+      await().atMost(TIMEOUT).until(server::isReady);
+      assertThat(readStreams(toUrl(info))).isEqualTo(EXPECTED_RECORDS);
     }
   }
 

@@ -18,14 +18,19 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.hash.HashCode;
 import com.google.common.io.MoreFiles;
 import com.google.common.net.HostAndPort;
+import com.google.common.reflect.Reflection;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.protocol.StreamHash;
+import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.backup.BackupException;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -34,8 +39,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -186,6 +195,49 @@ class DamagedDirectoryTest {
     assertThat(nodes).noneMatch(node -> Files.exists(node.resolve("quarantine")));
   }
 
+  /** Replicas and compactions read on other threads, at which damage must already be repairable. */
+  @Test
+  void repairIsEnabledBeforeTheFirstBackgroundRead() throws IOException {
+    Path node = copyCluster(singleNode, "own").get(0);
+    Queue<String> calls = new ConcurrentLinkedQueue<>();
+    RuntimeDecorator recorder =
+        new RuntimeDecorator() {
+          @Override
+          public NodeEnvironment decorateEnvironment(NodeEnvironment real) {
+            return new NodeEnvironment(
+                real.loop(),
+                real.network(),
+                real.disk(),
+                recordCalls(KeyValueStore.class, real.store(), calls),
+                real.logExecutor(),
+                real.logCopyExecutor(),
+                recordCalls(BlockingExecutor.class, real.storeWriteExecutor(), calls),
+                real.storeFlushExecutor(),
+                recordCalls(BlockingExecutor.class, real.readExecutor(), calls),
+                recordCalls(BlockingExecutor.class, real.bulkReadExecutor(), calls));
+          }
+        };
+    int port = NodeIdentity.readFrom(new FileDisk(node)).node().address().getPort();
+
+    NodeServer.start(
+            ServerOptions.parse(List.of("--data-dir=" + node, "--port=" + port)),
+            recorder,
+            failure -> {})
+        .close();
+
+    assertThat(calls.stream().filter(Set.of("enableRepair", "submit")::contains))
+        .startsWith("enableRepair", "submit");
+  }
+
+  private static <T> T recordCalls(Class<T> type, T delegate, Queue<String> methodNames) {
+    return Reflection.newProxy(
+        type,
+        (proxy, method, arguments) -> {
+          methodNames.add(method.getName());
+          return method.invoke(delegate, arguments);
+        });
+  }
+
   /** Only the two logs have the late stream. */
   @Test
   void damagedIndexesOnTwoNodesStopNoShard() throws IOException {
@@ -321,7 +373,7 @@ class DamagedDirectoryTest {
   }
 
   @Test
-  void damagedMajorityKeepsItsFilesAfterARebuild() throws IOException {
+  void damagedMajorityKeepsItsFilesAfterARebuild() throws Exception {
     List<Path> nodes = copyCluster(ownNodes, "own");
     try (EmbeddedCluster cluster = startNodes(nodes)) {
       for (int i = 0; i < 2; i++) {
@@ -332,7 +384,12 @@ class DamagedDirectoryTest {
       cluster.startNode(0);
       cluster.startNode(1);
       URI url = cluster.getUrls().get(0);
-      waitForLostMajority(url);
+      String status = waitForLostMajority(url);
+      KnownIssues.expectFailure(
+          "Damage to the end of the log on each of two nodes stops shards that have two intact copies",
+          "not to contain pattern",
+          () -> assertThat(status).doesNotContainPattern("\"lostNodeIds\":\\[\\d"));
+
       RebuildFixture.runRebuild(url, "acceptDataLoss=true");
       cluster.waitUntilReady();
       assertThat(readStreams(cluster.getUrls().get(0))).isEqualTo(listExpectedRecords("own"));
@@ -577,17 +634,19 @@ class DamagedDirectoryTest {
     assertAllRecordsAreRebuilt(nodes);
   }
 
-  private static void waitForLostMajority(URI url) {
-    waitForLostNodes(url, "\"lostNodeIds\":[1,2]", "\"lostNodeIds\":[2,1]");
+  @CanIgnoreReturnValue
+  private static String waitForLostMajority(URI url) {
+    return waitForLostNodes(url, "\"lostNodeIds\":[1,2]", "\"lostNodeIds\":[2,1]");
   }
 
-  private static void waitForLostNodes(URI url, String... expectedFields) {
-    await()
+  /** Returns the node's status. */
+  @CanIgnoreReturnValue
+  private static String waitForLostNodes(URI url, String... expectedFields) {
+    return await()
         .atMost(Duration.ofMinutes(1))
-        .untilAsserted(
-            () ->
-                assertThat(sendRequest(url, "GET", "/v1/node", "").body())
-                    .containsAnyOf(expectedFields));
+        .until(
+            () -> sendRequest(url, "GET", "/v1/node", "").body(),
+            status -> Stream.of(expectedFields).anyMatch(status::contains));
   }
 
   private static NodeServer startNode(Path node) throws IOException {

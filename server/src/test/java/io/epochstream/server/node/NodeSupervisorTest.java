@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import io.epochstream.runtime.BlockingExecutor;
+import io.epochstream.storage.CorruptStorageException;
+import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
@@ -41,6 +45,7 @@ class NodeSupervisorTest {
   private volatile long freeBytes = AMPLE_FREE_BYTES;
   private volatile String writeError = "";
   private volatile boolean failsOnClose;
+  private volatile BlockingExecutor readExecutor;
   private NodeSupervisor supervisor;
   private FutureTask<Boolean> run;
 
@@ -56,6 +61,12 @@ class NodeSupervisorTest {
           @Override
           public Disk decorateSegmentDisk(Disk disk) {
             return injectFailures(Disk.class, disk);
+          }
+
+          @Override
+          public NodeEnvironment decorateEnvironment(NodeEnvironment environment) {
+            readExecutor = environment.readExecutor();
+            return environment;
           }
         };
     supervisor =
@@ -123,12 +134,35 @@ class NodeSupervisorTest {
     var unused =
         CompletableFuture.runAsync(() -> sendRequest(url, "GET", "/v1/stream/damaged", ""));
     waitUntil(() -> Files.exists(directory.resolve("quarantine/damaged-0001")));
+    KnownIssues.expectFailure(
+        "A read of a record without any intact copy quarantines the node's whole store",
+        "not to exist",
+        () -> assertThat(directory.resolve("quarantine")).doesNotExist());
     waitUntil(() -> sendRequest(url, "GET", "/v1/node", "").body().contains("RECOVERING"));
     RebuildFixture.runRebuild(url, "acceptDataLoss=true");
 
     waitUntil(
         () -> sendRequest(url, "GET", "/v1/stream/damaged", "").body().equals("acknowledged"));
     assertThat(fatalFailure).isNotDone();
+  }
+
+  @Test
+  void damagedIndexRestartsTheNodeWithinItsProcess() {
+    createStream(url, "/v1/stream/before", "acknowledged");
+
+    readExecutor.submit(
+        () -> {
+          throw CorruptionMarker.recordCorruption(
+              new FileDisk(directory.resolve(DataDirectory.STORE_NAME)),
+              new CorruptStorageException("block checksum mismatch"));
+        },
+        unused -> {});
+
+    waitUntil(() -> fatalFailure.isDone() || Files.exists(directory.resolve("quarantine")));
+    assertThat(fatalFailure).isNotDone();
+    waitUntil(() -> sendRequest(url, "GET", "/v1/node", "").statusCode() == 200);
+    RebuildFixture.runRebuild(url, "acceptDataLoss=true");
+    waitUntil(() -> sendRequest(url, "GET", "/v1/stream/before", "").body().equals("acknowledged"));
   }
 
   private <T> T injectFailures(Class<T> type, T delegate) {

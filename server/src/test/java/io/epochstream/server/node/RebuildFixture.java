@@ -17,10 +17,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Real nodes that may never become ready by themselves, and the rounds of a rebuild over HTTP. */
 final class RebuildFixture implements AutoCloseable {
   private final List<NodeServer> servers = new ArrayList<>();
+  private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   private final URI url;
 
   /** Starts {@code nodes}, of which the first gets the requests. */
@@ -34,8 +37,13 @@ final class RebuildFixture implements AutoCloseable {
               ServerOptions.parse(
                   List.of("--data-dir=" + node, "--port=" + port, "--io-threads=1")),
               RuntimeDecorator.NONE,
-              failure -> {}));
+              failures::add));
     }
+  }
+
+  /** Returns the exceptions that would have stopped or restarted a node. */
+  List<Throwable> getFailures() {
+    return List.copyOf(failures);
   }
 
   URI getUrl() {

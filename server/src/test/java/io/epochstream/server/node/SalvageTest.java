@@ -8,15 +8,22 @@ import static io.epochstream.server.node.DirectoryFixtures.readStreams;
 import static io.epochstream.server.node.DirectoryFixtures.replacePath;
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static io.epochstream.server.node.DirectoryFixtures.writeCluster;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.ObjectArrays;
 import com.google.common.io.MoreFiles;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.Rebuild;
+import io.epochstream.controller.network.NodeSurvey;
+import io.epochstream.controller.rebuild.RebuildReport;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -24,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -243,13 +251,188 @@ class SalvageTest {
         .toList();
   }
 
+  /** The second damage is in one record, and the first rebuild's files are intact otherwise. */
+  @Test
+  void damagedRecordDoesNotReturnAShardToTheFilesOfAnEarlierRebuild() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    RebuildFixture.markStoreCorrupt(nodes.get(0));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+    }
+    try (EmbeddedCluster cluster = startNodes(nodes, "--compression=false")) {
+      createLateStreams(cluster.getUrls().get(0));
+    }
+    flipRecord(nodes.get(0), formatRecord("late", 7));
+    RebuildFixture.markStoreCorrupt(nodes.get(0));
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges())
+          .flatExtracting(RebuildReport.RangeReport::damagedStreams)
+          .containsExactly("late7");
+
+      assertLateStreamsAreServed(cluster.getUrl(), 7);
+    }
+  }
+
+  /** Node 2 is lost, and node 3 has missed the late streams. */
+  @Test
+  void previewNamesTheDamagedStreamOfARunningReplica() throws IOException {
+    List<Path> nodes = copyCluster(threeNodes);
+    try (EmbeddedCluster cluster = startNodes(nodes, "--compression=false")) {
+      cluster.stopNode(2);
+      createLateStreams(cluster.getUrls().get(0));
+    }
+    flipRecord(nodes.get(0), formatRecord("late", 7));
+
+    try (RebuildFixture cluster = new RebuildFixture(List.of(nodes.get(0), nodes.get(2)))) {
+      assertThat(RebuildFixture.runRebuild(cluster.getUrl(), "lostNodes=2").ranges())
+          .filteredOn(range -> !range.lossless())
+          .flatExtracting(RebuildReport.RangeReport::damagedStreams)
+          .containsExactly("late7");
+    }
+  }
+
+  @Test
+  void reportCountsTheDamagedStreamsThatItDoesNotName() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    List<String> names =
+        IntStream.range(0, 100_000)
+            .mapToObj(i -> "many" + i)
+            .filter(name -> StreamHash.hashName(name) < StreamHash.END / 16)
+            .limit(NodeSurvey.MAX_LISTED_STREAMS + 3)
+            .toList();
+    try (EmbeddedCluster cluster = startNodes(nodes, "--compression=false")) {
+      for (String name : names) {
+        DirectoryFixtures.createStream(cluster.getUrls().get(0), "/v1/stream/" + name, "lost");
+      }
+    }
+    deleteLog(nodes.get(0));
+    for (Path file : MoreFiles.listFiles(nodes.get(0).resolve("store"))) {
+      if (file.toString().endsWith(".chunks")) {
+        Files.writeString(
+            file, Files.readString(file, ISO_8859_1).replace("lost", "LOST"), ISO_8859_1);
+      }
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      RebuildReport report = cluster.rebuild("");
+
+      assertThat(report.ranges().get(0).damagedStreams()).hasSize(NodeSurvey.MAX_LISTED_STREAMS);
+      assertThat(report.notes()).anyMatch(note -> note.contains("3 more streams of shard 1"));
+    }
+  }
+
+  @Test
+  void mapFromBeforeARebuildIsCompletedFromItsCopy() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path mapFile = nodes.get(0).resolve(ClusterMapFile.FILE_NAME);
+    startNodes(nodes).close();
+    byte[] oldMap = Files.readAllBytes(mapFile);
+    flipBit(nodes.get(0).resolve("0000000000000000000.wal"), formatRecord("own", 7));
+    assertAllRecordsAreRebuilt(nodes);
+
+    Files.write(mapFile, oldMap);
+
+    assertAllRecordsAreRebuilt(nodes);
+  }
+
+  /** The log has lost an early entry, so only a stored state can recover the early streams. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void damagedTableFileOfTheIndexCostsNoStream(boolean isNewest) throws Exception {
+
+    List<Path> nodes = writeCluster(directory, 1, "own");
+    Path node = nodes.get(0);
+    try (EmbeddedCluster cluster = startNodes(nodes)) {
+      createLateStreams(cluster.getUrls().get(0));
+    }
+    flipBit(node.resolve("0000000000000000000.wal"), formatRecord("own", 7));
+    List<Path> tables =
+        MoreFiles.listFiles(node.resolve("store")).stream()
+            .filter(file -> file.toString().endsWith(".sst"))
+            .sorted()
+            .toList();
+    String events = Files.readString(node.resolve("store/LOG"));
+    assumeThat(events.substring(events.lastIndexOf("flush_started")))
+        .as("a compaction has merged the last flush")
+        .doesNotContain("compaction_finished");
+    Path table = tables.get(isNewest ? tables.size() - 1 : 0);
+    flipBit(table, (int) Files.size(table) - 1);
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+
+      List<String> streams = readStreams(cluster.getUrl());
+      if (isNewest) {
+        assertThat(streams).isEqualTo(EXPECTED_RECORDS);
+        assertLateStreamsAreServed(cluster.getUrl(), -1);
+      } else {
+        KnownIssues.expectFailure(
+            "A rebuild recovers no stream from a store whose index has a damaged old table file",
+            "404",
+            () -> assertThat(streams).isEqualTo(EXPECTED_RECORDS));
+      }
+    }
+  }
+
+  /** With {@code hasCopy} false, the directory is as release 0.4.0 leaves it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void mapFromBeforeARebuildStopsNoLaterRebuild(boolean hasCopy) throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path node = nodes.get(0);
+    startNodes(nodes).close();
+    byte[] oldMap = Files.readAllBytes(node.resolve(ClusterMapFile.FILE_NAME));
+    flipBit(node.resolve("0000000000000000000.wal"), formatRecord("own", 7));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges()).isNotEmpty();
+      createLateStreams(cluster.getUrl());
+    }
+    MoreFiles.deleteRecursively(node.resolve("quarantine"));
+    flipBit(node.resolve("0000000000000000000.wal"), formatRecord("late", 7));
+    Files.write(node.resolve(ClusterMapFile.FILE_NAME), oldMap);
+    if (!hasCopy) {
+      Files.deleteIfExists(node.resolve("cluster.map.copy"));
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges()).isNotEmpty();
+
+      assertThat(cluster.getFailures()).isEmpty();
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
+      assertLateStreamsAreServed(cluster.getUrl(), -1);
+    }
+  }
+
+  private static void createLateStreams(URI url) {
+    for (int i = 0; i < DirectoryFixtures.STREAM_COUNT; i++) {
+      DirectoryFixtures.createStream(url, "/v1/stream/late" + i, formatRecord("late", i));
+    }
+  }
+
+  private static void assertLateStreamsAreServed(URI url, int damagedIndex) {
+    for (int i = 0; i < DirectoryFixtures.STREAM_COUNT; i++) {
+      assertThat(sendRequest(url, "GET", "/v1/stream/late" + i, "").body())
+          .contains(i == damagedIndex ? "has lost the record" : formatRecord("late", i));
+    }
+  }
+
+  /** Flips a bit of {@code record} in the record file that has it. */
+  private static void flipRecord(Path node, String record) throws IOException {
+    for (Path file : MoreFiles.listFiles(node.resolve("store"))) {
+      if (file.toString().endsWith(".chunks")
+          && Files.readString(file, ISO_8859_1).contains(record)) {
+        flipBit(file, record);
+      }
+    }
+  }
+
   /**
-   * Only the damaged stores have the late stream, and only the lagging replica has every record of
-   * s7.
+   * Only the damaged stores have the second record of s7, and only the lagging replica the first.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void operatorChoosesBetweenALaterDamagedStateAndAnEarlierIntactOne(boolean keepsDamagedShards)
+  void laterStateGetsItsLostRecordFromAnEarlierReplica(boolean keepsDamagedShards)
       throws IOException {
     List<Path> nodes = copyCluster(threeNodes);
     try (EmbeddedCluster cluster = startNodes(nodes)) {
@@ -269,8 +452,7 @@ class SalvageTest {
 
     try (RebuildFixture cluster = new RebuildFixture(nodes)) {
       cluster.rebuild("keepDamagedShards=" + keepsDamagedShards);
-      assertThat(readStreams(cluster.getUrl()).get(7))
-          .isEqualTo(keepsDamagedShards ? "409" : formatRecord("own", 7));
+      assertThat(readStreams(cluster.getUrl()).get(7)).isEqualTo(formatRecord("own", 7) + "late");
     }
   }
 

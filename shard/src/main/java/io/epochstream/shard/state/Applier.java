@@ -4,12 +4,14 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.ShardState;
+import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.LoadMeter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,8 @@ public final class Applier {
   private boolean started;
   private boolean applying;
   private boolean continuationQueued;
+  private LongSupplier provenIndexSource = () -> Long.MAX_VALUE;
+  private boolean isRebuildSource;
 
   private static final class QueuedEntry {
     final long index;
@@ -86,6 +90,16 @@ public final class Applier {
 
   void close() {
     started = false;
+  }
+
+  /** See {@link ReplicaGroup#getProvenIndex}. */
+  public void setProvenIndexSource(LongSupplier source) {
+    provenIndexSource = source;
+  }
+
+  /** Keeps the shard's unproven entries marked, because a restore among them may be one too. */
+  public void markRebuildSource() {
+    isRebuildSource = true;
   }
 
   /** Queues an entry. {@code decoded} is its content if this replica has just proposed it. */
@@ -155,6 +169,24 @@ public final class Applier {
     }
   }
 
+  /**
+   * Until the shard has logged a restore, notes the first entry that the source cluster may have
+   * discarded. The leader that logs the restore takes that time from its own replica.
+   */
+  private void applyHeader(QueuedEntry queued, ShardEntry entry) {
+    boolean precedesRestore = context.precedesRestore(shard);
+    if (precedesRestore
+        && queued.encoded.length > 0
+        && !shard.hasUnprovenEntries()
+        && queued.index > provenIndexSource.getAsLong()) {
+      shard.recordUnprovenEntries(entry.timeMs());
+    }
+    entry.applyHeader(shard);
+    if (precedesRestore && !context.precedesRestore(shard) && !isRebuildSource) {
+      shard.clearUnprovenEntries();
+    }
+  }
+
   /** Returns false if an operation has to wait for a row. */
   private boolean applyOperations(QueuedEntry queued) {
     ShardEntry entry = requireNonNull(queued.decoded);
@@ -164,7 +196,7 @@ public final class Applier {
       if (consistsOfSmallAppends(entry, queued.encoded.length)) {
         writer.getFragments().storeEntry(queued.encoded);
       }
-      entry.applyHeader(shard);
+      applyHeader(queued, entry);
       context.checkFeatureLevel(shard);
       clock.followEntry(entry.timeMs());
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.storage.DamagedBlockException;
 import io.epochstream.storage.KeyValueReader;
@@ -58,6 +59,28 @@ public final class RecordRows {
         RowKind.CHUNK.createKey(StreamHash.END),
         (key, value) -> !ValueFormat.isLostRow(value) || keys.add(key));
     return keys;
+  }
+
+  /** Returns the keys of the rows of {@code route} whose blocks are damaged. Blocks. */
+  public static List<byte[]> listDamagedRows(KeyValueReader reader, ShardRoute route) {
+    List<byte[]> keys = new ArrayList<>();
+    for (KeyRange range : RowKind.listShardRanges(Table.CHUNKS, route)) {
+      if (!isReadable(() -> range.scan(reader, (key, value) -> true))) {
+        reader.scanSizes(
+            range.toBounds(),
+            row -> isReadable(() -> reader.get(Table.CHUNKS, row.key())) || keys.add(row.key()));
+      }
+    }
+    return keys;
+  }
+
+  private static boolean isReadable(Runnable read) {
+    try {
+      read.run();
+      return true;
+    } catch (DamagedBlockException e) {
+      return false;
+    }
   }
 
   /** Returns the marker of a lost row for a damaged or deleted one. Blocks. */

@@ -11,6 +11,7 @@ import io.epochstream.storage.segment.SegmentSettings;
 import io.epochstream.storage.segment.SegmentedStore;
 import io.epochstream.storage.wal.WriteAheadLog;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -90,6 +91,24 @@ record NodeStorage(MemoryDisk disk, MemoryKeyValueStore store, List<NodeStorage>
       contents[random.nextInt(contents.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
       copy.disk.replaceFile(name, contents);
     }
+    return copy;
+  }
+
+  /** Returns a copy whose log has lost the sectors that it wrote last. */
+  NodeStorage copyWithLostLogEnd(RandomGenerator random) {
+    NodeStorage copy = copy();
+    List<String> names = WriteAheadLog.listFileNames(disk);
+    names.stream().filter(name -> name.startsWith("wal.")).forEach(copy.disk::deleteFile);
+    names.stream()
+        .filter(name -> name.endsWith(".wal"))
+        .max(Comparator.naturalOrder())
+        .ifPresent(
+            name -> {
+              byte[] contents = requireNonNull(disk.readFile(name));
+              Arrays.fill(contents, random.nextInt(contents.length + 1), contents.length, (byte) 0);
+              copy.disk.replaceFile(name, contents);
+            });
+    copy.disk.syncDirectory();
     return copy;
   }
 }

@@ -53,6 +53,7 @@ final class RebuildSimulation {
     LOST,
     ERASED,
     DAMAGED_LOG,
+    LOST_LOG_END,
     LOST_STORE
   }
 
@@ -147,6 +148,7 @@ final class RebuildSimulation {
         }
         case ERASED -> node.replaceStorage(NodeStorage.createEmpty());
         case DAMAGED_LOG -> node.replaceStorage(node.getStorage().copyWithCorruptLog(random));
+        case LOST_LOG_END -> node.replaceStorage(node.getStorage().copyWithLostLogEnd(random));
         case LOST_STORE -> node.replaceStorage(node.getStorage().copyWithoutStore());
       }
       node.start();

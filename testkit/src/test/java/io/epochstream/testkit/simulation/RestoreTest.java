@@ -7,16 +7,19 @@ import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.RestoreRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +196,158 @@ class RestoreTest {
 
       assertRestoredHistory(cluster, backup, restoredNodes);
     }
+  }
+
+  /** The last snapshot has only the tombstones of node 4, and a map with the later voters. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void replicasThatMovedOffTheLastSnapshotContinueFromTheEarlierOnes(int drainedId) {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      SimulatedNode drained = cluster.getNode(drainedId);
+      SimulatedBackup backup =
+          takeBackup(cluster, cluster.nodes.stream().filter(node -> node != drained).toList());
+      setNodeState(cluster, drainedId, NodeRecord.State.DRAINING);
+      writeStreams(cluster, "later");
+      cluster.runFor(Duration.ofSeconds(3));
+      backup.addSnapshots(List.of(drained));
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+      cluster.pollCondition(
+          "readiness", () -> restoredNodes.stream().allMatch(SimulatedNode::isReady));
+
+      writeStreams(cluster, "restored");
+      assertRestoredHistory(cluster, backup, restoredNodes);
+    }
+  }
+
+  /**
+   * Only the leader's snapshot has the entry that closes the second stream, and the source cluster
+   * discards it. The first stream's entry is in all logs, but in no store or checkpoint.
+   */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void onlyEntriesThatNoMajorityHasGetANewIncarnation(boolean lacksSnapshot, boolean restarts) {
+    try (SimulatedCluster cluster =
+        ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
+      ScriptedClient client = new ScriptedClient(cluster);
+      List<String> names = List.of("committed", "discarded");
+      names.forEach(name -> client.createStream(name, Expiry.UNSET));
+      List<Long> incarnations =
+          names.stream().map(name -> client.describeStream(name).incarnation()).toList();
+      assertThat(client.sendRequest(createLastAppend("committed")))
+          .isInstanceOf(Response.Written.class);
+      cluster.runFor(Duration.ofMillis(20));
+      SimulatedNode leader = ClusterFixture.getVoter(cluster, 1, 0);
+      long lastIndex = leader.findStatus(1).orElseThrow().lastIndex();
+      setDisconnected(cluster, leader, cluster.nodes, true);
+      leader.runOnReplica(0, replica -> replica.submit(createLastAppend("discarded"), reply -> {}));
+      cluster.runFor(Duration.ofMillis(20));
+      assertThat(leader.findStatus(1).orElseThrow().lastIndex()).isGreaterThan(lastIndex);
+      SimulatedNode omitted = lacksSnapshot ? ClusterFixture.getVoter(cluster, 1, 2) : null;
+      SimulatedBackup backup = new SimulatedBackup(cluster);
+      backup.addSnapshots(cluster.nodes.stream().filter(node -> node != omitted).toList());
+      cluster.nodes.forEach(SimulatedNode::kill);
+      setDisconnected(cluster, leader, cluster.nodes, false);
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      if (omitted != null) {
+        backup.awaitFounding(restoredNodes);
+        cluster.runFor(Duration.ofSeconds(3));
+        ClusterFixture.rebuildCluster(cluster, leader, omitted.getId());
+      } else if (restarts) {
+        cluster.awaitCondition(
+            "the copies of the entry",
+            () ->
+                restoredNodes.stream()
+                    .allMatch(
+                        node ->
+                            node.findStatus(1)
+                                .filter(
+                                    status ->
+                                        status.takesPartInRaft() && status.lastIndex() > lastIndex)
+                                .isPresent()));
+        restoredNodes.forEach(SimulatedNode::kill);
+        restoredNodes.forEach(SimulatedNode::start);
+      }
+      cluster.runFor(Duration.ofSeconds(5));
+
+      StreamInfo committed = client.describeStream("committed");
+      assertThat(committed.incarnation()).isEqualTo(incarnations.get(0));
+      assertThat(committed.endReason()).isNotEmpty().isNotEqualTo(StreamInfo.REASON_DATA_LOST);
+      StreamInfo discarded = client.describeStream("discarded");
+      assertThat(discarded.nextOffset()).isEqualTo(1);
+      assertThat(discarded.incarnation()).isNotEqualTo(incarnations.get(1));
+      assertThat(discarded.endReason()).isEqualTo(StreamInfo.REASON_DATA_LOST);
+    }
+  }
+
+  private static Command createLastAppend(String stream) {
+    return new Command.PlainAppend(
+        stream, ContentKind.DEFAULT_CONTENT_TYPE, RecordBatch.ofStrings("{}"), true, null, null);
+  }
+
+  /**
+   * Each step marks a stopped node again, with or without a wrong {@code --lost-nodes}, and starts
+   * or stops nodes. Node 5 has no snapshot, which the operator declares only in the end.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void onlyTheLastMarksDecideTheFounding(int seed) {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(5)) {
+      Random random = new Random(seed);
+      cluster.getNode(5).kill();
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes.subList(0, 4));
+      List<SimulatedNode> nodes = backup.markNodes();
+      nodes.forEach(node -> markNode(node, List.of()));
+      for (int step = 0; step < 12; step++) {
+        SimulatedNode node = nodes.get(random.nextInt(nodes.size()));
+        int wrongId = 1 + (node.getId() + random.nextInt(3)) % 4;
+        markNode(node, random.nextBoolean() ? List.of(wrongId) : List.of());
+        nodes.stream().filter(other -> random.nextInt(3) > 0).forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofMillis(random.nextInt(5000)));
+      }
+
+      for (SimulatedNode node : nodes) {
+        markNode(node, List.of());
+        node.start();
+      }
+      cluster.runFor(CONTACT_TIME);
+      SimulatedNode informed = nodes.get(random.nextInt(nodes.size()));
+      markNode(informed, List.of(5));
+      informed.start();
+
+      backup.awaitFounding(nodes);
+    }
+  }
+
+  /** The founder has counted nodes 3 and 4 when node 2, which it awaits, starts again. */
+  @Test
+  void repeatedMarkKeepsANodeInTheRestore() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(4)) {
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes);
+      List<SimulatedNode> nodes = backup.markNodes();
+      nodes.subList(0, 2).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(5));
+      nodes.get(1).kill();
+      nodes.subList(2, 4).forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(5));
+
+      nodes.subList(1, 4).forEach(node -> markNode(node, List.of()));
+      nodes.get(1).start();
+      cluster.runFor(CONTACT_TIME);
+      nodes.forEach(SimulatedNode::start);
+
+      backup.awaitFounding(nodes);
+    }
+  }
+
+  private static void markNode(SimulatedNode node, List<Integer> lostNodeIds) {
+    node.kill();
+    RestoreRequest.markDisk(
+        node.getStorage().disk(), RestorePlan.Kind.BACKUP, List.of(), lostNodeIds);
   }
 
   private static void assertRestoredHistory(

@@ -1,0 +1,106 @@
+package io.epochstream.server.salvage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.epochstream.controller.ControlContext;
+import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.shard.store.RowRepair;
+import io.epochstream.storage.Mutation;
+import io.epochstream.storage.Table;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Executors;
+
+/**
+ * Replaces the lost rows of one salvaged shard with the records that one node's replica has. That
+ * replica may be arbitrarily far behind, because a stored record never changes. Owned by the shard
+ * loop.
+ */
+final class LostRowFetcher {
+  /** A peer may have to read a whole stream to find an attempt. */
+  private static final long REQUEST_TIMEOUT_NANOS = 10_000_000_000L;
+
+  private final ControlContext context;
+  private final ShardReplay.Workspace workspace;
+  private final ShardReplay.Result shard;
+  private final int nodeId;
+
+  /** The rows that are still lost. */
+  private final Iterator<byte[]> keys;
+
+  private final Runnable callback;
+
+  /** Removes each replaced row from {@code lostKeys}, which may have those of other shards too. */
+  LostRowFetcher(
+      ControlContext context,
+      ShardReplay.Workspace workspace,
+      ShardReplay.Result shard,
+      int nodeId,
+      Collection<byte[]> lostKeys,
+      Runnable callback) {
+    this.context = context;
+    this.workspace = workspace;
+    this.shard = shard;
+    this.nodeId = nodeId;
+    this.callback = callback;
+    keys = lostKeys.iterator();
+  }
+
+  void fetchNextRow() {
+    while (keys.hasNext()) {
+      byte[] key = keys.next();
+      if (shard.route().containsHash(RowRepair.getHash(key))) {
+        requestRow(key, List.of());
+        return;
+      }
+    }
+    callback.run();
+  }
+
+  private void requestRow(byte[] key, List<Long> attemptNumbers) {
+    workspace
+        .readExecutor()
+        .submit(
+            () ->
+                MetadataCodec.encodeValue(
+                    RowRepair.createRequest(
+                        workspace.store(), key, attemptNumbers, /* minIndex= */ 0)),
+            request ->
+                context
+                    .client()
+                    .sendRequest(
+                        requireNonNull(context.map().findAddress(nodeId)),
+                        new ControlMessage.RepairRow(
+                            nodeId, shard.route().id(), /* term= */ -1, request, shard.history()),
+                        REQUEST_TIMEOUT_NANOS,
+                        reply -> handleReply(key, attemptNumbers.isEmpty(), reply)));
+  }
+
+  private void handleReply(byte[] key, boolean isFirstRequest, ControlMessage message) {
+    if (!(message instanceof ControlMessage.RepairedRow repaired)) {
+      callback.run();
+      return;
+    }
+    RowRepair.Reply reply =
+        MetadataCodec.decodeValue(repaired.encodedReply(), RowRepair.Reply.class);
+    if (reply.status() == RowRepair.Status.NEEDS_CHUNK_ENDS && isFirstRequest) {
+      requestRow(key, reply.attemptNumbers());
+    } else if (reply.status() == RowRepair.Status.COMPLETE) {
+      keys.remove();
+      workspace
+          .writeExecutor()
+          .submit(
+              Executors.callable(() -> replaceRow(key, reply.value()), true),
+              unused -> fetchNextRow());
+    } else {
+      fetchNextRow();
+    }
+  }
+
+  private void replaceRow(byte[] key, byte[] value) {
+    workspace.store().write(List.of(new Mutation.Delete(Table.CHUNKS, key)));
+    workspace.store().write(List.of(new Mutation.Put(Table.CHUNKS, key, value)));
+  }
+}
