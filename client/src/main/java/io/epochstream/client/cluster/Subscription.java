@@ -2,6 +2,7 @@ package io.epochstream.client.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** One subscription, which follows its shard's leader from connection to connection. */
 final class Subscription implements Cancellable {
 
-  private static final long MAX_RELAYED_RENEWAL_INTERVAL_MS = 60_000;
+  private static final long MAX_RELAYED_RENEWAL_INTERVAL_MS = Command.RenewTtl.MAX_LEASE_MS / 2;
 
   private final SubscriptionTracker tracker;
   private final String stream;

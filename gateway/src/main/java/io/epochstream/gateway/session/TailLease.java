@@ -1,6 +1,5 @@
 package io.epochstream.gateway.session;
 
-import com.google.common.primitives.Longs;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.TailReader;
@@ -19,7 +18,6 @@ import java.util.function.LongSupplier;
  */
 final class TailLease implements ClusterChannel.Subscriber {
   private static final long MIN_INTERVAL_MS = Command.RenewTtl.MAX_LEASE_MS / 4;
-  private static final long MAX_INTERVAL_MS = TimeUnit.HOURS.toMillis(1);
   private static final long MIN_BACKOFF_MS = 100;
   private static final long MAX_BACKOFF_MS = MIN_INTERVAL_MS;
 
@@ -108,7 +106,8 @@ final class TailLease implements ClusterChannel.Subscriber {
     long leaseMs =
         Command.RenewTtl.MAX_LEASE_MS
             - TimeUnit.NANOSECONDS.toMillis(Math.max(0, silenceNanos.getAsLong()));
-    if (leaseMs > 0 && trySend(leaseMs, response -> handleResponse(response, startNanos))) {
+    if (leaseMs > 0
+        && trySend(leaseMs, response -> handleResponse(response, startNanos, leaseMs))) {
       unansweredCount++;
     } else {
       scheduleRetry();
@@ -132,15 +131,15 @@ final class TailLease implements ClusterChannel.Subscriber {
   }
 
   /** After a permanent refusal, such as for a deleted stream, only a snapshot starts a renewal. */
-  private void handleResponse(Response response, long startNanos) {
+  private void handleResponse(Response response, long startNanos, long leaseMs) {
     unansweredCount--;
     if (state != State.HELD) {
       releaseIfDue();
     } else if (!(response instanceof Response.Refused refusal)) {
       backoffMs = MIN_BACKOFF_MS;
       long elapsedMs = TimeUnit.NANOSECONDS.toMillis(group.ioLoop.nanoTime() - startNanos);
-      scheduleRenewal(
-          Longs.constrainToRange(ttlMs / 2, MIN_INTERVAL_MS, MAX_INTERVAL_MS) - elapsedMs);
+      // The TTL starts no later than the lease's end, so the lease must not lapse under its reader.
+      scheduleRenewal(Math.max(MIN_INTERVAL_MS, Math.min(ttlMs, leaseMs) / 2) - elapsedMs);
     } else if (refusal.code().isRetryable()) {
       scheduleRetry();
     }

@@ -291,12 +291,35 @@ class TtlRenewalTest {
   }
 
   @Test
-  void slowUploadDoesNotRenewATtlThatIsNotDue() {
-    // The node renews the lease 17 s before this returns.
+  void ttlStartsWithinOneLeaseOfTheLastByteOfAnUpload() {
     createStreamDuringUpload(/* hasSnapshot= */ true, 60_000);
 
-    cluster.runFor(LEASE.plusSeconds(45));
+    cluster.runFor(Duration.ofSeconds(59));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
 
+    cluster.runFor(LEASE.plusMillis(1_100));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void longTtlStartsWhenItsReaderLeaves(boolean isDisconnected) {
+    client.createStream(EXPIRING, 60_000);
+    Flow.Subscription subscription = startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofSeconds(28));
+    if (isDisconnected) {
+      cluster.nodes.forEach(node -> ClusterFixture.setDisconnected(cluster, node, "reader", true));
+    } else {
+      subscription.cancel();
+    }
+
+    cluster.runFor(Duration.ofMillis(59_900));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+
+    cluster.runFor(Duration.ofMillis(300).plus(isDisconnected ? LEASE : Duration.ZERO));
     assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
         .isInstanceOf(Response.Refused.class);
   }
