@@ -27,6 +27,7 @@ final class DirectoryEdit {
   private long generationCount;
   private AliasHistory aliases;
   private Expiry expiry;
+  private Expiry tombstoneExpiry;
   private NameDirectory.@Nullable Position openSegment;
   private long closedRecordCount;
   private @Nullable ForkNotice notice;
@@ -48,6 +49,7 @@ final class DirectoryEdit {
     generationCount = directory.generationCount();
     aliases = directory.aliases();
     expiry = directory.expiry();
+    tombstoneExpiry = expiry;
     openSegment = directory.openSegment();
   }
 
@@ -57,8 +59,12 @@ final class DirectoryEdit {
         && stream.header.seedPlan == null;
   }
 
-  void setExpiry(Expiry value) {
+  /** With {@code outlivesGenerations}, the conversation's tombstone keeps {@code value}. */
+  void setExpiry(Expiry value, boolean outlivesGenerations) {
     expiry = value;
+    if (conversation.exists()) {
+      tombstoneExpiry = outlivesGenerations ? value : Expiry.NEVER;
+    }
   }
 
   /**
@@ -148,7 +154,7 @@ final class DirectoryEdit {
   @Nullable StreamUpdate findUpdate() {
     NameDirectory directory =
         generationCount == 0
-            ? new NameDirectory(0, aliases.withoutExecution(), Expiry.NEVER, null)
+            ? new NameDirectory(0, aliases.withoutExecution(), tombstoneExpiry, null)
             : new NameDirectory(generationCount, aliases, expiry, openSegment);
     return directory.equals(conversation.getDirectory()) && notice == null
         ? null

@@ -111,7 +111,9 @@ public final class GenerationCoordinator {
     }
     String plainName = StreamNames.getPlainName(stream.getName());
     // Both loads start before either is awaited.
-    boolean hasPlain = !mayBecomeAlias(command, stream) || streams.findStream(plainName) != null;
+    boolean hasPlain =
+        !(mayBecomeAlias(command, stream) || createsMessage(command, stream))
+            || streams.findStream(plainName) != null;
     StreamState conversation = streams.findStream(StreamNames.getConversation(plainName));
     if (conversation == null) {
       return false;
@@ -153,6 +155,14 @@ public final class GenerationCoordinator {
   private static boolean mayBecomeAlias(@Nullable Command command, StreamState stream) {
     return !stream.exists()
         && (command instanceof Command.Open || command instanceof StreamUpdate.BeginSeed);
+  }
+
+  /** Returns whether {@code command} may create a generation that has no expiry of its own. */
+  private static boolean createsMessage(@Nullable Command command, StreamState stream) {
+    return stream.isGeneration()
+        && !stream.exists()
+        && command instanceof Command.Create create
+        && create.expiry().equals(Expiry.NEVER);
   }
 
   private static boolean needsAlias(@Nullable Command command, StreamState stream) {
@@ -297,15 +307,21 @@ public final class GenerationCoordinator {
     if (command instanceof Command.Create && stream.isGeneration() && stream.isUnused()) {
       return awaitsSeed(stream, streams) ? OpenRouter.refuseUnseeded(stream) : null;
     }
-    if (command instanceof Command.Create create && !stream.isGeneration()) {
-      // A new plain stream would hide the alias.
-      StreamState alias =
-          findAlias(streams.getStream(StreamNames.getConversation(stream.getName())), streams);
-      return alias == null
-          ? null
-          : PlainWrites.compareConfiguration(create, alias, shard.getTimeMs());
-    }
-    return null;
+    StreamState alias = findComparedAlias(command, stream, streams);
+    return alias != null && command instanceof Command.Create create
+        ? PlainWrites.compareConfiguration(create, alias, shard.getTimeMs())
+        : null;
+  }
+
+  /**
+   * Returns the alias that answers a create of its plain name, because a new plain stream would
+   * hide it. Otherwise returns null. {@link #loadStreams} must have just succeeded.
+   */
+  public static @Nullable StreamState findComparedAlias(
+      @Nullable Command command, StreamState stream, StreamLookup streams) {
+    return command instanceof Command.Create && !stream.isGeneration()
+        ? findAlias(streams.getStream(StreamNames.getConversation(stream.getName())), streams)
+        : null;
   }
 
   /** A seed copies nothing into a generation that exists. */
@@ -381,6 +397,11 @@ public final class GenerationCoordinator {
     DirectoryEdit edit = new DirectoryEdit(stream, conversation, streams, succeedsAlias);
     StreamState adopted = null;
     StreamUpdate.Preset preset = null;
+    // The expiry in a conversation's tombstone is only for the workflow that writes again.
+    Expiry nameExpiry =
+        conversation.exists() || (!stream.isUnused() && stream.header.keptProducersIncarnation != 0)
+            ? conversation.getDirectory().expiry()
+            : Expiry.NEVER;
     if (mayBecomeAlias(command, stream)
         && mayHaveAlias(stream)
         && !(command instanceof StreamUpdate.BeginSeed seed && seed.startedAtMs() == 0)) {
@@ -390,7 +411,13 @@ public final class GenerationCoordinator {
           && !adopted.header.matchesContentType(seed.contentType())) {
         adopted = null;
       }
-      preset = createPreset(stream, adopted, conversation.getDirectory().expiry());
+      nameExpiry = adopted == null ? nameExpiry : adopted.header.expiry;
+      preset = createPreset(stream, adopted, nameExpiry);
+    } else if (createsMessage(command, stream)
+        || (command instanceof Command.Open && !stream.exists())) {
+      StreamState configured = findAdoptableStream(stream, streams);
+      nameExpiry = configured == null ? nameExpiry : configured.header.expiry;
+      preset = createPreset(stream, /* adopted= */ null, nameExpiry);
     }
     ForkNotice notice = findSeedNotice(command, stream);
     // Only a creation reads the preset, so a refusal leaves no trace of it.
@@ -405,9 +432,11 @@ public final class GenerationCoordinator {
     if (preset != null) {
       steps.add(new Step(stream.getName(), preset));
     }
-    if (adopted != null) {
-      edit.setExpiry(adopted.header.expiry);
-    }
+    edit.setExpiry(
+        nameExpiry,
+        /* outlivesGenerations= */ command == null
+            && stream.header.keptProducersIncarnation != 0
+            && Feature.KEPT_NAME_EXPIRY.isEnabledAt(shard.getFeatureLevel()));
     edit.finish(
         command instanceof Command.Open && stream.hasContinuation()
             ? ForkNotice.DATA_LOST

@@ -8,10 +8,12 @@ import io.epochstream.protocol.Command.IncarnationCommand;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.PlainProducer;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.StreamNames;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +73,10 @@ final class PlainWrites {
     if (!stream.header.matchesContentType(command.contentType())) {
       return Refusals.refuseContentType(stream, command.contentType());
     }
-    if (!stream.header.expiry.equals(command.expiry())) {
+    // A generation without an expiry of its own has inherited that of its name.
+    boolean inheritsExpiry =
+        StreamNames.isGeneration(command.stream()) && command.expiry().equals(Expiry.NEVER);
+    if (!inheritsExpiry && !stream.header.expiry.equals(command.expiry())) {
       return Refusals.refuseStream(
           ErrorCode.STREAM_CONFLICT,
           stream,

@@ -29,6 +29,12 @@ public enum Feature {
   /** The row field that distinguishes a requested close from an expiry or a fork. */
   REQUESTED_CLOSES(3),
 
+  /** The row field with the first offset at which a seed created its stream. */
+  INITIAL_OFFSETS(3),
+
+  /** The expiry in the tombstone of a conversation whose last generation expired while open. */
+  KEPT_NAME_EXPIRY(3),
+
   /** The time of a supersede in the stream's row. */
   SUPERSEDE_TIMES(3),
 

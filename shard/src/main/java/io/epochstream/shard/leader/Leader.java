@@ -447,7 +447,10 @@ public final class Leader {
       Query.StreamQuery query, RequestContext requestContext, Consumer<Response> callback) {
     CachedStream stream = state.cache.getStream(query.stream(), null);
     Reply reply = pendingRequests.trackRequest(query, stream, callback);
-    if (machine != null && QueryHandler.readsAppliedRecords(query, stream)) {
+    if (machine != null
+        && QueryHandler.readsAppliedRecords(query, stream)
+        && !expiryScheduler.isMaintenanceDue(
+            stream.getState(), requestContext, state.clock.getTimeMs())) {
       answerAfterRenewal(query, requestContext, stream, reply);
     } else {
       whenReadable(
@@ -620,19 +623,38 @@ public final class Leader {
     }
     // executeCommand reuses nowMs, so that no deadline passes between the two.
     long nowMs = proposer.refreshOperationTimeMs();
-    if (machine.mayLackCommits(speculative) && !tryRunMaintenance(stream, nowMs)) {
+    if (machine.mayLackCommits(speculative) && !tryRunMaintenance(stream, stream, nowMs)) {
       return false;
     }
     if (expiryScheduler.isMaintenanceDue(speculative, requestContext, nowMs)
-        && !tryRunMaintenance(stream, nowMs)) {
+        && !tryRunMaintenance(stream, stream, nowMs)) {
       return false;
     }
     return state.cache.requireProducer(stream, speculative, command)
-        && (command == null || requireRelatedStreams(stream, command));
+        && (command == null
+            || (requireRelatedStreams(stream, stream, command)
+                && tryMaintainAlias(stream, command, requestContext, nowMs)));
   }
 
-  /** Returns false if the maintenance has to wait for another stream of the name. */
-  private boolean tryRunMaintenance(CachedStream stream, long nowMs) {
+  /** A command that the alias answers observes its expiry, like a request that is routed to it. */
+  private boolean tryMaintainAlias(
+      CachedStream stream, Command command, RequestContext requestContext, long nowMs) {
+    StreamState speculative = stream.getSpeculativeState();
+    StreamState alias =
+        command instanceof Command.Create && GenerationCoordinator.isInvolved(command, speculative)
+            ? GenerationCoordinator.findComparedAlias(command, speculative, streamLookup)
+            : null;
+    return alias == null
+        || !expiryScheduler.isMaintenanceDue(alias, requestContext, nowMs)
+        || tryRunMaintenance(
+            requireNonNull(state.cache.findStream(alias.getName())), stream, nowMs);
+  }
+
+  /**
+   * Returns false if the maintenance has to wait for another stream of the name, whose load then
+   * resumes the requests of {@code requester}.
+   */
+  private boolean tryRunMaintenance(CachedStream stream, CachedStream requester, long nowMs) {
     StreamState speculative = stream.getSpeculativeState();
     if (!GenerationCoordinator.isInvolved(null, speculative)) {
       requireNonNull(machine).runMaintenance(speculative, nowMs);
@@ -640,7 +662,7 @@ public final class Leader {
           new StreamOperation(stream.name, stream.getHash(), null), stream, null, null);
       return true;
     }
-    if (!requireRelatedStreams(stream, null)) {
+    if (!requireRelatedStreams(stream, requester, null)) {
       return false;
     }
     proposeGroup(
@@ -654,7 +676,8 @@ public final class Leader {
    * Returns whether the other streams that {@code command}, or maintenance if that is null, needs
    * are in memory.
    */
-  private boolean requireRelatedStreams(CachedStream stream, @Nullable Command command) {
+  private boolean requireRelatedStreams(
+      CachedStream stream, CachedStream requester, @Nullable Command command) {
     StreamState speculative = stream.getSpeculativeState();
     if (!GenerationCoordinator.isInvolved(command, speculative)) {
       return true;
@@ -672,7 +695,7 @@ public final class Leader {
                     ? related.getSpeculativeState()
                     : null,
             streams -> GenerationCoordinator.loadStreams(command, speculative, streams),
-            () -> resumeRequests(stream));
+            () -> resumeRequests(requester));
     if (isLoaded) {
       proposeGroup(
           requireNonNull(coordinator)

@@ -75,6 +75,9 @@ final class Offloader {
   /** The store has all extents once it has the entry at this index. */
   private long requiredIndex;
 
+  /** The number of stream rows that the last finished sweep has read. */
+  private long rowCount;
+
   private long nextSweepMs;
   private long nextPassiveSweepMs;
   private long nextErasureMs;
@@ -167,6 +170,8 @@ final class Offloader {
               state.route,
               nowMs,
               state.shard.getCommitTimeMs() + nowMs - state.shard.getTimeMs(),
+              // The second interval covers the duration of this sweep and the next.
+              nowMs + 2 * getIntervalMs(),
               obsoleteObjects == null ? null : settings,
               settings == null || obsoleteObjects == null ? Set.of() : obsoleteObjects,
               recaller.pollRequestedNames()::contains);
@@ -305,6 +310,7 @@ final class Offloader {
         return;
       }
       long nowMs = state.clock.getTimeMs();
+      rowCount = sweep.getRowCount();
       if (settings != null && nowMs >= nextErasureMs) {
         startErasure(settings, nowMs);
       }
@@ -336,9 +342,7 @@ final class Offloader {
     }
 
     private long getIntervalMs() {
-      return settings == null
-          ? PASSIVE_SWEEP_INTERVAL_MS
-          : settings.getSweepIntervalMs(sweep.getRowCount());
+      return settings == null ? PASSIVE_SWEEP_INTERVAL_MS : settings.getSweepIntervalMs(rowCount);
     }
 
     private void abandonSweep(String reason) {

@@ -3,6 +3,7 @@ package io.epochstream.shard.tier;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.math.LongMath;
 import io.epochstream.core.StreamState;
 import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.core.tier.Extent;
@@ -32,11 +33,16 @@ final class NamePlanner {
   private final long timeMs;
   private final long wallClockMs;
 
+  /** A name with a deadline up to this shard time is not archived. */
+  private final long nearDeadlineMs;
+
   /** {@code wallClockMs} is the commit time at the shard time {@code timeMs}. */
-  NamePlanner(TierSettings settings, long timeMs, long wallClockMs) {
+  NamePlanner(TierSettings settings, long timeMs, long wallClockMs, long recallUntilMs) {
     this.settings = settings;
     this.timeMs = timeMs;
     this.wallClockMs = wallClockMs;
+    nearDeadlineMs =
+        Math.max(recallUntilMs, LongMath.saturatedAdd(timeMs, settings.offloadAfterMs()));
   }
 
   /**
@@ -162,10 +168,7 @@ final class NamePlanner {
         && states.size() <= MAX_ARCHIVED_STREAMS
         && states.stream().anyMatch(StreamState::exists)
         && states.stream()
-            .allMatch(
-                state ->
-                    state.isArchivable()
-                        && state.getNextDeadlineMs() - timeMs > settings.offloadAfterMs())
+            .allMatch(state -> state.isArchivable() && state.getNextDeadlineMs() > nearDeadlineMs)
         && states.stream().mapToLong(StreamState::estimateBytes).sum() <= MAX_ARCHIVED_BYTES
         && name.members().stream().mapToInt(member -> member.extents().size()).sum()
             <= MAX_ARCHIVED_EXTENTS;

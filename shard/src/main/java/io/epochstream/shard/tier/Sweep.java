@@ -36,7 +36,7 @@ public final class Sweep {
 
   private final KeyValueStore store;
   private final ShardRoute route;
-  private final long timeMs;
+  private final long recallUntilMs;
   private final @Nullable TierSettings settings;
   private final @Nullable NamePlanner planner;
   private final Set<ObjectId> obsoleteObjects;
@@ -64,7 +64,9 @@ public final class Sweep {
    * Starts a sweep at the shard time {@code timeMs}, when commits have the time {@code
    * wallClockMs}.
    *
-   * @param settings null if the sweep only finds the archived names whose deadline has passed
+   * @param recallUntilMs a name with a deadline up to this shard time needs its rows, because only
+   *     those are in the deadline index
+   * @param settings null if the sweep only finds the archived names with such a deadline
    * @param obsoleteObjects the objects whose remaining records it copies to new ones
    * @param recentlyRecalled selects the plain names whose rows stay
    */
@@ -73,16 +75,18 @@ public final class Sweep {
       ShardRoute route,
       long timeMs,
       long wallClockMs,
+      long recallUntilMs,
       @Nullable TierSettings settings,
       Set<ObjectId> obsoleteObjects,
       Predicate<String> recentlyRecalled) {
     this.store = store;
     this.route = route;
-    this.timeMs = timeMs;
+    this.recallUntilMs = recallUntilMs;
     this.settings = settings;
     this.obsoleteObjects = obsoleteObjects;
     this.recentlyRecalled = recentlyRecalled;
-    planner = settings == null ? null : new NamePlanner(settings, timeMs, wallClockMs);
+    planner =
+        settings == null ? null : new NamePlanner(settings, timeMs, wallClockMs, recallUntilMs);
     position = NamePage.Position.ofHash(route.startHash());
   }
 
@@ -139,7 +143,7 @@ public final class Sweep {
     NameStub stub = name.findStub();
     if (stub != null) {
       stub.offsetCounts().forEach((object, count) -> offsetCounts.merge(object, count, Long::sum));
-      if (stub.deadlineMs() <= timeMs
+      if (stub.deadlineMs() <= recallUntilMs
           || stub.offsetCounts().keySet().stream().anyMatch(obsoleteObjects::contains)) {
         dueNames.add(name.plainName());
       }
@@ -213,7 +217,7 @@ public final class Sweep {
         .forEach(name -> committedExtents.putAll(name.extents()));
   }
 
-  /** Takes the archived names that have a passed deadline or records in an obsolete object. */
+  /** Takes the archived names that have a near deadline or records in an obsolete object. */
   public List<String> pollDueNames() {
     List<String> names = List.copyOf(dueNames);
     dueNames.clear();

@@ -265,6 +265,20 @@ class TieringTest {
   }
 
   @Test
+  void archivedStreamExpiresBetweenTwoSweeps() {
+    startCluster(BackupSettings.DEFAULTS);
+    fixture.createStream("expiring", 10, /* close= */ true, new Expiry(30_000, Expiry.UNSET));
+    cluster.runFor(OFFLOAD_TIME);
+    assertThat(fixture.sumCounter(Counter.ARCHIVED_NAMES)).isEqualTo(1);
+    cluster.objectStores.enableTiering(Duration.ofDays(1));
+    fixture.restartNodes();
+
+    cluster.runFor(Duration.ofSeconds(95));
+
+    assertThat(fixture.listStreams("", 10)).isEmpty();
+  }
+
+  @Test
   void verificationFindsEachMissingOrAlteredRecordObject() {
     startCluster(BackupSettings.DEFAULTS);
     for (String prefix : List.of("a", "b", "c")) {
