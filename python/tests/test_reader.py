@@ -96,6 +96,20 @@ async def test_follows_next_generation_and_resumes_in_it(cluster, client, stream
     assert (await client.read_records(old_stream)).next == new_stream
 
 
+async def test_fails_at_cycle_of_successors(cluster, client, stream):
+    left, right = f"{stream}\x1fleft", f"{stream}\x1fright"
+    async with aiohttp.ClientSession(cluster.urls[0]) as session:
+        for body in ({"stream": left, "next": right}, {"stream": right, "next": left}):
+            async with session.post("/v1/streams/supersede", json=body) as response:
+                assert response.ok, await response.text()
+    await commit_records(client, stream, [1], close=True)
+
+    for streams in (left, [left, stream]):
+        with pytest.raises(EpochStreamError, match="form a cycle"):
+            async for _ in client.read_events(streams):
+                pass
+
+
 async def test_reads_conversation_across_generations(cluster, client, stream):
     old_stream, new_stream = f"{stream}\x1fold", f"{stream}\x1fnew"
     await client.create_stream(f"{stream}\x1fmessage", records=["question"], close=True)

@@ -20,8 +20,8 @@ export function createEventsRequest(
     stream: next ?? name,
     name: next && name,
     lastEventId: eventId,
-    // An offset token belongs to the superseded stream, and so do the earlier pages of `readHistory`.
-    offset: next && (options.offset || options.lastAttempts !== undefined) ? "-1" : undefined,
+    // The start options belong to the superseded stream, and so do the earlier pages of `readHistory`.
+    offset: next && "-1",
     provisional: eventId === undefined ? undefined : provisional?.listAttempts(name),
   }));
   if (streams.length === 1) {
@@ -36,6 +36,7 @@ export function createEventsRequest(
       provisional: fits ? json : undefined,
     };
     if (offset !== undefined) {
+      query.delete("last");
       query.delete("lastAttempts");
     }
     Object.entries(parameters).forEach(([name, value]) => value !== undefined && query.set(name, value));

@@ -67,6 +67,8 @@ export async function* readEvents<T>(
     options.view === "provisional" ? new ProvisionalPosition(options.lastEventId ? streams : []) : undefined;
   const textJoiner = new TextJoiner();
   const openStreams = new Set(streams);
+  /** Each requested name, with each successor that it has led to. */
+  const followedForks = new Set<string>();
   const onlyStream = openStreams.size === 1 ? streams[0] : undefined;
   let streamFailure: EpochStreamError | undefined;
   let error: EpochStreamError | undefined;
@@ -114,7 +116,7 @@ export async function* readEvents<T>(
           failureCount = 0;
         }
         isParsing = true;
-        const data = (fields.data === undefined ? {} : parseJson(fields.data, options.parseNumber)) as {
+        let data = (fields.data === undefined ? {} : parseJson(fields.data, options.parseNumber)) as {
           stream: string;
         };
         isParsing = false;
@@ -133,8 +135,19 @@ export async function* readEvents<T>(
 
         let event = { ...data, stream, type: fields.event } as StreamEvent<T>;
         if (event.type === "end" && event.reason === "superseded" && event.next !== undefined) {
-          position.setPosition({ name: stream, next: event.next });
-          event = { type: "superseded", stream, id: "", offset: event.offset, next: event.next };
+          const fork = JSON.stringify([stream, event.next]);
+          if (followedForks.has(fork)) {
+            const detail = `the successors of stream ${JSON.stringify(stream)} form a cycle`;
+            data = { status: 409, code: "STREAM_CONFLICT", detail, stream } as typeof data;
+            event = { ...data, type: "failure" } as StreamEvent<T>;
+            if (onlyStream !== undefined) {
+              throw new EpochStreamError(data as object as Problem);
+            }
+          } else {
+            followedForks.add(fork);
+            position.setPosition({ name: stream, next: event.next });
+            event = { type: "superseded", stream, id: "", offset: event.offset, next: event.next };
+          }
         }
         position.assignId(event);
         textJoiner.joinText(event);

@@ -13,8 +13,8 @@ export class StreamState<T = unknown> {
   endReason: string | undefined;
   /** The offset of each committed record. */
   #offsets: number[] = [];
-  /** The attempt of each committed record, and of each key of `provisional`. */
-  #committedAttempts: CommittedAttempt[] = [];
+  /** The attempt of each committed record. Neighbors are one attempt exactly if their keys are equal. */
+  #committedAttempts: { attempt: CommittedAttempt; key: string }[] = [];
   /** What the `superseded` events have discarded, which an earlier page may still contain. */
   readonly #discardedRanges: [from: number, to: number][] = [];
   readonly #attemptsByRecords = new WeakMap<T[], AttemptId>();
@@ -29,9 +29,8 @@ export class StreamState<T = unknown> {
   /** Like `getRecords`, grouped by attempt, so that a page can show each source's records apart. */
   getAttempts(): (CommittedAttempt & { isCommitted: boolean; records: T[] })[] {
     const attempts: (CommittedAttempt & { isCommitted: boolean; records: T[] })[] = [];
-    this.#committedAttempts.forEach((attempt, index) => {
-      const previous = this.#committedAttempts[index - 1];
-      if (previous !== attempt && (!previous || getAttemptKey(previous) !== getAttemptKey(attempt))) {
+    this.#committedAttempts.forEach(({ attempt, key }, index) => {
+      if (key !== this.#committedAttempts[index - 1]?.key) {
         attempts.push({ ...attempt, isCommitted: true, records: [] });
       }
       attempts.at(-1)!.records.push(this.committed[index]!);
@@ -85,10 +84,11 @@ export class StreamState<T = unknown> {
         this.#incarnation = this.#offsets.length === 0 ? findIncarnation(event) : this.#incarnation;
         const { producer, epoch, committedAtMs } = event;
         const attempt = { producer, epoch, ...(committedAtMs !== undefined && { committedAtMs }) };
+        const key = JSON.stringify([getAttemptKey(event), committedAtMs, event.generation]);
         event.records.forEach((record, index) => {
           this.committed.push(record);
           this.#offsets.push(event.offset + index);
-          this.#committedAttempts.push(attempt);
+          this.#committedAttempts.push({ attempt, key });
         });
         this.provisional.delete(getAttemptKey(event));
         break;

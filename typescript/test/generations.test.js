@@ -48,6 +48,57 @@ test.for(["committed", "provisional"])("a reader of the %s view follows each for
   expect(events.filter(({ type }) => type === "end")).toHaveLength(1);
 });
 
+test.for([{ last: 1 }, { lastAttempts: 1 }])(
+  "a successor is read from its start with %o",
+  async (options) => {
+    const { first } = await createForkedName();
+    const events = await collectEvents(first, options);
+    expect(applyEvents(events, first)).toEqual(["kept", "second", "third", "completed"]);
+  },
+);
+
+test("a reader fails at a deleted successor", async () => {
+  const { first, third } = await createForkedName();
+  await client.admin.deleteStream(await client.admin.describeStream(third));
+  await expect(collectEvents(first)).rejects.toMatchObject({ code: "STREAM_NOT_FOUND" });
+});
+
+test("a reader fails at a cycle of successors, and the other streams of its set continue", async () => {
+  const { name, third } = await createForkedName();
+  const [left, right] = [pinName(name, "left"), pinName(name, "right")];
+  await sendRequest(urls[0], "supersede", { stream: left, next: right });
+  await sendRequest(urls[0], "supersede", { stream: right, next: left });
+  await expect(collectEvents(left)).rejects.toMatchObject({ code: "STREAM_CONFLICT" });
+
+  const events = [];
+  const readSet = async () => {
+    for await (const event of client.readEvents([left, third])) {
+      events.push(event);
+    }
+  };
+  await expect(readSet()).rejects.toMatchObject({ code: "STREAM_CONFLICT" });
+  expect(applyEvents(events, third)).toEqual(["kept", "second", "third", "completed"]);
+});
+
+test("the state of a conversation separates attempts with equal producers and epochs", () => {
+  const state = new StreamState();
+  const createEvent = (offset, generation, committedAtMs) => {
+    const attempt = { producer: "", epoch: [0, 0, 0], committedAtMs };
+    return { type: "records", stream: "chat", id: "", offset, generation, records: [offset], ...attempt };
+  };
+  [
+    createEvent(0, "first", 10),
+    createEvent(1, "first", 10),
+    createEvent(2, "second", 10),
+    createEvent(3, "second", 20),
+  ].forEach((event) => state.applyEvent(event));
+  expect(state.getAttempts().map(({ records, committedAtMs }) => [records, committedAtMs])).toEqual([
+    [[0, 1], 10],
+    [[2], 10],
+    [[3], 20],
+  ]);
+});
+
 test("a read of several forked streams resumes from each of its events", async () => {
   const [left, right] = [await createForkedName(), await createForkedName()];
   const streams = [left.first, right.second, right.third];

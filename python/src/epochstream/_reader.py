@@ -68,6 +68,8 @@ class Reader:
         names = [position.name for position in self._position.list_positions()]
         self._only_stream = names[0] if len(names) == 1 else None
         self._open_streams = set(names)
+        # Each requested name, with each successor that it has led to.
+        self._followed_forks: set[tuple[str, str]] = set()
         self._stream_failure: EpochStreamError | None = None
         self._record_types: dict[str, type] = {}
         self._failure_count = 0
@@ -144,6 +146,12 @@ class Reader:
         # A response's first events are not progress: a node that fails after them needs backoff.
         if not fields or name not in ("", "start", "reset", "generation", "content-type"):
             self._failure_count = 0
+        if name == "end" and (stream, data.get("next")) in self._followed_forks:
+            name = "failure"
+            detail = f"the successors of stream {stream!r} form a cycle"
+            data = {"status": 409, "code": "STREAM_CONFLICT", "detail": detail}
+            if self._only_stream is not None:
+                raise EpochStreamError(data)
         if name == "content-type":
             self._record_types[stream] = get_record_type(data["contentType"])
         elif name == "move":
@@ -153,6 +161,7 @@ class Reader:
             data.setdefault("discarded", [])
         elif name == "end" and data["reason"] == "superseded" and data.get("next"):
             name = "superseded"
+            self._followed_forks.add((stream, data["next"]))
             position.start_successor(stream, data["next"])
             self._must_reconnect = True
         elif name == "failure":

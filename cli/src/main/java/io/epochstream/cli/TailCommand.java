@@ -18,9 +18,11 @@ import java.net.HttpURLConnection;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -72,6 +74,7 @@ final class TailCommand implements Callable<Integer> {
 
   private @Nullable ContentKind contentKind;
   private String lastEventId = "";
+  private final Set<String> successors = new HashSet<>();
 
   /** With {@code --no-follow}: the number of printed records, by producer and epoch. */
   private final Map<List<JsonNode>, Long> printedCounts = new HashMap<>();
@@ -145,6 +148,11 @@ final class TailCommand implements Callable<Integer> {
   private boolean followFork(@Nullable String next) {
     if (next == null) {
       return false;
+    }
+    if (!successors.add(next)) {
+      throw new ClusterApi.RefusedException(
+          HttpURLConnection.HTTP_CONFLICT,
+          "the successors of " + GenerationOption.formatName(stream) + " form a cycle");
     }
     requireNonNull(options.spec)
         .commandLine()

@@ -18,7 +18,9 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Flow;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,12 +39,19 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   private static final long START_TIMEOUT_NANOS =
       ChannelOptions.DEFAULT.subscriptionTimeout().toNanos();
 
+  // After a pause or an outage, the token's supplier may need time to renew it.
+  private static final int MAX_TOKEN_RETRIES = 10;
+  private static final long TOKEN_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final EventLoop loop;
   private final TailHub hub;
 
   private final TailView view;
   private final Consumer<ReaderSubscription> terminationListener;
   private final ArrayDeque<TailEvent> queuedEvents = new ArrayDeque<>();
+
+  /** The successors that forks have led to. */
+  private final Set<String> successors = new HashSet<>();
 
   /** Null once the subscription has terminated. */
   private Flow.@Nullable Subscriber<? super TailEvent> subscriber;
@@ -58,6 +67,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   private TailPosition startPosition = TailPosition.START;
   private long startDeadlineNanos;
   private long demand;
+  private int tokenRetryCount;
   private boolean started;
   private boolean caughtUp;
 
@@ -104,6 +114,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
   @Override
   public void onStart(@Nullable StreamInfo info) {
     started = true;
+    tokenRetryCount = 0;
     awaitsSuccessor = false;
   }
 
@@ -115,7 +126,12 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
       }
       caughtUp = true;
     }
-    if (event instanceof TailEvent.End end && end.next() != null) {
+    if (event instanceof TailEvent.End end && end.next() != null && !successors.add(end.next())) {
+      failure =
+          new Response.Refused(
+              ErrorCode.STREAM_CONFLICT,
+              "the successors of stream \"%s\" form a cycle".formatted(end.stream()));
+    } else if (event instanceof TailEvent.End end && end.next() != null) {
       stream = end.next();
       caughtUp = false;
       awaitsSuccessor = true;
@@ -133,8 +149,10 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
       restartCursor(refusal);
       return;
     }
+    boolean awaitsToken =
+        refusal.code() == ErrorCode.UNAUTHENTICATED && tokenRetryCount++ < MAX_TOKEN_RETRIES;
     // A reader that never started reports the failure, which may be a wrong address.
-    if (!started || !refusal.code().isRetryable()) {
+    if (!started || !(refusal.code().isRetryable() || awaitsToken)) {
       failure = refusal;
       deliverEvents();
       return;
@@ -144,7 +162,7 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
     Map<AttemptKey, HeldRecords> provisionalCounts = cursor.getProvisionalCounts();
     long maxDeletedIncarnation = cursor.getMaxDeletedIncarnation();
     loop.schedule(
-        RESUME_DELAY_NANOS,
+        awaitsToken ? TOKEN_RETRY_DELAY_NANOS : RESUME_DELAY_NANOS,
         () -> {
           if (subscriber != null) {
             cursor =

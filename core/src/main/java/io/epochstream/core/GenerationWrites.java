@@ -141,6 +141,9 @@ final class GenerationWrites {
         seed.contentType(),
         seed.expiry(),
         seed.firstOffset());
+    if (Feature.INITIAL_OFFSETS.isEnabledAt(shard.getFeatureLevel())) {
+      stream.header.initialOffset = seed.firstOffset();
+    }
     stream.header.reference = seed.reference();
     stream.header.seedPlan = SeedPlan.startPart(seed.parts(), 0);
     return StreamStateMachine.DONE;

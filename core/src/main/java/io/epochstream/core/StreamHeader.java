@@ -64,6 +64,9 @@ final class StreamHeader {
   long firstOffset;
   long nextOffset;
 
+  /** The {@link #firstOffset} with which a seed created the stream, or 0. */
+  long initialOffset;
+
   /**
    * Whether this is a text stream that was created before records had to be whole characters. Its
    * running writers may split them.
@@ -166,6 +169,7 @@ final class StreamHeader {
     copy.streamSequence = streamSequence;
     copy.firstOffset = firstOffset;
     copy.nextOffset = nextOffset;
+    copy.initialOffset = initialOffset;
     copy.acceptsAnyText = acceptsAnyText;
     copy.highestStartedAtMs = highestStartedAtMs;
     copy.undecidedAttemptCount = undecidedAttemptCount;

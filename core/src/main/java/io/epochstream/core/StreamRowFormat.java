@@ -34,6 +34,7 @@ final class StreamRowFormat {
   private static final int KEPT_PRODUCERS_FLAG = 16;
   private static final int REGISTERED_REFERENCE_FLAG = 32;
   private static final int INHERITED_POSITIONS_FLAG = 64;
+  private static final int INITIAL_OFFSET_FLAG = 128;
 
   // The values of the byte that precedes a closure.
   private static final int NOT_CLOSED = 0;
@@ -55,7 +56,11 @@ final class StreamRowFormat {
             | (hasDirectory ? DIRECTORY_FLAG : 0)
             | (header.keptProducersIncarnation != 0 ? KEPT_PRODUCERS_FLAG : 0)
             | (isRegistered ? REGISTERED_REFERENCE_FLAG : 0)
-            | (header.inheritsPlainPositions ? INHERITED_POSITIONS_FLAG : 0));
+            | (header.inheritsPlainPositions ? INHERITED_POSITIONS_FLAG : 0)
+            | (header.initialOffset != 0 ? INITIAL_OFFSET_FLAG : 0));
+    if (header.initialOffset != 0) {
+      writeVarLong(output, header.initialOffset);
+    }
     if (isRegistered) {
       writeString(output, header.reference);
     }
@@ -89,7 +94,10 @@ final class StreamRowFormat {
       return stream;
     }
     StreamHeader header = stream.header;
-    int flags = input.readByte();
+    int flags = input.readUnsignedByte();
+    if ((flags & INITIAL_OFFSET_FLAG) != 0) {
+      header.initialOffset = readVarLong(input);
+    }
     header.inheritsPlainPositions = (flags & INHERITED_POSITIONS_FLAG) != 0;
     if ((flags & REGISTERED_REFERENCE_FLAG) != 0) {
       header.reference = readString(input);

@@ -248,6 +248,11 @@ public final class StreamState {
         && header.keptProducersIncarnation == 0;
   }
 
+  /** Returns whether this is the tombstone of a generation that no attempt can create again. */
+  public boolean isFinallyDeleted() {
+    return isRetired() || (isGeneration && !exists() && getNext() != null);
+  }
+
   /**
    * Returns whether the stream's producers may write again after its end or delete, here or in a
    * fork or a continuation, so that their fences must stay.
@@ -361,6 +366,11 @@ public final class StreamState {
 
   public long getFirstOffset() {
     return header.firstOffset;
+  }
+
+  /** Returns the first offset at the stream's creation, or 0 if a seed has not stored that. */
+  public long getInitialOffset() {
+    return header.initialOffset;
   }
 
   public long getNextOffset() {

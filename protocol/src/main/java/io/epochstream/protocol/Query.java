@@ -56,7 +56,8 @@ public sealed interface Query extends Request {
    *
    * @param maxDeletedIncarnation the value of an earlier {@link Response.Absent}, or {@link #ANY}.
    *     If the name's deleted incarnation is higher, the reader has missed that one, and the query
-   *     is refused with {@code STREAM_NOT_FOUND} or {@code STREAM_REPLACED}
+   *     is refused with {@code STREAM_NOT_FOUND} or {@code STREAM_REPLACED}. So is any value but
+   *     {@link #ANY} for a deleted generation that no attempt can create again
    */
   @InternalApi
   record DescribeAwaited(String stream, long maxDeletedIncarnation) implements StreamQuery {
@@ -70,7 +71,8 @@ public sealed interface Query extends Request {
    *
    * @param live whether a caught-up reader waits for the records. Such a read precedes queued reads
    *     of history. If it names its incarnation and finds records, it is not linearizable: the
-   *     stream's metadata in its response may be stale
+   *     stream's metadata in its response may be stale. Before the first offset of a seeded stream
+   *     that no trim has changed, it returns no records instead of {@code OFFSET_TRIMMED}
    */
   record Read(String stream, long incarnation, long offset, int maxBytes, boolean live)
       implements StreamQuery {

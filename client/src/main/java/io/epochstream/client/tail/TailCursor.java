@@ -53,6 +53,11 @@ public final class TailCursor implements Cancellable {
   private long startAttemptCount;
 
   private long maxDeletedIncarnation;
+
+  /** The offset at which an awaited stream was created. Only a seed makes it positive. */
+  private long awaitedOffset;
+
+  private boolean locatingAwaitedOffset;
   private long initialTailOffset;
   private long describedSnapshotCount;
   private int pendingRequestCount;
@@ -275,6 +280,26 @@ public final class TailCursor implements Cancellable {
         this::fail);
   }
 
+  /**
+   * Asks whether the offsets before the first one of {@code info} were trimmed or never existed.
+   */
+  private void locateAwaitedOffset(StreamInfo info) {
+    pendingRequestCount++;
+    locatingAwaitedOffset = true;
+    sendLocatorQuery(
+        new Query.Read(info.name(), info.incarnation(), 0, /* maxBytes= */ 1, /* live= */ true),
+        response -> {
+          pendingRequestCount--;
+          locatingAwaitedOffset = false;
+          if (response instanceof Response.Records page) {
+            awaitedOffset = page.stream().firstOffset();
+            onDescribed(new Response.Described(info));
+          } else {
+            fail((Response.Refused) response);
+          }
+        });
+  }
+
   private void sendLocatorQuery(Query query, Consumer<Response> callback) {
     if (closed) {
       return;
@@ -299,12 +324,24 @@ public final class TailCursor implements Cancellable {
       fail(refusal);
       return;
     } else if (response instanceof Response.Absent absent) {
+      boolean wasFirstDescription = maxDeletedIncarnation == Query.DescribeAwaited.ANY;
       maxDeletedIncarnation = absent.deletedIncarnation();
       delivered.setPosition(TailPosition.START);
+      if (wasFirstDescription
+          && maxDeletedIncarnation != 0
+          && StreamNames.isGeneration(feed.getStream())) {
+        // Only a waiting reader's description is refused if the generation cannot return.
+        describeStream();
+        return;
+      }
     } else {
       info = ((Response.Described) response).stream();
       if ((started || resumed) && position.equals(TailPosition.START)) {
-        position = new TailPosition(info.incarnation(), 0);
+        if (awaitedOffset == 0 && info.firstOffset() > 0 && StreamNames.isGeneration(info.name())) {
+          locateAwaitedOffset(info);
+          return;
+        }
+        position = new TailPosition(info.incarnation(), awaitedOffset);
       }
       // Live events may have moved a started cursor beyond the tail offset in this reply.
       boolean validated = started && delivered.getIncarnation() == info.incarnation();
@@ -438,7 +475,7 @@ public final class TailCursor implements Cancellable {
 
   /** Takes the next step from the delivered state towards the feed's state. */
   void advance() {
-    if (closed || paused) {
+    if (closed || paused || locatingAwaitedOffset) {
       return;
     }
     if (started && delivered.getIncarnation() == 0 && feed.hasSuccessorOf(maxDeletedIncarnation)) {

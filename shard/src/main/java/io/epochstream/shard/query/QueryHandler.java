@@ -199,7 +199,9 @@ public final class QueryHandler {
   /** {@code stream} must stay pinned until {@code callback} has run. */
   public void answerQuery(
       Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
-    if (query instanceof Query.Read read) {
+    if (query instanceof Query.Read read && precedesSeededRecords(read, stream.getState())) {
+      callback.accept(new Response.Records(getInfo(stream.getState()), List.of()));
+    } else if (query instanceof Query.Read read) {
       Response response = readCommittedInline(read, stream);
       if (response != null) {
         callback.accept(response);
@@ -234,6 +236,14 @@ public final class QueryHandler {
     }
   }
 
+  /** Returns whether {@code query} starts at offsets that the stream has never had. */
+  private static boolean precedesSeededRecords(Query.Read query, StreamState stream) {
+    return query.live()
+        && query.incarnation() == stream.getIncarnation()
+        && query.offset() < stream.getFirstOffset()
+        && stream.getFirstOffset() == stream.getInitialOffset();
+  }
+
   /** A stream that is archived meanwhile seems to be absent, so its refusal becomes a retry. */
   private static void queueRead(
       ReadScheduler scheduler,
@@ -257,6 +267,11 @@ public final class QueryHandler {
         && stream.getStorageIncarnation() <= query.maxDeletedIncarnation()) {
       return refuseRead(
           stream, ErrorCode.STREAM_REPLACED, "was deleted, but a restore has undone that");
+    }
+    if (query.maxDeletedIncarnation() != Query.DescribeAwaited.ANY && stream.isFinallyDeleted()) {
+      return new Response.Refused(
+          ErrorCode.STREAM_NOT_FOUND,
+          "generation \"%s\" was deleted after its end".formatted(stream.getName()));
     }
     if (deletedIncarnation <= query.maxDeletedIncarnation()) {
       return stream.exists() ? new Response.Described(getInfo(stream)) : stream.describeAbsence();
