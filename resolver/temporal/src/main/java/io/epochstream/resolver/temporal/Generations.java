@@ -123,7 +123,11 @@ final class Generations {
               Optional<Location> location =
                   origin.flatMap(found -> findContinuedLocation(found, separateChildStreams));
               if (location.isEmpty()) {
-                long startedAtMs = origin.map(histories::getCreatedAtMs).orElse(1L);
+                long startedAtMs =
+                    origin
+                        .map(histories::getCreatedAtMs)
+                        .or(() -> findStartOfContinuingRun(firstRun))
+                        .orElse(1L);
                 seedEmpty(getName(firstRun), firstRun, startedAtMs);
               } else {
                 redirectGeneration(firstRun, location.get());
@@ -131,6 +135,25 @@ final class Generations {
               // Another resolver may have decided first.
               return findLocation(firstRun).orElseThrow();
             });
+  }
+
+  /**
+   * Returns a start time for the generation of the expired {@code firstRun}, if its execution is
+   * the latest and has yet to write. That generation must become the alias.
+   */
+  Optional<Long> findStartOfContinuingRun(Run firstRun) {
+    return histories
+        .getNamespace()
+        .findDescription(firstRun.withRunId(""))
+        .flatMap(
+            latest ->
+                histories.findOrigin(
+                    Run.fromExecution(latest.getWorkflowExecutionInfo().getExecution())))
+        .filter(
+            latest ->
+                latest.firstRunId().equals(firstRun.runId()) && latest.computeScope().isOwner())
+        .filter(latest -> findLocation(getFirstRun(latest.computeScope())).isEmpty())
+        .map(latest -> latest.start().startedAtMs());
   }
 
   /**

@@ -376,7 +376,8 @@ public final class TemporalResolverSource implements MigratingSource {
 
   private void endGenerationOfDeletedRun(String stream, Run firstRun) {
     generations.seedLatestResetIfDeleted(firstRun);
-    generations.seedEmpty(stream, firstRun, /* startedAtMs= */ 0);
+    generations.seedEmpty(
+        stream, firstRun, generations.findStartOfContinuingRun(firstRun).orElse(0L));
     ends.closeIfEnded(stream, firstRun, namespaceId);
   }
 

@@ -257,10 +257,14 @@ class ForkTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
     ScriptedWorkflow root = system.startWorkflow();
     ScriptedWorkflow child = root.startChild();
-    String stream = child.startActivity().write("dead").prepare().getId().stream();
+    child.startActivity().write("dead").prepare();
     root.reset(root.markPoint());
-    CompletableFuture<?> unused = CompletableFuture.runAsync(root::getStreamName);
-    waitUntil("the fork has ended its base", () -> system.describeStream(stream).hasEnded());
+    waitUntil(
+        "the fork is seeded",
+        () ->
+            CompletableFuture.supplyAsync(root::getStreamName)
+                .handle((name, error) -> error == null)
+                .join());
 
     child.pollActivity().write("retry").prepare().complete().commit();
 
@@ -455,6 +459,21 @@ class ForkTest extends ResolverTestBase {
     workflow.write("run 2");
 
     assertThat(system.readTexts(workflow.getPlainName())).containsExactly("run 0", "run 2");
+  }
+
+  @Test
+  void executionWhoseSilentFirstRunHasExpiredBecomesTheAlias() {
+    ScriptedWorkflow workflow = system.startWorkflow();
+    workflow.write("earlier execution");
+    workflow.complete();
+    String firstRunId = workflow.start(options -> {}).getRunId();
+    workflow.usePluginInWorkflowTasks(false).continueAsNew();
+    workflow.deleteHistory(firstRunId);
+    system.startResolver(WITHOUT_SCANS);
+
+    workflow.write("successor");
+
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("successor");
   }
 
   @Test
