@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.activity.Activity;
@@ -53,11 +54,30 @@ final class HeartbeatCheckpoints {
     if (!(details instanceof Map<?, ?> fields) || !isCheckpoint(fields)) {
       return Optional.empty();
     }
-    T progress = objectMapper.convertValue(fields.get("progress"), progressType);
+    T progress = decodeProgress(fields, progressType);
     byte[] lines =
         decompress(Base64.getDecoder().decode((String) requireNonNull(fields.get("records"))));
     new String(lines, UTF_8).lines().forEach(line -> scope.writeJson(line.getBytes(UTF_8)));
     return Optional.of(progress);
+  }
+
+  /** The SDK's converter rounds the decimal numbers in {@code progress}, but not those in text. */
+  private <T> T decodeProgress(Map<?, ?> fields, Class<T> progressType) {
+    try {
+      return fields.get("progressJson") instanceof String json
+          ? objectMapper.readValue(json, progressType)
+          : objectMapper.convertValue(fields.get("progress"), progressType);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("the checkpoint's progress is not a " + progressType, e);
+    }
+  }
+
+  private String encodeProgress(Object progress) {
+    try {
+      return objectMapper.writeValueAsString(progress);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("progress is not serializable as JSON", e);
+    }
   }
 
   void saveCheckpoint(ActivityRecords.Scope scope, Object progress) {
@@ -92,6 +112,8 @@ final class HeartbeatCheckpoints {
                 1,
                 "progress",
                 objectMapper.convertValue(requireNonNull(progress, "progress"), Object.class),
+                "progressJson",
+                encodeProgress(progress),
                 "records",
                 Base64.getEncoder().encodeToString(compressed)));
   }

@@ -10,6 +10,7 @@ import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityExecutionContext;
 import io.temporal.client.ActivityCompletionException;
 import io.temporal.failure.ApplicationFailure;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,25 @@ class InterruptedActivityTest extends TemporalTestBase {
     startWorkflow(() -> runActivity("report"));
 
     assertThat(readStream()).containsExactly("2 in 2", "3 in 2", "4 in 2", "end:completed");
+  }
+
+  @Test
+  void checkpointKeepsEveryDigitOfItsProgress() {
+    BigDecimal saved = new BigDecimal("1799596755.497231809");
+    worker.addScript(
+        "report",
+        () -> {
+          BigDecimal restored = EpochStream.restoreCheckpoint(BigDecimal.class).orElse(null);
+          if (restored == null) {
+            EpochStream.saveCheckpoint(saved);
+            throw ApplicationFailure.newFailure("injected failure", "Test");
+          }
+          EpochStream.write(restored.toString());
+        });
+
+    startWorkflow(() -> runActivity("report"));
+
+    assertThat(readStream()).containsExactly(saved.toString(), "end:completed");
   }
 
   @Test
