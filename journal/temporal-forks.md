@@ -49,6 +49,7 @@ At those rates, two million take 1 to 4.5 hours. The default rate limit alone wo
 - A prepared attempt of a surviving child blocks the seed, and the seed blocks that attempt's retry. There alone, a later attempt counts as its failure. That is
   wrong only if an operator resets the activity and the old worker then completes it.
 - A reset of a child that shares a stream does not fork the root's stream. That would need lists of excluded producers, and would fail the root's running attempts.
+  A prefix cannot say "every child but these", and the root's later children have no names yet, so the seed's format would change. That has not been built.
 - A released child that may outlive its root moves to its own stream at the upgrade, because a redirect cannot change when the root's stream closes.
 
 ## Wrong guesses

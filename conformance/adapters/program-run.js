@@ -27,7 +27,7 @@ export class ProgramRun {
   #reads = [];
   #readers = new AbortController();
 
-  /** With `upgrade`, the program starts under a release, and the driver's actions follow the upgrade. */
+  /** With `upgrade`, the program starts under a release, and only its `releaseActions` precede the upgrade. */
   constructor(system, workflowId, upgrade) {
     this.#system = system;
     this.#upgrade = upgrade;
@@ -75,14 +75,20 @@ export class ProgramRun {
     });
     const firstRun = { workflowId, runId: firstExecutionRunId };
     const lookup = getStreamName(firstRun).then((name) => this.#readStream(name, "provisional"));
-    const liveRead = await lookup.finally(() => this.#upgrade?.waitForUpgrade());
+    const runIds = [firstExecutionRunId];
+    const performReleaseActions = async (read) => {
+      for (const action of execution.releaseActions) {
+        await this.#performAction(action, runIds);
+      }
+      return read;
+    };
+    const liveRead = await lookup.then(performReleaseActions).finally(() => this.#upgrade?.waitForUpgrade());
     if (previous?.deletesStream) {
       await this.#deleteStream(previous);
     }
     if (execution.deletesHistories) {
       await this.#deleteContinuedRun(firstRun);
     }
-    const runIds = [firstExecutionRunId];
     for (const action of execution.actions) {
       await this.#performAction(action, runIds);
     }

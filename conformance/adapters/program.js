@@ -5,6 +5,7 @@ export const ACTIVITY_TIMEOUT_MS = 3_000;
 const MAX_DEPTH = 2;
 /** Lets an abandoned child write after Temporal has deleted its root's history. */
 const ABANDONED_CHILD_DELAY_MS = 6_000;
+const MAX_UNAWAITED_CHILD_DELAY_MS = 3_000;
 /** Spreads the upgrade over all stages of the programs. */
 const MAX_UPGRADE_START_DELAY_MS = 6_000;
 
@@ -60,6 +61,15 @@ export function generateProgram(seed, languages, isUpgrade) {
   const random = new Random(seed);
   const faults = new Map();
   const drawLanguage = () => languages[random.drawInteger(0, languages.length - 1)];
+  const hasRollout = random.drawFraction() < 0.3 && !isUpgrade;
+  /** During a rollout of the plugin, some runs' workflow tasks add no headers. */
+  function drawWorkflowLanguage() {
+    const language = drawLanguage();
+    const other = languages.find(({ optionalOperations }) => optionalOperations.includes("withoutPlugin"));
+    return hasRollout && other && random.drawFraction() < 0.5
+      ? { taskQueue: `${other.taskQueue}-without-plugin`, optionalOperations: [] }
+      : language;
+  }
   const drawDurationMs = () => random.drawInteger(0, 250);
 
   function drawActivity() {
@@ -77,15 +87,30 @@ export function generateProgram(seed, languages, isUpgrade) {
   }
 
   function drawChild(depth) {
-    const language = drawLanguage();
+    const language = drawWorkflowLanguage();
     const isAbandoned = random.drawFraction() < 0.2 && !isUpgrade;
     const hasRetries = random.drawFraction() < 0.15 && !isUpgrade;
     const steps = drawRun(language, depth + 1, hasRetries, random.drawInteger(1, 3));
     if (isAbandoned && random.drawFraction() < 0.5) {
       steps.unshift({ operation: "sleep", durationMs: ABANDONED_CHILD_DELAY_MS });
     }
+    // Such a child ends with its parent's run, unless that run has inherited it through a reset.
+    const isUnawaited = random.drawFraction() < 0.3 && !isAbandoned && !hasRetries;
+    if (isUnawaited) {
+      steps.splice(1, 0, {
+        operation: "sleep",
+        durationMs: random.drawInteger(1, MAX_UNAWAITED_CHILD_DELAY_MS),
+      });
+    }
     const maximumAttempts = hasRetries ? 2 : 1;
-    return { operation: "child", taskQueue: language.taskQueue, steps, isAbandoned, maximumAttempts };
+    return {
+      operation: "child",
+      taskQueue: language.taskQueue,
+      steps,
+      isAbandoned,
+      isUnawaited,
+      maximumAttempts,
+    };
   }
 
   /** Returns a step after which the run continues. */
@@ -120,7 +145,7 @@ export function generateProgram(seed, languages, isUpgrade) {
     while (steps.length < stepCount) {
       const kind = random.drawWeighted({ step: 12, continueAsNew: 2, fail: hasRetries ? 2 : 0 });
       if (kind === "continueAsNew") {
-        const successor = drawLanguage();
+        const successor = drawWorkflowLanguage();
         const successorSteps = drawRun(successor, depth, hasRetries, stepCount - steps.length - 1);
         return [...steps, { operation: kind, taskQueue: successor.taskQueue, steps: successorSteps }];
       }
@@ -140,10 +165,13 @@ export function generateProgram(seed, languages, isUpgrade) {
   }
 
   function drawExecution() {
-    const language = drawLanguage();
+    const language = drawWorkflowLanguage();
     const hasRetries = random.drawFraction() < 0.5 && !isUpgrade;
     const actions = random.drawFraction() < 0.35 ? [] : random.drawArray(1, 3, drawAction);
+    // A release repeats the output of a reset, until a fork after the upgrade removes that.
+    const resetsBeforeUpgrade = isUpgrade && actions[0]?.type === "reset" && random.drawFraction() < 0.5;
     return {
+      releaseActions: resetsBeforeUpgrade ? [{ ...drawAction(), type: "reset" }] : [],
       taskQueue: language.taskQueue,
       steps: drawRun(language, 0, hasRetries, random.drawInteger(2, 7)),
       maximumAttempts: hasRetries ? 2 : 1,

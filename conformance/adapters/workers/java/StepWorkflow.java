@@ -112,7 +112,7 @@ public interface StepWorkflow {
       }
       var child = Workflow.newUntypedChildWorkflowStub("runSteps", options.build());
       Promise<Void> result = child.executeAsync(Void.class, step.get("steps"));
-      (isAbandoned ? child.getExecution() : result).get();
+      (isAbandoned || step.path("isUnawaited").asBoolean() ? child.getExecution() : result).get();
     }
 
     private static void continueAsNew(JsonNode step) {

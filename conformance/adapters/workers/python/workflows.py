@@ -87,5 +87,5 @@ async def run_child(step: Step) -> None:
         parent_close_policy=policies.ABANDON if step.get("isAbandoned") else policies.TERMINATE,
         retry_policy=create_retry_policy(maximum_attempts) if maximum_attempts > 1 else None,
     )
-    if not step.get("isAbandoned"):
+    if not (step.get("isAbandoned") or step.get("isUnawaited")):
         await handle

@@ -37,35 +37,40 @@ async function writeRecords({ stepId, recordCount, durationMs, failureCount }) {
   return { stepId, attemptId, recordCount };
 }
 
-const codePath = join(config.cacheDirectory, "workflow-bundle.js");
-if (!existsSync(codePath)) {
-  const { code } = await bundleWorkflowCode({
-    workflowsPath: join(import.meta.dirname, "workflows.js"),
-    plugins: [plugin],
-    logger,
-    webpackConfigHook: (webpackConfig) => ({
-      ...webpackConfig,
-      resolve: {
-        ...webpackConfig.resolve,
-        modules: [join(packageDirectory, "node_modules"), "node_modules"],
-      },
-    }),
+const connection = await NativeConnection.connect({ address: config.temporalAddress });
+
+async function startWorker(taskQueue, plugins) {
+  const codePath = join(config.cacheDirectory, `workflow-bundle-${plugins.length}.js`);
+  if (!existsSync(codePath)) {
+    const { code } = await bundleWorkflowCode({
+      workflowsPath: join(import.meta.dirname, "workflows.js"),
+      plugins,
+      logger,
+      webpackConfigHook: (webpackConfig) => ({
+        ...webpackConfig,
+        resolve: {
+          ...webpackConfig.resolve,
+          modules: [join(packageDirectory, "node_modules"), "node_modules"],
+        },
+      }),
+    });
+    writeFileSync(codePath, code);
+  }
+  const worker = await Worker.create({
+    connection,
+    namespace,
+    taskQueue,
+    workflowBundle: { codePath },
+    activities: { writeRecords, sleep: (durationMs) => setTimeout(durationMs) },
+    stickyQueueScheduleToStartTimeout: 1_000,
+    plugins,
   });
-  writeFileSync(codePath, code);
+  void worker.run();
 }
 
-const connection = await NativeConnection.connect({ address: config.temporalAddress });
-const worker = await Worker.create({
-  connection,
-  namespace,
-  taskQueue,
-  workflowBundle: { codePath },
-  activities: { writeRecords, sleep: (durationMs) => setTimeout(durationMs) },
-  stickyQueueScheduleToStartTimeout: 1_000,
-  plugins: [plugin],
-});
-void worker.run();
-console.log(JSON.stringify({ optionalOperations: [] }));
+await startWorker(taskQueue, [plugin]);
+await startWorker(`${taskQueue}-without-plugin`, []);
+console.log(JSON.stringify({ optionalOperations: ["withoutPlugin"] }));
 
 const temporalClient = new Client({ connection, namespace });
 for await (const line of createInterface({ input: process.stdin })) {

@@ -24,8 +24,8 @@ const operations = {
     scope.cancel();
     await result;
   },
-  child: ({ taskQueue, steps, isAbandoned, maximumAttempts }) =>
-    (isAbandoned ? workflow.startChild : workflow.executeChild)("runSteps", {
+  child: ({ taskQueue, steps, isAbandoned, isUnawaited, maximumAttempts }) =>
+    (isAbandoned || isUnawaited ? workflow.startChild : workflow.executeChild)("runSteps", {
       args: [steps],
       taskQueue,
       workflowTaskTimeout: WORKFLOW_TASK_TIMEOUT_MS,
