@@ -176,7 +176,37 @@ final class GenerationWorkload {
   private void startExecution(Runnable next) {
     Execution execution = new Execution(addGeneration());
     executions.add(execution);
-    writeOwner(execution, next);
+    // The first generation, which the readers await, is never a placeholder.
+    if (model.generations.size() > 2 && random.nextInt(3) == 0) {
+      retryBeforeFirstWrite(
+          execution, () -> writeOwner(execution, () -> verifyCleanupIsRefused(next)));
+    } else {
+      writeOwner(execution, next);
+    }
+  }
+
+  private void retryBeforeFirstWrite(Execution execution, Runnable next) {
+    String failed = execution.root.stream;
+    execution.head = addGeneration();
+    trace.countEvent("generations: retry before the first write", 1);
+    Command seed =
+        new Command.Seed(
+            execution.head.stream,
+            failed,
+            List.of(),
+            List.of(CHILD),
+            CONTENT_TYPE,
+            "",
+            loop.currentTimeMillis());
+    send(
+        new Command.Supersede(failed, execution.head.stream),
+        Response.Superseded.class,
+        reply -> send(seed, Response.Done.class, done -> next.run()));
+  }
+
+  /** A request by plain name may be meant for an earlier execution. */
+  private void verifyCleanupIsRefused(Runnable next) {
+    expectRefusal(new Command.Trim(model.name, 0, 0), ErrorCode.STREAM_CONFLICT, next);
   }
 
   private void writeMessage(Runnable next) {
