@@ -184,7 +184,6 @@ async def test_write_after_version_1_events_is_refused():
         await run_attempts(stream_events)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
 async def test_timeout_in_the_body_of_a_loop_over_a_model_leaves_no_token():
     async def answer(_state):
         with contextlib.suppress(TimeoutError):
@@ -196,3 +195,23 @@ async def test_timeout_in_the_body_of_a_loop_over_a_model_leaves_no_token():
         await write_tokens(MODEL.astream("Canberra"))
 
     assert await run_node(answer) == ["Canberra"]
+
+
+@pytest.mark.parametrize("kind", ["model", "graph"])
+async def test_node_that_leaves_its_loop_over_events_keeps_what_it_has_written(kind):
+    model = WordModel(responses=[], cancel_call=lambda: None)
+
+    async def call_model(_state):
+        await model.ainvoke("Canberra cancel")
+
+    async def answer(_state):
+        runnable = model if kind == "model" else build_graph({"call": call_model})
+        events = runnable.astream_events("Canberra cancel" if kind == "model" else {})
+        async with contextlib.aclosing(events):
+            async for event in events:
+                if event["event"] == "on_chat_model_stream":
+                    await write(event["data"]["chunk"].text)
+                    break
+        await write("end")
+
+    assert await run_node(answer) == ["Canberra", "end"]

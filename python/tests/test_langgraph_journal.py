@@ -7,6 +7,7 @@ import gc
 import threading
 
 import pytest
+from langchain_core.messages import AIMessage, ToolMessage
 from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.sqlite.aio import AsyncSqliteSaver
@@ -22,8 +23,9 @@ from test_langgraph_loops import get_input, run_attempts, write_items
 
 from epochstream.temporal import InMemoryOutput, write
 from epochstream.temporal._activity_output import get_output
-from epochstream.temporal._headers import POSITION_HEADER
+from epochstream.temporal._headers import POSITION_HEADER, SCOPE_HEADER
 from epochstream.temporal._position import encode_position
+from epochstream.temporal._scope import Scope, convert_to_unix_ms, encode_scope
 from epochstream.temporal._stream_address import hash_text
 
 LOG_CHECKPOINT_ID = "00000000-0000-6000-8000-000000000000"
@@ -76,17 +78,102 @@ async def test_retry_without_a_loop_restores_the_records_of_the_first_loop():
     assert await run_attempts(stream_or_invoke) == ["P", "lan. "]
 
 
-async def test_retry_that_only_reads_the_finished_state_is_refused():
+@pytest.mark.parametrize("method", ["get_state", "get_state_history", "get"])
+async def test_retry_that_only_reads_the_finished_state_is_refused(method):
     node = Scenario("astream").create_node("Canberra")
     graph = build_graph({"answer": node}, checkpointer=InMemorySaver())
+    has_state = {
+        "get_state": lambda: graph.get_state(CONFIG).values,
+        "get_state_history": lambda: list(graph.get_state_history(CONFIG)),
+        "get": lambda: graph.checkpointer.get(CONFIG),
+    }[method]
 
     async def answer_once():
-        if not (await graph.aget_state(CONFIG)).values:
+        if not has_state():
             await write_items(stream_text(graph))
         fail_first_attempt()
 
     with pytest.raises(ApplicationError, match="has only read its state"):
         await run_attempts(answer_once)
+
+
+@pytest.mark.parametrize(
+    ("is_reset", "activity_number", "is_refused"),
+    [(True, 1, True), (True, 2, False), (False, 1, False)],
+)
+async def test_resume_of_a_state_from_after_a_reset_point_is_refused(
+    is_reset, activity_number, is_refused
+):
+    graph, output = build_approval_graph(), InMemoryOutput()
+
+    async def run_graph(run_id, number, start_offset_ms, graph_input):
+        info = activity.info()
+        started_at_ms = convert_to_unix_ms(info.scheduled_time) + start_offset_ms
+        scope = Scope(run_id, info.workflow_id, run_id, started_at_ms=started_at_ms)
+        headers = {POSITION_HEADER: encode_position(number, []), SCOPE_HEADER: encode_scope(scope)}
+        get_output("test").headers = headers
+        await graph.ainvoke(graph_input, CONFIG)
+
+    await run_attempt(output, run_graph, "a", 1, 0, {}, info={"workflow_run_id": "a"})
+    # A reset run has the start time of the original one, and a new execution has a later one.
+    arguments = ("b", activity_number, 0 if is_reset else 1, Command(resume="yes"))
+    with pytest.raises(ApplicationError, match="reset") if is_refused else contextlib.nullcontext():
+        await run_attempt(output, run_graph, *arguments, info={"workflow_run_id": "b"})
+    assert output.get_records() == ["Plan. ", "Booked."][: 1 if is_refused else 2]
+
+
+@pytest.mark.parametrize("is_resumed", [False, True])
+async def test_message_of_a_retried_node_appears_once(is_resumed):
+    errors = [ConnectionError()]
+    subgraph = build_graph(
+        {"say": lambda _: {"text": "", "message": AIMessage("Canberra", id="1")}}
+    )
+
+    async def answer(_state):
+        await subgraph.ainvoke({})
+        if errors:
+            raise errors.pop()
+        return {"message": AIMessage("Canberra", id="1")}
+
+    policy = None if is_resumed else RETRY
+    graph = build_graph({"answer": answer}, checkpointer=InMemorySaver(), retry_policy=policy)
+
+    async def write_messages():
+        items = graph.astream(get_input(graph), CONFIG, stream_mode="messages", subgraphs=True)
+        await write_items(message.content async for _, (message, _) in items)
+
+    assert await run_attempts(write_messages) == ["Canberra"]
+
+
+async def test_new_record_of_a_resumed_subgraph_follows_the_replayed_items():
+    async def cite(_state):
+        await write("[source]")
+        fail_first_attempt()
+
+    subgraph = build_graph({"plan": Scenario("astream").create_node("Plan. ")}, {"cite": cite})
+    graph = build_graph({"research": subgraph}, checkpointer=InMemorySaver())
+
+    async def write_slowly():
+        items = graph.astream(get_input(graph), CONFIG, stream_mode="custom", subgraphs=True)
+        async for _, text in items:
+            await asyncio.sleep(0.05)
+            await write(text)
+
+    assert await run_attempts(write_slowly) == ["P", "lan. ", "[source]"]
+
+
+async def test_loop_gets_a_collected_message_whose_artifact_has_tuples():
+    def search(_state):
+        get_stream_writer()(ToolMessage("found", tool_call_id="1", artifact=[("a.example", 1)]))
+
+    graph = build_graph(
+        {"search": search}, {"end": fail_first_attempt}, checkpointer=InMemorySaver()
+    )
+
+    async def write_sources():
+        await write([url async for message in stream_text(graph) for url, _ in message.artifact])
+
+    assert await run_attempts(write_sources) == [["a.example"]]
 
 
 async def test_retry_may_write_the_stored_state_of_a_graph_without_records():
@@ -169,16 +256,38 @@ async def test_later_activity_with_the_same_id_restores_nothing():
     assert output.get_records() == ["Plan. ", "Booked."]
 
 
-async def test_resume_within_the_attempt_keeps_the_record_for_an_interrupt():
-    graph = build_approval_graph()
+@pytest.mark.parametrize(
+    "failure",
+    [
+        "none",
+        "after the step",
+        pytest.param(
+            "in the step",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="see docs/known-issues.md"
+            ),
+        ),
+    ],
+)
+async def test_resume_keeps_the_record_for_an_interrupt_that_the_activity_has_answered(failure):
+    async def book(_state):
+        interrupt("approve?")
+        if failure == "in the step":
+            fail_first_attempt()
+        await write("Booked.")
 
-    async def approve_automatically():
-        for graph_input in ({}, Command(resume="yes")):
-            async for update in graph.astream(graph_input, CONFIG):
-                if "__interrupt__" in update:
-                    await write("Approve? ")
+    graph = build_graph({"book": book}, checkpointer=InMemorySaver())
 
-    assert await run_attempts(approve_automatically) == ["Plan. ", "Approve? ", "Booked."]
+    async def approve_automatically(command=None):
+        async for update in graph.astream(command or get_input(graph), CONFIG):
+            if "__interrupt__" in update:
+                await write("Approve? ")
+        if graph.get_state(CONFIG).interrupts:
+            await approve_automatically(Command(resume="yes"))
+        if failure == "after the step":
+            fail_first_attempt()
+
+    assert await run_attempts(approve_automatically) == ["Approve? ", "Booked."]
 
 
 async def test_task_log_of_release_0_4_0_is_restored():

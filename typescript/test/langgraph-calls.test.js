@@ -2,6 +2,7 @@
 import { PromptTemplate } from "@langchain/core/prompts";
 import { RunnableLambda } from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
+import { FakeListChatModel } from "@langchain/core/utils/testing";
 import { expect, test } from "vitest";
 import { z } from "zod";
 import { write } from "../dist/temporal/index.js";
@@ -140,4 +141,34 @@ test.each([
     await write(items.length);
   });
   await expect(result).rejects.toMatchObject({ nonRetryable: true, message: expect.stringContaining(form) });
+});
+
+test.each(["model", "chain around a graph"])(
+  "a node that leaves its loop over the events of a %s keeps what it has written",
+  async (kind) => {
+    const slowModel = new FakeListChatModel({ responses: ["C".repeat(1000)], sleep: 5 });
+    const graph = buildGraph([{ call: () => slowModel.invoke("?") }]);
+    const runnable = kind === "model" ? slowModel : RunnableLambda.from(() => ({})).pipe(graph);
+    const records = await runNode(async () => {
+      for await (const { event, data } of runnable.streamEvents("?", { version: "v2" })) {
+        if (event === "on_chat_model_stream") {
+          await write(data.chunk.text);
+          break;
+        }
+      }
+      await write("end");
+    });
+    expect(records).toEqual(["C", "end"]);
+  },
+);
+
+test("a node's loop over the events of a failed model leaves no token", async () => {
+  const writeEvents = async (prompt) => {
+    for await (const { event, data } of model.streamEvents(prompt, { version: "v2" })) {
+      if (event === "on_chat_model_stream") await write(data.chunk.text);
+    }
+  };
+  expect(await runNode(() => writeEvents("It is Sydney fail").catch(() => writeEvents("Canberra")))).toEqual([
+    "Canberra",
+  ]);
 });

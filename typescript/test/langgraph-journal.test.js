@@ -1,10 +1,13 @@
 // What the checkpointer stores for a resume, and the resumes that cannot deliver an item again.
+import { setTimeout } from "node:timers/promises";
+import { AIMessage } from "@langchain/core/messages";
 import { Context } from "@temporalio/activity";
 import { Command, interrupt, MemorySaver, Send, START, StateGraph } from "@langchain/langgraph";
 import { expect, test, vi } from "vitest";
 import { findOutput } from "../dist/temporal/activity-output.js";
 import { write } from "../dist/temporal/index.js";
 import { encodePosition, POSITION_HEADER } from "../dist/temporal/position.js";
+import { encodeScope, SCOPE_HEADER } from "../dist/temporal/scope.js";
 import { hashText } from "../dist/temporal/stream-address.js";
 import { expectFailure } from "./support/known-issues.js";
 import {
@@ -99,13 +102,88 @@ test("a resume emits no values for a step that had none", async () => {
   expect(records).toEqual(["", "Plan. "]);
 });
 
-test("a retry that only reads the finished state is refused", async () => {
+test.each([
+  ["getState", async (graph) => (await graph.getState(CONFIG)).values.text],
+  ["getStateHistory", async (graph) => (await graph.getStateHistory(CONFIG).next()).value],
+  ["get", (graph) => graph.checkpointer.get(CONFIG)],
+])("a retry that only reads the finished state with %s is refused", async (_, readState) => {
   const graph = buildStoredGraph({ answer: new Scenario("stream").createNode("Canberra") });
   const result = runAttempts(async () => {
-    if (!(await graph.getState(CONFIG)).values.text) await writeItems(graph.stream({}, CUSTOM));
+    if (!(await readState(graph))) await writeItems(graph.stream({}, CUSTOM));
     failFirstAttempt();
   });
   await expect(result).rejects.toThrow("has only read its state");
+});
+
+test.each([
+  [true, 1, expect.stringContaining("a workflow reset")],
+  [true, 2, ["Booked."]],
+  [false, 1, ["Booked."]],
+])(
+  "a resume of a state from after a reset point is refused (reset %s, activity %d)",
+  async (isReset, number, expected) => {
+    const graph = buildStoredGraph(
+      { plan: () => write("Plan. ") },
+      { book: () => (interrupt("?"), write("Booked.")) },
+    );
+    const runActivity = (generation, activityNumber, startOffsetMs, input) =>
+      runAttempts(() => {
+        const { headers, info } = findOutput();
+        const startedAtMs = info.scheduledTimestampMs + startOffsetMs;
+        headers[POSITION_HEADER] = encodePosition(activityNumber, []);
+        headers[SCOPE_HEADER] = encodeScope({
+          ...info.workflowExecution,
+          generation,
+          producer: "workflow",
+          run: 0,
+          startedAtMs,
+        });
+        return graph.invoke(input, CONFIG);
+      }, generation);
+    await runActivity("a", 1, 0, {});
+    // A reset run has the start time of the original one, and a new execution has a later one.
+    const result = runActivity("b", number, isReset ? 0 : 1, new Command({ resume: "yes" }));
+    expect(await result.catch(({ message }) => message)).toEqual(expected);
+  },
+);
+
+test.each([{}, RETRY])(
+  "a message of a node that runs again appears once, with the options %j",
+  async (options) => {
+    const errors = [new ModelError()];
+    const createUpdate = () => ({ message: new AIMessage({ content: "Canberra", id: "1" }) });
+    const subgraph = buildGraph([{ say: createUpdate }]);
+    const answer = () =>
+      subgraph.invoke({}).then(() => (errors.length > 0 ? Promise.reject(errors.pop()) : createUpdate()));
+    const graph = buildGraph([{ answer }], options, { checkpointer: new MemorySaver() });
+    const config = { ...CONFIG, streamMode: "messages", subgraphs: true };
+    const records = await runAttempts((attempt) =>
+      writeItems(graph.stream(getInput(attempt), config), ([, [{ text }]]) => text),
+    );
+    expect(records).toEqual(["Canberra"]);
+  },
+);
+
+test("a new record of a resumed graph follows the replayed items", async () => {
+  const cite = () => write("[source]").then(failFirstAttempt);
+  const graph = buildStoredGraph({ plan: new Scenario("stream").createNode("Plan. ") }, { cite });
+  const records = await runAttempts(async (attempt) => {
+    for await (const text of await graph.stream(getInput(attempt), CUSTOM))
+      await setTimeout(50).then(() => write(text));
+  });
+  expect(records).toEqual(["P", "lan. ", "[source]"]);
+});
+
+test("a resume keeps the record for an interrupt that the activity has answered", async () => {
+  const graph = buildStoredGraph({ book: () => (interrupt("?"), write("Booked.")) });
+  const records = await runAttempts(async (attempt) => {
+    for (const input of attempt === 1 ? [{}, new Command({ resume: "yes" })] : [null]) {
+      for await (const update of await graph.stream(input, CONFIG))
+        await ("__interrupt__" in update && write("Approve? "));
+    }
+    failFirstAttempt();
+  });
+  expect(records).toEqual(["Approve? ", "Booked."]);
 });
 
 test.each([

@@ -2,8 +2,8 @@ import { randomBytes } from "node:crypto";
 import { serializeRecord } from "../../json.js";
 import type { Savepoint } from "../../savepoint.js";
 import { type ActivityOutput, createUsageFailure, type Framework } from "../activity-output.js";
-import { decodePosition, POSITION_HEADER } from "../position.js";
 import { hashText } from "../stream-address.js";
+import { CheckpointOwner } from "./checkpoint-owner.js";
 import { DeliveredItems } from "./delivered-items.js";
 import { createRecordEntry, type Entry, EntryIndex, listVisibleEmissions } from "./entries.js";
 import type { GraphRun } from "./graph-run.js";
@@ -11,7 +11,8 @@ import type { CallbackHandler, Checkpointer } from "./internals.js";
 import type { ItemQueue } from "./item-queue.js";
 import { haveCommonText } from "./item-text.js";
 import { Journal } from "./journal.js";
-import { Emission, findScope } from "./scopes.js";
+import { ReplaySchedule } from "./replay-schedule.js";
+import { Emission, findScope, isInLoopBody } from "./scopes.js";
 
 /** What the graphs of one activity attempt share. */
 export class AttemptGraphs implements Framework {
@@ -25,9 +26,10 @@ export class AttemptGraphs implements Framework {
   readonly withdrawnSavepoints = new Set<Savepoint>();
   /** The entries in each state that the activity has read with `getState`. */
   readonly inspectedThreads = new Map<string, Entry[]>();
-  /** Replayed records and events, each with the replayed item that must be handled first. */
-  readonly replayActions: [Emission | undefined, () => void][] = [];
-  readonly lastReplayedItems: { items?: Emission; events?: Emission; any?: Emission } = {};
+  readonly replay = new ReplaySchedule();
+  readonly owner: CheckpointOwner;
+  /** The inspected threads whose state is from after the point of a workflow reset. */
+  readonly supersededThreadIds = new Set<string>();
   readonly namespace: string;
   readonly legacyNamespace: string;
   /** Why no further write can be right. */
@@ -40,10 +42,10 @@ export class AttemptGraphs implements Framework {
   constructor(readonly output: ActivityOutput) {
     output.retainedRecords ??= new Map();
     const name = `${output.info.workflowExecution?.runId}/${output.info.activityId}`;
-    const header = output.headers[POSITION_HEADER];
+    this.owner = new CheckpointOwner(output);
     this.legacyNamespace = `epochstream-${hashText(name)}`;
     // A workflow may reuse the id of an activity that has ended.
-    this.namespace = `epochstream-${hashText(`${name}/${header ? decodePosition(header).task : ""}`)}`;
+    this.namespace = `epochstream-${hashText(`${name}/${this.owner.taskNumber}`)}`;
   }
 
   createId(): string {
@@ -87,6 +89,12 @@ export class AttemptGraphs implements Framework {
     throw (this.#restoreError = createUsageFailure(`cannot restore the graph's output: ${reason}`));
   }
 
+  failReset(threadId: unknown): never {
+    this.failRestore(
+      `a workflow reset has discarded the output that led to the state of thread ${String(threadId)}; pass new input, or put the workflow's run id into thread_id`,
+    );
+  }
+
   addLoadedEntry(entry: Entry): Entry {
     const [prefix, number] = splitEntryId(entry.id);
     for (const tag of this.index.entries.has(entry.id) ? [] : this.output.restoredTags) {
@@ -102,18 +110,6 @@ export class AttemptGraphs implements Framework {
   markRestored(entry: Entry): void {
     if (entry.emissions.length === 0) {
       new Emission(this, undefined, entry).isDelivered = true;
-    }
-  }
-
-  /** Keeps replayed output in order. New output forces it, so that it stays ahead of that. */
-  continueReplay(isForced = false): void {
-    while (this.replayActions.length > 0) {
-      const [item, action] = this.replayActions[0]!;
-      if (!isForced && item?.isHandled === false && !item.queue!.isClosed) {
-        return;
-      }
-      this.replayActions.shift();
-      action();
     }
   }
 
@@ -152,7 +148,7 @@ export class AttemptGraphs implements Framework {
       throw createUsageFailure(this.refusal);
     }
     const scope = findScope(savepoint);
-    this.continueReplay(scope !== undefined);
+    this.replay.runActions();
     if (scope === undefined) {
       this.deliveredItems.endBatch(() => serializeRecord(record));
       return this.#findItemOfRecord(record, savepoint) ?? savepoint;
@@ -167,7 +163,15 @@ export class AttemptGraphs implements Framework {
     );
     emission.isDelivered = emission.isHandled = true;
     scope.addEmission(emission, 0);
-    return emission;
+    if (!this.replay.isPending() || isInLoopBody(savepoint)) {
+      return emission;
+    }
+    // The record follows the replayed output, so its caller's own append is discarded.
+    emission.storedRecords = [emission.entry!.value as string];
+    this.replay.addRecord(() => this.appendStoredRecords(emission));
+    const discarded = emission.createSavepoint();
+    void discarded.rollBack();
+    return discarded;
   }
 
   /** The caller of a generator around a loop does not inherit the loop's context, but writes the item's text. */
@@ -215,7 +219,7 @@ export class AttemptGraphs implements Framework {
     if (this.#restoreError !== undefined) {
       throw this.#restoreError;
     }
-    this.continueReplay(true);
+    this.replay.runActions("records");
     const pipedItems = this.queues
       .flatMap(({ hasLoop, scope, items }) => (hasLoop || scope ? [] : items))
       .filter(({ payload }) => payload !== undefined);
@@ -235,7 +239,13 @@ export class AttemptGraphs implements Framework {
     const isLost = ({ id, emissions }: Entry) =>
       emissions.length === 0 && this.index.loopRecords.get(id)?.length !== 0;
     for (const [threadId, entries] of this.inspectedThreads) {
-      if (!this.runs.some((run) => run.threadId === threadId) && entries.some(isLost)) {
+      if (this.runs.some((run) => run.threadId === threadId)) {
+        continue;
+      }
+      if (this.supersededThreadIds.has(threadId)) {
+        this.failReset(threadId);
+      }
+      if (entries.some(isLost)) {
         this.failRestore(
           `an earlier attempt ran the graph on thread ${threadId}, and this one has only read its state; call the graph with the input null, which restores the output of its finished nodes without running them`,
         );

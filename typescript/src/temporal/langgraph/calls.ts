@@ -5,7 +5,7 @@ import { Savepoint } from "../../savepoint.js";
 import { findOutput, type WriteScope } from "../activity-output.js";
 import type { GraphRun } from "./graph-run.js";
 import { type CallbackHandler, isControlFlow } from "./internals.js";
-import type { ItemStream } from "./item-queue.js";
+import { eventQueueStorage, type ItemStream } from "./item-queue.js";
 import { findScope, Operation } from "./scopes.js";
 
 const INSPECT_OPTIONS = { depth: null, maxArrayLength: null, maxStringLength: null };
@@ -13,6 +13,8 @@ const INSPECT_OPTIONS = { depth: null, maxArrayLength: null, maxStringLength: nu
 class Call extends Operation {
   /** Equal for the tries of one tool call. */
   toolKey: string | undefined;
+  /** The events that it feeds. LangChain aborts the call when a `break` leaves their loop. */
+  readonly #eventQueue = eventQueueStorage.getStore();
 
   constructor(
     readonly run: GraphRun,
@@ -21,13 +23,19 @@ class Call extends Operation {
     super(run.graphs, parent);
   }
 
+  override isLeft(): boolean {
+    const isEventLoopLeft =
+      this.#eventQueue?.isLoopLeft === true && this.#eventQueue.scope === findScope(this);
+    return isEventLoopLeft || (this.hasEnded && !this.isAwaited) || super.isLeft();
+  }
+
   async runStep<Result>(step: () => Promise<Result>): Promise<Result> {
     try {
       return await this.run.graphs.output.runInSavepoint(this, step);
     } catch (error) {
       this.hasFailed = !isControlFlow(error);
       // An agent may report a tool's failure to its model, so only a retry replaces the tool.
-      if (this.hasFailed && this.toolKey === undefined) {
+      if (this.hasFailed && this.toolKey === undefined && !this.isLeft()) {
         this.run.withdrawFailure(this);
       }
       throw error;

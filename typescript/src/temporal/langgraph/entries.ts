@@ -4,6 +4,9 @@ import type { Emission } from "./scopes.js";
 
 export type EntryKind = "records" | "items" | "events";
 
+/** No loop gets such an item again, because the activity has answered the interrupt. */
+export const INTERRUPT_MODE = "interrupt";
+
 /** The serializer's name for its format, and its result as text or in base64. Without a name, its error message. */
 export type EncodedValue = [typeName: string | null, data: string];
 

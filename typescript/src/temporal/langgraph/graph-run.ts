@@ -1,6 +1,6 @@
 import type { Savepoint } from "../../savepoint.js";
 import type { AttemptGraphs } from "./attempt-graphs.js";
-import { type Entry, listVisibleEmissions, UnrestorableValue } from "./entries.js";
+import { type Entry, INTERRUPT_MODE, listVisibleEmissions, UnrestorableValue } from "./entries.js";
 import type { Checkpointer, CheckpointTuple, PregelTask, Writes } from "./internals.js";
 import { hasResult, isControlFlow } from "./internals.js";
 import type { ItemQueue } from "./item-queue.js";
@@ -70,12 +70,8 @@ export class GraphRun {
   /** Whether the activity has aborted the graph, or a loop has left it. Either keeps the partial output. */
   isStopped(): boolean {
     return (
-      this.#isLoopLeft() || (this.caller ? this.caller.run.isStopped() : this.#call.signal?.aborted === true)
+      this.scope.isLeft() || (this.caller ? this.caller.run.isStopped() : this.#call.signal?.aborted === true)
     );
-  }
-
-  #isLoopLeft(): boolean {
-    return this.queues.some(({ scope, isLoopLeft }) => scope === this.caller && isLoopLeft);
   }
 
   withdrawFailure(operation: Operation): void {
@@ -176,7 +172,12 @@ export class GraphRun {
     if (this.#previousRun !== undefined) {
       const keptEmissions = new Set(this.scope.emissions);
       for (const emission of this.#previousRun.scope.emissions) {
-        if (emission.entry !== undefined && !keptEmissions.has(emission)) {
+        if (emission.entry === undefined || keptEmissions.has(emission)) {
+          continue;
+        }
+        if (emission.entry.mode === INTERRUPT_MODE) {
+          this.scope.addEmission(emission, emission.entry.depth);
+        } else {
           this.graphs.output.rollBackSavepoint(emission);
         }
       }
@@ -229,38 +230,35 @@ export class GraphRun {
   /** Delivers the entries that this attempt does not show, and returns their emissions. */
   #replayEntries(entries: Entry[], scope: Scope, taskId: string): Emission[] {
     const { graphs } = this;
-    const { replayActions, lastReplayedItems } = graphs;
     const replayed = [];
     const replayedChannels = new Set<string>();
     for (const entry of entries) {
+      const queue = this.queues.find(
+        ({ kind, depth, modes }) => kind === entry.kind && depth === entry.depth && modes.has(entry.mode),
+      );
       const [visible] = listVisibleEmissions(entry);
       // To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
       if (visible && (!replayedChannels.has(entry.kind + entry.depth) || visible.parent === undefined)) {
         scope.addEmission(visible, entry.depth);
+        if (entry.mode === "messages") {
+          queue?.addMessage(visible);
+        }
         continue;
       }
       graphs.output.rollBackSavepoint(visible);
       replayedChannels.add(entry.kind + entry.depth);
-      const queue = this.queues.find(
-        ({ kind, depth, modes }) => kind === entry.kind && depth === entry.depth && modes.has(entry.mode),
-      );
       const emission = new Emission(graphs, scope, entry, queue);
       emission.taskId = taskId;
       emission.storedRecords = this.#selectStoredRecords(entry, queue);
       scope.addEmission(emission, entry.depth);
       replayed.push(emission);
       if (queue === undefined) {
-        replayActions.push([lastReplayedItems.any, () => graphs.appendStoredRecords(emission)]);
-        continue;
-      }
-      if (queue.kind === "events") {
-        replayActions.push([lastReplayedItems.items, () => queue.replayItem(emission)]);
+        graphs.replay.addRecord(() => graphs.appendStoredRecords(emission));
       } else {
-        queue.replayItem(emission);
+        graphs.replay.addItem(emission, () => queue.replayItem(emission));
       }
-      lastReplayedItems.any = lastReplayedItems[queue.kind] = emission;
     }
-    graphs.continueReplay();
+    graphs.replay.runActions();
     return replayed;
   }
 
@@ -271,13 +269,13 @@ export class GraphRun {
   ): string[] | undefined {
     const { loopRecords } = this.graphs.index;
     const records = kind === "records" ? [value as string] : loopRecords.get(id);
-    if (queue !== undefined && (isExact || records === undefined)) {
-      if (value instanceof UnrestorableValue) {
-        this.graphs.failRestore(
-          `the checkpointer could not serialize an unread stream item: ${value.message}`,
-        );
-      }
+    // A loop may have collected an item for which it wrote nothing.
+    if (queue !== undefined && !(value instanceof UnrestorableValue) && (isExact || !records?.length)) {
       return undefined;
+    }
+    if (queue !== undefined && records === undefined) {
+      const { message } = value as UnrestorableValue;
+      this.graphs.failRestore(`the checkpointer could not serialize an unread stream item: ${message}`);
     }
     if (records === undefined && depth === 0 && [...loopRecords.values()].some(({ length }) => length > 0)) {
       this.graphs.failRestore(
@@ -312,7 +310,7 @@ export class GraphRun {
         this.withdrawFailure(scope);
       } else {
         const lostOperations = scope.operations.filter(
-          ({ isAwaited, isCanceled }) => isAwaited || isCanceled,
+          (item) => (item.isAwaited && !item.isLeft()) || item.isCanceled,
         );
         lostOperations.forEach((operation) => output.rollBackSavepoint(operation));
       }
@@ -323,8 +321,6 @@ export class GraphRun {
   recordResult(taskId: string, writes: Writes, emitItems: () => void): void {
     const lastTry = this.tries.get(taskId);
     const scope = new Scope(this, lastTry?.parent ?? this.scope);
-    // A resume neither repeats nor withdraws the announcement of an interrupt.
-    scope.isJournaled = hasResult(writes) || writes.every(([channel]) => channel !== "__interrupt__");
     if (lastTry?.hasEnded === false) {
       this.withdrawFailure(lastTry);
     }
@@ -368,7 +364,7 @@ export class GraphRun {
       }
     }
     if (this.caller !== undefined) {
-      if (error !== undefined && !isControlFlow(error) && !this.#isLoopLeft()) {
+      if (error !== undefined && !isControlFlow(error) && !this.scope.isLeft()) {
         this.caller.run.withdrawFailure(this.scope);
       }
       this.checkEntries();

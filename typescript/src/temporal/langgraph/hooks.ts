@@ -14,10 +14,11 @@ import {
   streamRunnable,
 } from "./calls.js";
 import { GraphRun } from "./graph-run.js";
-import type { CallbackHandler, Checkpointer, LoopParameters, PregelLoop, StreamEvent } from "./internals.js";
+import type { CallbackHandler, LoopParameters, PregelLoop, StreamEvent } from "./internals.js";
 import { LOOP_METHODS, wrapMethod, wrapPrototypeMethod } from "./internals.js";
-import { ItemQueue, type ItemStream } from "./item-queue.js";
+import { eventQueueStorage, ItemQueue, type ItemStream } from "./item-queue.js";
 import { filterCache, watchLoop } from "./pregel-loop.js";
+import { watchCheckpoint, watchState, watchStateHistory } from "./stored-state.js";
 import { detectUnwatchedGraphs } from "./unwatched-graphs.js";
 
 type Exports = Record<string, { prototype: object }>;
@@ -115,7 +116,14 @@ function patchLangGraph(directory: string, extension: string): Promise<void> {
       ]);
       await patchCore(findPackage("core", join(directory, "package.json"))!, extension);
       wrapPrototypeMethod(Pregel!, "invoke", markInvoke);
-      wrapPrototypeMethod(Pregel!, "getState", inspectState);
+      wrapPrototypeMethod(Pregel!, "getState", watchState);
+      wrapPrototypeMethod(Pregel!, "getStateHistory", watchStateHistory);
+      await patchModules(
+        findPackage("langgraph-checkpoint", join(directory, "package.json"))!,
+        extension,
+        ["base"],
+        ({ BaseCheckpointSaver }) => wrapPrototypeMethod(BaseCheckpointSaver!, "get", watchCheckpoint),
+      );
       const loopClass = PregelLoop as unknown as {
         initialize(parameters: LoopParameters): Promise<PregelLoop>;
       };
@@ -145,7 +153,7 @@ function patchCore(directory: string, extension: string): Promise<void> {
       ["IterableReadableStream", "next", watchFirstRead],
       ["RunnableBinding", "invoke", invokeRunnable],
       ["RunnableLambda", "invoke", invokeRunnable],
-      ["RunnableLambda", "stream", streamRunnable],
+      ["RunnableLambda", "stream", watchCall],
       ["RunnableSequence", "invoke", invokeRunnable],
       ["StructuredTool", "call", invokeTool],
       ["BaseChatModel", "generate", invokeModel],
@@ -186,7 +194,7 @@ async function watchStream(
 ): Promise<ItemStream> {
   const output = findOutput();
   if (output === undefined || !("lg_is_pregel" in runnable)) {
-    return streamRunnable(runnable, createStream);
+    return watchCall(runnable, createStream, [undefined, options]);
   }
   const isInvoke = invokedGraph === runnable;
   const items = isInvoke ? undefined : new ItemQueue(getGraphs(output), "items");
@@ -205,6 +213,23 @@ async function watchStream(
     items?.closeQueue();
     throw error;
   }
+}
+
+/** `streamEvents` passes its tracer to `stream`, as the last handler. */
+function watchCall(
+  runnable: object,
+  createStream: () => Promise<ItemStream>,
+  [, options]: unknown[],
+): Promise<ItemStream> {
+  const [output, call] = [findOutput(), callStorage.getStore()];
+  const { callbacks } = (options ?? {}) as {
+    callbacks?: CallbackHandler[] | { handlers: CallbackHandler[] };
+  };
+  const handler = (Array.isArray(callbacks) ? callbacks : callbacks?.handlers)?.at(-1);
+  if (output !== undefined && call?.events !== undefined && handler?.name === "event_stream_tracer") {
+    watchTracer(getGraphs(output), handler, call.events);
+  }
+  return streamRunnable(runnable, createStream);
 }
 
 /** Only the call stack says which copy of LangGraph a graph belongs to. A bundle has no such module. */
@@ -231,7 +256,10 @@ function watchEvents(_runnable: object, createStream: () => ItemStream, [, optio
   const { encoding } = options as { encoding?: string };
   const events = new ItemQueue(getGraphs(output), "events");
   const call = { events, refusedForm: encoding && `the encoding "${encoding}"` };
-  return watchLoopOver(callStorage.run(call, createStream), events);
+  return watchLoopOver(
+    callStorage.run(call, () => eventQueueStorage.run(events, createStream)),
+    events,
+  );
 }
 
 /** The loop reads either `stream`, or the one that LangGraph copies it into. */
@@ -277,6 +305,13 @@ async function startRun(
   }
   if (items !== undefined) {
     watchChunks(stream, items);
+    // The earlier ones belong to the graphs around this one.
+    const messagesHandler = stream.modes.has("messages")
+      ? handlers.findLast(({ name }) => name === "StreamMessagesHandler")
+      : undefined;
+    if (messagesHandler?.seen !== undefined) {
+      messagesHandler.seen = items.watchSeenMessages(messagesHandler.seen);
+    }
   }
   const eventQueues = handlers
     .filter(({ name }) => name === "event_stream_tracer")
@@ -316,32 +351,4 @@ function watchTracer(
     });
   }
   return queue;
-}
-
-interface StateSnapshot {
-  createdAt?: string;
-  config: { configurable?: { thread_id: string; checkpoint_ns?: string; checkpoint_id: string } };
-}
-
-/** A retry that finds a finished state may return it, without the graph's output. */
-async function inspectState(graph: object, getState: () => Promise<StateSnapshot>): Promise<StateSnapshot> {
-  const [output, state] = [findOutput(), await getState()];
-  const { checkpointer } = graph as { checkpointer?: Checkpointer | boolean };
-  const fields = state.createdAt === undefined ? undefined : state.config.configurable;
-  if (
-    output !== undefined &&
-    output.info.attempt > 1 &&
-    typeof checkpointer === "object" &&
-    fields &&
-    !fields.checkpoint_ns
-  ) {
-    const [graphs, threadId] = [getGraphs(output), String(fields.thread_id)];
-    if (graphs.runs.every((run) => run.threadId !== threadId)) {
-      await graphs.getJournal(checkpointer, fields.thread_id).loadRows(fields.checkpoint_id, [], true);
-      if (graphs.index.manifests.has(fields.checkpoint_id)) {
-        graphs.inspectedThreads.set(threadId, graphs.listManifestEntries(fields.checkpoint_id));
-      }
-    }
-  }
-  return state;
 }

@@ -52,6 +52,8 @@ export interface CallbackHandler {
   awaitHandlers?: boolean;
   ignoreLLM?: boolean;
   handleLLMNewToken?(...parameters: unknown[]): unknown;
+  /** Of the handler for the stream mode `messages`. */
+  seen?: object;
   /** Of the handler that `streamEvents` adds. */
   writer?: { write(event: StreamEvent): Promise<void> };
 }

@@ -1,11 +1,15 @@
+import { AsyncLocalStorage } from "node:async_hooks";
 import type { WriteScope } from "../activity-output.js";
 import type { AttemptGraphs } from "./attempt-graphs.js";
-import { createItemEntry } from "./entries.js";
+import { createItemEntry, INTERRUPT_MODE } from "./entries.js";
 import type { Chunk, StreamEvent } from "./internals.js";
 import { Emission, findScope, type Scope } from "./scopes.js";
 
 /** The stream that `stream` and `streamEvents` return. */
 export type ItemStream = ReadableStream & AsyncIterator<unknown>;
+
+/** The queue of the innermost `streamEvents` that the caller runs for. */
+export const eventQueueStorage = new AsyncLocalStorage<ItemQueue>();
 
 /** Mirrors one of LangGraph's streams, and attributes the writes of the loop over it to its items. */
 export class ItemQueue {
@@ -19,12 +23,15 @@ export class ItemQueue {
   /** Passes an item to LangGraph's stream. */
   sendValue: (value: never) => void = () => {};
   hasLoop = false;
+  isPiped = false;
   isClosed = false;
   /** Whether the loop has read it to its end. */
   isExhausted = false;
   /** Whether the loop has ended by a `break`, as opposed to an error or a timeout. */
   isLoopLeft = false;
   readonly #graphs: AttemptGraphs;
+  /** By the id of their message. */
+  readonly #messages = new Map<unknown, Emission[]>();
   #writeScope: WriteScope | undefined;
   #isReading = false;
 
@@ -49,8 +56,8 @@ export class ItemQueue {
     if (scope?.mutedQueues.includes(this) || scope?.run.isStartReplayed(startedTaskId)) {
       return false;
     }
-    const serde = scope?.isJournaled ? scope.run.findJournal()?.checkpointer.serde : undefined;
-    const fields = { kind: this.kind, depth: this.depth, mode: Array.isArray(value) ? value[1] : "", value };
+    const serde = scope?.run.findJournal()?.checkpointer.serde;
+    const fields = { kind: this.kind, depth: this.depth, mode: selectMode(value), value };
     const entry = serde && createItemEntry(serde, { id: graphs.createId(), ...fields });
     const emission = new Emission(graphs, source, entry, this);
     emission.taskId = scope?.task?.id;
@@ -59,7 +66,7 @@ export class ItemQueue {
       scope!.run.addStartEntry(startedTaskId, entry);
     }
     if (scope !== undefined && this.kind === "events") {
-      graphs.continueReplay(true);
+      graphs.replay.runActions("events");
     }
     this.#addItem(emission, value);
     return true;
@@ -80,6 +87,9 @@ export class ItemQueue {
       const [, mode, data] = value;
       emission.identity = data;
       emission.payload = mode === "messages" ? (data as unknown[])[0] : mode === "custom" ? data : undefined;
+      if (mode === "messages") {
+        this.addMessage(emission);
+      }
     } else {
       emission.identity = value;
       const isToken = value.event === "on_chat_model_stream";
@@ -90,6 +100,21 @@ export class ItemQueue {
           : undefined;
     }
     this.items.push(emission);
+  }
+
+  addMessage(emission: Emission): void {
+    const id = (emission.payload as { id?: string } | undefined)?.id;
+    (this.#messages.get(id) ?? this.#messages.set(id, []).get(id)!).push(emission);
+  }
+
+  /** LangGraph omits the messages that it has `seen` from a node's result. Those of a replay count, and failed ones do not. */
+  watchSeenMessages(seen: object): object {
+    return new Proxy(seen, {
+      get: (target, id): unknown =>
+        this.#messages.has(id)
+          ? this.#messages.get(id)!.findLast(({ isRolledBack }) => !isRolledBack)?.payload
+          : Reflect.get(target, id),
+    });
   }
 
   /** Makes the writes of a loop over `stream` belong to the item that the loop handles. */
@@ -132,7 +157,7 @@ export class ItemQueue {
   closeQueue(): void {
     this.isClosed = true;
     this.#leaveItem();
-    this.#graphs.continueReplay();
+    this.#graphs.replay.runActions();
   }
 
   #startItem(value: unknown, writeScope: WriteScope): void {
@@ -156,7 +181,7 @@ export class ItemQueue {
   #skipItems(count: number): void {
     for (const item of this.items.splice(0, count)) {
       this.#graphs.appendStoredRecords(item);
-      this.#graphs.continueReplay();
+      this.#graphs.replay.runActions();
     }
   }
 
@@ -165,7 +190,7 @@ export class ItemQueue {
       this.currentItem.isHandled = true;
     }
     this.#leaveItem();
-    this.#graphs.continueReplay();
+    this.#graphs.replay.runActions();
     this.#appendStoredRecords();
   }
 
@@ -193,4 +218,10 @@ function findStartedTaskId(value: Chunk | StreamEvent): string | undefined {
     id: string;
   };
   return "triggers" in task ? task.id : undefined;
+}
+
+function selectMode(value: Chunk | StreamEvent): string {
+  const [, mode, data] = Array.isArray(value) ? value : [[], "", undefined];
+  const isState = (mode === "updates" || mode === "values") && typeof data === "object" && data !== null;
+  return isState && "__interrupt__" in data ? INTERRUPT_MODE : mode;
 }

@@ -35,6 +35,9 @@ export async function watchLoop(run: GraphRun, loop: PregelLoop): Promise<void> 
 function watchStart(run: GraphRun, loop: PregelLoop, isResuming: boolean, hasUpdate: boolean): void {
   let valuesScope = run.scope;
   wrapMethod(loop, "_first", (applyInput) => async (inputKeys) => {
+    if (isResuming && run.graphs.owner.supersedes(loop.checkpointMetadata, true)) {
+      run.graphs.failReset(run.threadId);
+    }
     if (isResuming) {
       valuesScope = run.resumeGraph(loop.checkpointMetadata.source === "input", hasUpdate);
     } else {
@@ -157,6 +160,9 @@ function watchSaves(run: GraphRun, loop: PregelLoop, checkpointer: Checkpointer)
         const marker = name === "putWrites" ? run.markers.get(parameters[2] as string) : undefined;
         if (marker !== undefined) {
           parameters[1] = [...(parameters[1] as Writes), [MARKER_CHANNEL, marker]];
+        }
+        if (name === "put" && run.journal!.isRequired) {
+          parameters[2] = { ...(parameters[2] as object), ...run.graphs.owner.metadata };
         }
         return method(...parameters);
       };

@@ -49,6 +49,15 @@ export class Operation extends Savepoint {
     super(graphs.output, parent, true);
     findScope(parent)?.operations.push(this);
   }
+
+  /** Whether a `break` has left the loop over it, or over a call around it. That keeps the partial output. */
+  isLeft(): boolean {
+    let savepoint = this.parent;
+    while (savepoint !== undefined && !(savepoint instanceof Operation)) {
+      savepoint = savepoint.parent;
+    }
+    return savepoint !== undefined && !(savepoint instanceof Scope) && savepoint.isLeft();
+  }
 }
 
 /** A graph's run, one try of a task, or what LangGraph emits for a task's result. */
@@ -59,7 +68,6 @@ export class Scope extends Operation {
   readonly operations: Operation[] = [];
   /** The calls of token handlers in the background, which may still write. */
   readonly callbacks: Promise<void>[] = [];
-  isJournaled = true;
   /** The queues that do not get its items, because a replay has delivered them. */
   mutedQueues: ItemQueue[] = [];
 
@@ -72,6 +80,13 @@ export class Scope extends Operation {
   ) {
     super(run.graphs, parent);
     this.outerScope = findScope(parent);
+  }
+
+  override isLeft(): boolean {
+    const { scope, caller, queues } = this.run;
+    return (
+      (this === scope && queues.some((queue) => queue.scope === caller && queue.isLoopLeft)) || super.isLeft()
+    );
   }
 
   addEmission(emission: Emission, depth: number): void {
@@ -104,4 +119,11 @@ export function findScope(savepoint: Savepoint | undefined): Scope | undefined {
   return savepoint instanceof Emission && savepoint.queue
     ? savepoint.queue.scope
     : findScope(savepoint.parent);
+}
+
+export function isInLoopBody(savepoint: Savepoint | undefined): boolean {
+  return (
+    savepoint instanceof Emission ||
+    (savepoint !== undefined && !(savepoint instanceof Scope) && isInLoopBody(savepoint.parent))
+  );
 }

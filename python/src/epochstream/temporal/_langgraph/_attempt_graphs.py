@@ -1,10 +1,10 @@
 """What the graphs of one activity attempt share."""
 
 import contextlib
+import functools
 import itertools
 import re
-from collections import deque
-from collections.abc import Callable, Generator, Iterable
+from collections.abc import Generator, Iterable
 from typing import TYPE_CHECKING, Any, NoReturn
 from uuid import uuid4
 
@@ -12,15 +12,15 @@ from temporalio import activity
 
 from ..._savepoint_tree import SavepointNode
 from .._activity_output import ActivityOutput, create_usage_error
-from .._headers import POSITION_HEADER
-from .._position import decode_position
 from .._stream_address import hash_text
 from ._call_handler import CallHandler
+from ._checkpoint_owner import CheckpointOwner
 from ._delivered_items import DeliveredItems
 from ._entries import EVENTS, RECORDS, Entry, EntryIndex
 from ._item_queue import ItemQueue
 from ._journal import Journal
-from ._scopes import Emission, find_scope
+from ._replay_schedule import ReplaySchedule
+from ._scopes import Emission, find_scope, is_in_loop_body
 
 if TYPE_CHECKING:
     from ._graph_run import GraphRun
@@ -49,19 +49,18 @@ class AttemptGraphs:
         """The garbage collector must not close them, because that waits for other threads."""
         self.inspected_threads: dict[str, list[Entry]] = {}
         """The entries in each state that the activity has read with `get_state`."""
-        self.replay_actions: deque[tuple[Emission | None, Callable[[], object]]] = deque()
-        """Replayed records and events, each with the replayed item that must be handled first."""
-        self.last_replayed_items: dict[str | None, Emission] = {}
-        """By the kind of their queue, and under None the last of any kind."""
+        self.replay = ReplaySchedule()
         self._restore_error: Exception | None = None
         self._id_prefix, self._id_numbers = uuid4().hex[:12], itertools.count()
-        info, header = activity.info(), output.headers.get(POSITION_HEADER)
+        self.owner = CheckpointOwner(output.headers)
+        self.superseded_thread_ids: set[str] = set()
+        """The inspected threads whose state is from after the point of a workflow reset."""
+        info = activity.info()
         self.is_retry = info.attempt > 1
         name = f"{info.workflow_run_id}/{info.activity_id}"
         self.legacy_namespace = f"epochstream-{hash_text(name)}"
         # A workflow may reuse the id of an activity that has ended.
-        task_number = decode_position(header).task if header else ""
-        self.namespace = f"epochstream-{hash_text(f'{name}/{task_number}')}"
+        self.namespace = f"epochstream-{hash_text(f'{name}/{self.owner.task_number}')}"
 
     def create_id(self) -> str:
         return f"{self._id_prefix}.{next(self._id_numbers)}"
@@ -90,6 +89,12 @@ class AttemptGraphs:
         self._restore_error = create_usage_error(f"cannot restore the graph's output: {reason}")
         raise self._restore_error
 
+    def fail_reset(self, thread_id: object) -> NoReturn:
+        self.fail_restore(
+            f"a workflow reset has discarded the output that led to the state of thread {thread_id}; "
+            "pass new input, or put the workflow's run id into thread_id"
+        )
+
     def add_loaded_entry(self, entry: Entry) -> Entry:
         if entry.id not in self.index.entries and (id_match := _ID_PATTERN.fullmatch(entry.id)):
             for tag in filter(None, map(_TAG_PATTERN.fullmatch, self.output.checkpoint_tags)):
@@ -101,16 +106,6 @@ class AttemptGraphs:
         """A heartbeat checkpoint has restored the entry's records."""
         if not entry.emissions:
             Emission(None, entry).is_delivered = True
-
-    def continue_replay(self, *, is_forced: bool = False) -> None:
-        """Keeps replayed output in order. New output forces it, so that it stays ahead of that."""
-        while self.replay_actions:
-            item, action = self.replay_actions[0]
-            is_pending = item and item.queue and not item.is_handled and not item.queue.is_closed
-            if is_pending and not is_forced:
-                return
-            self.replay_actions.popleft()
-            action()
 
     def append_stored_records(self, emission: Emission) -> None:
         emission.is_delivered = emission.is_handled = True
@@ -146,7 +141,7 @@ class AttemptGraphs:
     ) -> SavepointNode | None:
         with self.output.lock:
             scope = find_scope(savepoint)
-            self.continue_replay(is_forced=scope is not None)
+            self.replay.run_actions()
             if scope is None:
                 self.delivered_items.end_batch(record)
             else:
@@ -158,7 +153,14 @@ class AttemptGraphs:
             emission = Emission(savepoint, entry)
             emission.is_delivered = emission.is_handled = True
             scope.add_emission(emission, 0)
-            return emission
+            if not self.replay.is_pending() or is_in_loop_body(savepoint):
+                return emission
+            # The record follows the replayed output, so its caller's own append is discarded.
+            emission.stored_records = [encoded_record]
+            self.replay.add_record(functools.partial(self.append_stored_records, emission))
+            discarded = SavepointNode(emission)
+            discarded.mark_rolled_back()
+            return discarded
 
     def list_unsettled_savepoints(self) -> list[SavepointNode]:
         return [run.scope for run in self.runs if not run.is_settled()]
@@ -189,13 +191,14 @@ class AttemptGraphs:
             with contextlib.suppress(Exception):
                 generator.close()
         with self.output.lock:
-            self.continue_replay(is_forced=True)
+            self.replay.run_actions(forces_records=True)
 
     def check_records(self) -> None:
         if self._restore_error is not None:
             raise self._restore_error
         for queue in self.queues:
-            queue.check_last_item()
+            if queue.scope is None:
+                queue.check_last_item()
         self.delivered_items.check_records(self.output, [run.scope for run in self.runs])
         for run in {run.address: run for run in self.runs if run.caller is None}.values():
             if all(queue.is_exhausted for queue in run.queues):
@@ -205,6 +208,8 @@ class AttemptGraphs:
     def _check_inspected_threads(self) -> None:
         """Only a graph's run can replay its entries."""
         resumed_thread_ids = {run.address[0] for run in self.runs}
+        for thread_id in self.superseded_thread_ids - resumed_thread_ids:
+            self.fail_reset(thread_id)
         for thread_id, entries in self.inspected_threads.items():
             for entry in entries if thread_id not in resumed_thread_ids else ():
                 if self.index.loop_records.get(entry.id) != [] and not entry.emissions:

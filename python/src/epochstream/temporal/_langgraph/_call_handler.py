@@ -127,3 +127,30 @@ class CallHandler(BaseCallbackHandler):
     on_chat_model_start = on_retriever_start = on_llm_start
     on_chain_end = on_tool_end = on_retriever_end = on_llm_end
     on_chain_error = on_tool_error = on_retriever_error = on_llm_error
+
+
+class CallLoop:
+    """Observes a try's loop over a model or a runnable."""
+
+    def __init__(self, output: ActivityOutput[Any]) -> None:
+        self._caller = output.find_savepoint()
+        self._call: _Call | None = None
+
+    def request_item(self) -> None:
+        """The call has started with the first item, in the loop's own context."""
+        self._call = self._call or self._find_call()
+
+    def _find_call(self) -> _Call | None:
+        savepoint = current_savepoint.get()
+        return (
+            savepoint
+            if isinstance(savepoint, _Call) and savepoint.successor is self._caller
+            else None
+        )
+
+    def leave_loop(self) -> None:
+        pass
+
+    def cancel_loop(self) -> None:
+        if (call := self._call or self._find_call()) is not None and not call.has_ended:
+            call.is_loop_canceled = True

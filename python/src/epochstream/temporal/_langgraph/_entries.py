@@ -1,10 +1,11 @@
 """The immutable rows of a journal, and the serialization of stream items."""
 
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields, is_dataclass
 from typing import TYPE_CHECKING, Any
 
 from langchain_core.messages import BaseMessage
+from pydantic import BaseModel
 
 if TYPE_CHECKING:
     from ._scopes import Emission
@@ -12,6 +13,8 @@ if TYPE_CHECKING:
 RECORDS = "records"
 ITEMS = "items"
 EVENTS = "events"
+INTERRUPT_MODE = "interrupt"
+"""No loop gets such an item again, because the activity has answered the interrupt."""
 _TUPLE_KEY = "__epochstream_tuple__"
 
 
@@ -91,10 +94,30 @@ def encode_item(serde: Any, item: object) -> tuple[str | None, bytes, bool]:
     except Exception as error:  # noqa: BLE001 - It matters only to a resume that needs the item.
         return None, str(error).encode(errors="replace"), False
     try:
-        is_exact = not objects or bool(serde.loads_typed(serde.dumps_typed(objects)) == objects)
+        is_exact = not objects or _is_equivalent(
+            objects, serde.loads_typed(serde.dumps_typed(objects))
+        )
     except Exception:  # noqa: BLE001 - The serializer and `__eq__` are the application's.
         is_exact = False
     return type_name, data, is_exact
+
+
+def _is_equivalent(original: Any, decoded: Any) -> bool:
+    """Within an object, a tuple may return as a list, as it does in the graph's own state."""
+    if isinstance(original, list | tuple) and isinstance(decoded, list | tuple):
+        return len(original) == len(decoded) and all(map(_is_equivalent, original, decoded))
+    if isinstance(original, dict) and isinstance(decoded, dict):
+        return _is_equivalent(list(original.items()), list(decoded.items()))
+    if type(original) is type(decoded) and (
+        is_dataclass(original) or isinstance(original, BaseModel)
+    ):
+        names = (
+            [item.name for item in fields(original)] if is_dataclass(original) else vars(original)
+        )
+        return all(
+            _is_equivalent(getattr(original, name), getattr(decoded, name)) for name in names
+        )
+    return bool(original == decoded)
 
 
 def decode_item(serde: Any, entry: Entry) -> Any:

@@ -5,22 +5,19 @@ import contextlib
 import functools
 import operator
 from collections.abc import Iterable, Iterator
-from contextvars import ContextVar
 from typing import Any
 
 from langgraph.errors import GraphBubbleUp
 
 from ..._savepoint_tree import SavepointNode
 from ._attempt_graphs import AttemptGraphs
-from ._entries import EVENTS, ITEMS, RECORDS, Entry, decode_item
+from ._entries import INTERRUPT_MODE, ITEMS, RECORDS, Entry, decode_item
 from ._item_queue import ItemQueue
 from ._journal import MARKER_CHANNEL, Journal, SaverCalls
-from ._scopes import Emission, Scope, find_scope, is_failure
+from ._scopes import Emission, Scope, current_event_queue, find_scope, is_failure
 
 # The pending writes of a task without a result. Any other one makes a resume skip the task.
 CONTROL_CHANNELS = ("__error__", "__error_source_node__", "__interrupt__", "__resume__")
-
-current_event_queue: ContextVar[ItemQueue | None] = ContextVar("epochstream_events", default=None)
 
 
 class GraphRun:
@@ -153,7 +150,11 @@ class GraphRun:
             with self._output.lock:
                 kept_emissions = set(self.scope.emissions)
                 for emission in previous_run.scope.emissions:
-                    if emission.entry is not None and emission not in kept_emissions:
+                    if emission.entry is None or emission in kept_emissions:
+                        continue
+                    if emission.entry.mode == INTERRUPT_MODE:
+                        self.scope.add_emission(emission, emission.entry.depth)
+                    else:
                         self._roll_back(emission)
 
     def end_step(self, checkpoint_id: str, source: str) -> None:
@@ -194,19 +195,21 @@ class GraphRun:
         self, entries: list[Entry], scope: Scope, task_id: str = "replay"
     ) -> list[Emission]:
         """Delivers the entries that this attempt does not show, and returns their emissions."""
-        actions, replayed = self.graphs.replay_actions, []
+        replay, replayed = self.graphs.replay, []
         queues = {(queue.kind, queue.depth): queue for queue in self.queues}
         replayed_channels = set()
         for entry in entries:
             channel = (entry.kind, entry.depth)
+            queue = queues.get(channel)
             if visible := next(iter(entry.list_visible_emissions()), None):
                 # To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
                 if channel not in replayed_channels or visible.parent is None:
                     scope.add_emission(visible, entry.depth)
+                    if queue is not None and entry.mode == "messages":
+                        queue.message_ids.add_emission(visible)
                     continue
                 self._roll_back(visible)
             replayed_channels.add(channel)
-            queue = queues.get(channel)
             queue = queue if queue is not None and entry.mode in queue.modes else None
             emission = Emission(scope, entry, queue)
             emission.task_id = task_id
@@ -214,21 +217,13 @@ class GraphRun:
             scope.add_emission(emission, entry.depth)
             replayed.append(emission)
             if queue is None:
-                preceding_item = self.graphs.last_replayed_items.get(None)
-                actions.append(
-                    (preceding_item, functools.partial(self.graphs.append_stored_records, emission))
-                )
+                replay.add_record(functools.partial(self.graphs.append_stored_records, emission))
                 continue
             assert self.journal is not None
             is_delivered = emission.stored_records is None
             value = decode_item(self.journal.saver.serde, entry) if is_delivered else None
-            if queue.kind == EVENTS:
-                preceding_item = self.graphs.last_replayed_items.get(ITEMS)
-                actions.append((preceding_item, functools.partial(queue.add_item, emission, value)))
-            else:
-                queue.add_item(emission, value)
-            self.graphs.last_replayed_items |= {None: emission, queue.kind: emission}
-        self.graphs.continue_replay()
+            replay.add_item(emission, functools.partial(queue.add_item, emission, value))
+        replay.run_actions()
         return replayed
 
     def _select_stored_records(self, entry: Entry, queue: ItemQueue | None) -> list[bytes] | None:
@@ -236,7 +231,8 @@ class GraphRun:
         if entry.kind == RECORDS:
             return [entry.data]
         records = self._index.loop_records.get(entry.id)
-        if queue is not None and (entry.is_exact or (records is None and entry.type_name)):
+        # A loop may have collected an item for which it wrote nothing.
+        if queue is not None and (entry.is_exact or (not records and entry.type_name)):
             return None
         if records is None and queue is not None:
             self.graphs.fail_restore(
@@ -273,13 +269,21 @@ class GraphRun:
             for operation in list(scope.operations):
                 if operation.is_canceled():
                     self._roll_back(operation)
-            if any(
-                operation.is_rolled_back and not savepoint.is_rolled_back
-                for operation in scope.operations
-                for savepoint in operation.stray_savepoints
-            ):
+            try:
+                self._check_try(scope)
+            except RuntimeError:
                 self._roll_back(scope)
                 scope.task.writes.clear()
+                raise
+
+    def _check_try(self, scope: Scope) -> None:
+        """Raises an error if the try's records may be wrong, before its result is saved."""
+        for queue in [queue for queue in self.graphs.queues if queue.scope is scope]:
+            queue.check_last_item()
+        for operation in scope.operations:
+            if operation.is_rolled_back and not all(
+                item.is_rolled_back for item in operation.stray_savepoints
+            ):
                 raise RuntimeError(
                     f"the node {scope.task.name} has written while it read a failed model call in "
                     "separate tasks, as with wait_for(anext(...)), so the call's tokens cannot be "
@@ -292,8 +296,6 @@ class GraphRun:
         last_try = self.tries.get(task_id)
         scope = self._create_scope(last_try.parent if last_try else self.scope)
         has_result = any(channel not in CONTROL_CHANNELS for channel, _ in writes)
-        # A resume neither repeats nor withdraws the announcement of an interrupt.
-        scope.is_journaled = has_result or all(channel != "__interrupt__" for channel, _ in writes)
         if last_try and any(
             channel == "__error__" and is_failure(value) for channel, value in writes
         ):
@@ -335,7 +337,7 @@ class GraphRun:
         if isinstance(error, asyncio.CancelledError | GeneratorExit):
             return
         with self._output.lock:
-            self.graphs.continue_replay()
+            self.graphs.replay.run_actions()
             for last_try in list(self.tries.values()):
                 if not last_try.has_ended or last_try.is_canceled():
                     self._roll_back(last_try)

@@ -10,23 +10,39 @@ from collections.abc import AsyncGenerator, Callable, Generator, Iterator
 from contextvars import ContextVar
 from typing import Any
 
-from langchain_core.runnables import Runnable
+from langchain_core.language_models import BaseChatModel, BaseLLM
+from langchain_core.runnables import (
+    Runnable,
+    RunnableLambda,
+    RunnableSequence,
+    RunnableWithFallbacks,
+)
+from langchain_core.runnables.base import RunnableBindingBase
 from langchain_core.tracers import event_stream
 from langgraph._internal._queue import AsyncQueue, SyncQueue  # type: ignore[attr-defined]
 from langgraph.pregel import Pregel, _runner, main
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
 
-from .._activity_output import ActivityOutput, find_output
+from .._activity_output import find_output
 from ._attempt_graphs import AttemptGraphs, get_graphs
+from ._call_handler import CallLoop
 from ._entries import EVENTS
-from ._graph_run import GraphRun, current_event_queue
+from ._graph_run import GraphRun
 from ._item_queue import ItemQueue
-from ._journal import SaverCalls, arun_saver_calls, run_saver_calls
 from ._loops import WatchedAsyncGenerator, WatchedGenerator, track_collection
 from ._pregel_loop import LOOP_METHODS, WatchedAsyncLoop, WatchedSyncLoop, refuse_writes
-from ._scopes import Scope, enter_savepoint, find_scope
+from ._scopes import Scope, current_event_queue, enter_savepoint, find_scope
+from ._stored_state import STATE_WRAPPERS
 
 _END = object()
+_STREAMING_CLASSES = (
+    BaseChatModel,
+    BaseLLM,
+    RunnableBindingBase,
+    RunnableLambda,
+    RunnableSequence,
+    RunnableWithFallbacks,
+)
 
 _invoked_graph: ContextVar[object] = ContextVar("epochstream_invoked_graph", default=None)
 """The graph whose `invoke` is about to call `stream`, only for the final state."""
@@ -44,10 +60,10 @@ def install_hooks() -> None:
         (Pregel, "stream", functools.partial(_wrap_method, _watch_stream)),
         (Pregel, "astream", functools.partial(_wrap_method, _watch_astream)),
         (Runnable, "astream_events", functools.partial(_wrap_method, _watch_events)),
+        *((owner, "astream", _watch_call_loop) for owner in _STREAMING_CLASSES),
         (Pregel, "astream_events", _refuse_version_3),
         (Pregel, "stream_events", _refuse_version_3),
-        (Pregel, "get_state", _watch_get_state),
-        (Pregel, "aget_state", _watch_aget_state),
+        *STATE_WRAPPERS,
         (tracer_class, "__init__", _watch_tracer),
         (_runner, "run_with_retry", _watch_tries),
         (_runner, "arun_with_retry", _watch_tries),
@@ -110,6 +126,17 @@ def _watch_ainvoke(ainvoke: Callable[..., Any]) -> Callable[..., Any]:
             return await ainvoke(self, input, config, **options)
 
     return invoke_graph
+
+
+def _watch_call_loop(astream: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(astream)
+    def stream_chunks(*arguments: Any, **options: Any) -> Any:
+        chunks = astream(*arguments, **options)
+        if (scope := _find_scope()) is None:
+            return chunks
+        return WatchedAsyncGenerator(chunks, CallLoop(scope.run.graphs.output))
+
+    return stream_chunks
 
 
 def _refuse_version_3(method: Callable[..., Any]) -> Callable[..., Any]:
@@ -235,6 +262,10 @@ async def _stream_events(
             event = await anext(events, _END)
         queue.take_item()
         queue.is_exhausted = True
+    except GeneratorExit:
+        for operation in queue.list_running_operations():
+            operation.is_left = True
+        raise
     except Exception:
         queue.take_item()
         raise
@@ -379,44 +410,3 @@ class _TryRunner:
         with self._run_try() as scope, enter_savepoint(scope):
             async for chunk in self._runnable.astream(*arguments):
                 yield chunk
-
-
-def _watch_get_state(get_state: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(get_state)
-    def read_state(self: Any, *arguments: Any, **options: Any) -> Any:
-        state = get_state(self, *arguments, **options)
-        run_saver_calls(self.checkpointer, _inspect_state(find_output(), self.checkpointer, state))
-        return state
-
-    return read_state
-
-
-def _watch_aget_state(aget_state: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(aget_state)
-    async def read_state(self: Any, *arguments: Any, **options: Any) -> Any:
-        state = await aget_state(self, *arguments, **options)
-        await arun_saver_calls(
-            self.checkpointer, _inspect_state(find_output(), self.checkpointer, state)
-        )
-        return state
-
-    return read_state
-
-
-def _inspect_state(output: ActivityOutput[Any] | None, saver: Any, state: Any) -> SaverCalls:
-    """A retry that finds a finished state may return it, without the graph's output."""
-    fields = state.config.get("configurable", {})
-    if (
-        output is None
-        or isinstance(saver, bool | None)
-        or not state.created_at
-        or fields.get("checkpoint_ns")
-    ):
-        return
-    graphs, thread_id = get_graphs(output), str(fields["thread_id"])
-    if graphs.is_retry and all(run.address[0] != thread_id for run in graphs.runs):
-        yield from graphs.get_journal(saver, thread_id).load_rows(fields["checkpoint_id"], (), True)
-        if fields["checkpoint_id"] in graphs.index.manifests:
-            graphs.inspected_threads[thread_id] = graphs.list_manifest_entries(
-                fields["checkpoint_id"]
-            )

@@ -5,14 +5,36 @@ from collections import deque
 from collections.abc import Callable, Collection
 from typing import TYPE_CHECKING, Any
 
+from langchain_core.messages import BaseMessage
+
 from ..._savepoint_tree import SavepointNode
 from .._activity_output import current_savepoint
 from ._delivered_items import copy_payload
-from ._entries import ITEMS, Entry, encode_item
-from ._scopes import Emission, Scope, find_asyncio_task, find_scope
+from ._entries import INTERRUPT_MODE, ITEMS, Entry, encode_item
+from ._scopes import Emission, Operation, Scope, find_asyncio_task, find_scope
 
 if TYPE_CHECKING:
     from ._attempt_graphs import AttemptGraphs
+
+
+class MessageIds(set[object]):
+    """The messages that LangGraph omits from a node's result, because the loop has seen them.
+
+    They include those of a replay, and exclude those of failed tries.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._emissions: dict[object, list[Emission]] = {}
+
+    def add_emission(self, emission: Emission) -> None:
+        if isinstance(emission.payload, BaseMessage):
+            self._emissions.setdefault(emission.payload.id, []).append(emission)
+
+    def __contains__(self, message_id: object) -> bool:
+        if (emissions := self._emissions.get(message_id)) is None:
+            return super().__contains__(message_id)
+        return not all(emission.is_rolled_back for emission in reversed(emissions))
 
 
 class ItemQueue:
@@ -25,6 +47,7 @@ class ItemQueue:
         self.items: deque[Emission] = deque()
         self.current_item: Emission | None = None
         self.notify_reader: Callable[[Any], object] = lambda _value: None
+        self.message_ids = MessageIds()
         self.is_closed = False
         self.is_exhausted = False
         """Whether the loop has read it to its end."""
@@ -44,8 +67,14 @@ class ItemQueue:
             return
         # A replay does not supply what the loop's own scope emits, because that scope runs again.
         scope = scope if scope is not None and scope.run.depth > self.depth else None
-        if scope is not None and scope.is_journaled and (journal := scope.run.find_journal()):
+        if scope is not None and (journal := scope.run.find_journal()):
             mode = value[1] if self.kind == ITEMS else ""
+            if (
+                mode in ("updates", "values")
+                and isinstance(value[2], dict)
+                and "__interrupt__" in value[2]
+            ):
+                mode = INTERRUPT_MODE
             fields = encode_item(journal.saver.serde, value)
             entry = Entry(self._graphs.create_id(), self.kind, self.depth, mode, *fields)
         if (value[1] if self.kind == ITEMS else value["event"]) in ("custom", "on_custom_event"):
@@ -56,7 +85,7 @@ class ItemQueue:
                 emission.task_id = scope.task.id if scope.task else ""
                 scope.add_emission(emission, self.depth)
                 if self.kind != ITEMS:
-                    self._graphs.continue_replay(is_forced=True)
+                    self._graphs.replay.run_actions(forces_events=True)
             self.add_item(emission, value)
 
     def add_item(self, emission: Emission, value: Any) -> None:
@@ -64,6 +93,8 @@ class ItemQueue:
             self.items.append(emission)
             if emission.stored_records is None:
                 emission.value, emission.payload = self._extract_payload(value)
+                if self.kind == ITEMS and value[1] == "messages":
+                    self.message_ids.add_emission(emission)
             self.notify_reader(emission.value)
 
     def _extract_payload(self, value: Any) -> tuple[Any, object]:
@@ -90,7 +121,7 @@ class ItemQueue:
                     item.is_delivered, self.current_item = True, item
                     return item
                 self._graphs.append_stored_records(item)
-                self._graphs.continue_replay()
+                self._graphs.replay.run_actions()
             return None
 
     def request_item(self) -> None:
@@ -121,7 +152,7 @@ class ItemQueue:
         if (item := self.current_item) is not None:
             item.has_expired = item.is_handled = True
             self.current_item = item.value = None
-        self._graphs.continue_replay()
+        self._graphs.replay.run_actions()
 
     def leave_loop(self) -> None:
         """The loop's later writes have nothing to do with its item. Finalizers call it."""
@@ -129,6 +160,28 @@ class ItemQueue:
         self._is_loop_left |= self._runner is _get_runner()
         if (item := self.current_item) is not None:
             item.has_expired = True
+
+    def is_read(self) -> bool:
+        return not self.is_closed and not self._is_loop_left
+
+    def list_running_operations(self) -> list[Operation]:
+        """Returns the operations of the loop's own try that feed the queue."""
+        return [
+            operation
+            for operation in list(self.scope.operations if self.scope else ())
+            if not operation.has_ended
+            and self
+            in (
+                operation.event_queue,
+                operation.run.queue
+                if isinstance(operation, Scope) and operation is operation.run.scope
+                else None,
+            )
+        ]
+
+    def cancel_loop(self) -> None:
+        for operation in self.list_running_operations():
+            operation.is_loop_canceled = True
 
     def close_queue(self) -> None:
         """Finalizers call it, so it takes no lock."""

@@ -1,4 +1,4 @@
-"""Generators that tell their queue when a loop asks for an item, and when it is left.
+"""Generators that tell an observer when a loop asks for an item, and when it is left.
 
 Python tells a generator about a `break` only at its finalization, which comes later. A loop,
 however, is the only holder of the iterator that it has asked for, and releases it as it ends.
@@ -6,9 +6,9 @@ however, is the only holder of the iterator that it has asked for, and releases 
 
 import threading
 from collections.abc import AsyncGenerator, Generator
-from typing import Any
+from typing import Any, Protocol
 
-from ._item_queue import ItemQueue
+from ._scopes import count_cancellations, find_asyncio_task
 
 
 class _CollectorState(threading.local):
@@ -23,13 +23,26 @@ def track_collection(phase: str, _statistics: object) -> None:
     _collector_state.is_collecting = phase == "start"
 
 
+class LoopObserver(Protocol):
+    def request_item(self) -> None: ...
+
+    def leave_loop(self) -> None: ...
+
+    def cancel_loop(self) -> None:
+        """Precedes `leave_loop` if a cancellation, such as a timeout, has left the loop."""
+
+
 class _LoopIterator:
-    def __init__(self, items: Any, queue: ItemQueue) -> None:
+    def __init__(self, items: Any, observer: LoopObserver) -> None:
         self._items = items
-        self._queue = queue
+        self._observer = observer
+        self._runner = find_asyncio_task()
+        self._cancellation_count = count_cancellations(self._runner)
 
     def __del__(self) -> None:
-        self._queue.leave_loop()
+        if count_cancellations(self._runner) > self._cancellation_count:
+            self._observer.cancel_loop()
+        self._observer.leave_loop()
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._items, name)
@@ -52,9 +65,9 @@ class _AsyncLoopIterator(_LoopIterator):
 
 
 class WatchedGenerator(Generator[Any, Any, Any]):
-    def __init__(self, items: Generator[Any, Any, Any], queue: ItemQueue) -> None:
+    def __init__(self, items: Generator[Any, Any, Any], observer: LoopObserver) -> None:
         self._items = items
-        self._queue = queue
+        self._observer = observer
 
     def __del__(self) -> None:
         # Closing waits for the graph's threads, and the collector runs within any code and lock.
@@ -62,10 +75,10 @@ class WatchedGenerator(Generator[Any, Any, Any]):
             self._items.close()
 
     def __iter__(self) -> Any:
-        return _SyncLoopIterator(self, self._queue)
+        return _SyncLoopIterator(self, self._observer)
 
     def send(self, value: Any) -> Any:
-        self._queue.request_item()
+        self._observer.request_item()
         return self._items.send(value)
 
     def throw(self, *arguments: Any) -> Any:
@@ -73,18 +86,18 @@ class WatchedGenerator(Generator[Any, Any, Any]):
 
 
 class WatchedAsyncGenerator(AsyncGenerator[Any, Any]):
-    def __init__(self, items: AsyncGenerator[Any, Any], queue: ItemQueue) -> None:
+    def __init__(self, items: AsyncGenerator[Any, Any], observer: LoopObserver) -> None:
         self._items = items
-        self._queue = queue
+        self._observer = observer
 
     def __aiter__(self) -> Any:
-        return _AsyncLoopIterator(self, self._queue)
+        return _AsyncLoopIterator(self, self._observer)
 
     def __anext__(self) -> Any:
         return self.asend(None)
 
     def asend(self, value: Any) -> Any:
-        self._queue.request_item()
+        self._observer.request_item()
         return self._items.asend(value)
 
     def athrow(self, *arguments: Any) -> Any:

@@ -8,6 +8,7 @@ from typing import Any
 from langchain_core.tracers.log_stream import LogStreamCallbackHandler
 from langgraph.checkpoint.base import CheckpointTuple
 from langgraph.pregel._loop import AsyncPregelLoop, PregelLoop, SyncPregelLoop
+from langgraph.pregel._messages import StreamMessagesHandler
 from langgraph.types import Command
 
 from ._cache import FilteredCache
@@ -23,7 +24,7 @@ class _WatchedLoop(PregelLoop):
         super().__init__(*arguments, **options)
         self._run = run
         self._first_options: dict[str, Any] = {}
-        self._is_starting = False
+        self._is_starting = self._is_superseded = False
         # LangGraph requests a save before it emits the items that the save depends on.
         self._save_lock = threading.RLock()
         if self.cache is not None:
@@ -42,6 +43,11 @@ class _WatchedLoop(PregelLoop):
             handler,
             *(item for item in handlers if item is not handler),
         ]
+        if (queue := self._run.queue) is not None and "messages" in queue.modes:
+            # The earlier ones belong to the graphs around this one.
+            *_, own_handler = (item for item in handlers if isinstance(item, StreamMessagesHandler))
+            queue.message_ids.update(own_handler.seen)
+            own_handler.seen = queue.message_ids  # type: ignore[assignment]
         if any(isinstance(item, LogStreamCallbackHandler) for item in handlers):
             refuse_writes(self._run.graphs.output, 'with version="v1" or astream_log')
 
@@ -64,6 +70,9 @@ class _WatchedLoop(PregelLoop):
 
     def _start_graph(self) -> None:
         self._is_starting = True
+        self._is_superseded = self._run.graphs.owner.supersedes(
+            self.checkpoint_metadata, includes_later=True
+        )
         self.updated_channels = super()._first(**self._first_options)
         self._is_starting = False
 
@@ -71,6 +80,8 @@ class _WatchedLoop(PregelLoop):
         """At its start, LangGraph emits values if and only if it resumes."""
         if not self._is_starting or mode != "values":
             return super()._emit(mode, values, *arguments, **options)
+        if self._is_superseded:
+            self._run.graphs.fail_reset(self._run.address[0])
         scope = self._run.resume_graph(
             is_at_input=self.checkpoint_metadata.get("source") == "input",
             has_update=isinstance(self.input, Command) and self.input.update is not None,
@@ -118,6 +129,15 @@ class _WatchedLoop(PregelLoop):
             self._run.replay_task(task.id, task.writes, self._run.graphs.output.find_savepoint())
         return task
 
+    def _add_owner(self, arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+        *leading, metadata, versions = arguments
+        has_output = self._run.journal is not None and self._run.journal.is_required
+        return (
+            (*leading, {**metadata, **self._run.graphs.owner.metadata}, versions)
+            if has_output
+            else arguments
+        )
+
     def _add_marker(self, task_id: str, writes: Any) -> Any:
         marker = self._run.markers.get(task_id)
         return writes if marker is None else [*writes, (MARKER_CHANNEL, marker)]
@@ -148,7 +168,7 @@ class WatchedSyncLoop(_WatchedLoop, SyncPregelLoop):
 
     def _save_checkpoint(self, save: Any, *arguments: Any) -> None:
         self._save_journal()
-        save(*arguments)
+        save(*self._add_owner(arguments))
 
     def _save_journal(self) -> None:
         with self._save_lock:
@@ -181,7 +201,7 @@ class WatchedAsyncLoop(_WatchedLoop, AsyncPregelLoop):
 
     async def _save_checkpoint(self, save: Any, *arguments: Any) -> None:
         await self._save_journal()
-        await save(*arguments)
+        await save(*self._add_owner(arguments))
 
     async def _save_journal(self) -> None:
         # From Python 3.12, the task of a save starts within the call that requests it.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
 from langgraph.errors import GraphBubbleUp
@@ -14,6 +15,8 @@ from ._entries import Entry
 if TYPE_CHECKING:
     from ._graph_run import GraphRun
     from ._item_queue import ItemQueue
+
+current_event_queue: ContextVar["ItemQueue | None"] = ContextVar("epochstream_events", default=None)
 
 
 class Emission(SavepointNode):
@@ -51,19 +54,32 @@ class Operation(SavepointNode):
         self.error: BaseException | None = None
         self.stray_savepoints: set[SavepointNode] = set()
         """Where its try has written while another task's loop may have been reading it."""
+        self.is_left: bool = False
+        """Whether a `break` has left the loop over it, so that LangChain cancels what remains."""
+        self.is_loop_canceled = False
+        """Whether a cancellation has left the loop over it, which looks like a `break` to it."""
+        self.event_queue = current_event_queue.get()
         self._runner = find_asyncio_task()
 
     def end_operation(self, error: BaseException | None) -> None:
+        self.is_left |= isinstance(error, GeneratorExit)
         self.error, self.has_ended, self._runner = error, True, None
 
     def has_outlived_runner(self) -> bool:
         return self._runner is not None and self._runner.done()
 
     def is_canceled(self) -> bool:
+        if self.is_loop_canceled:
+            return True
+        node: SavepointNode | None = self
+        while node is not None and (node is self or not isinstance(node, Scope)):
+            if isinstance(node, Operation) and node.is_left:
+                return False
+            node = node.parent
         if (runner := self._runner) is None:
             return isinstance(self.error, asyncio.CancelledError)
         # The loser of a race may not have received its cancellation yet.
-        return runner.cancelled() or bool(getattr(runner, "cancelling", bool)())
+        return runner.cancelled() or count_cancellations(runner) > 0
 
 
 class Scope(Operation):
@@ -80,7 +96,6 @@ class Scope(Operation):
         self.operations: list[Operation] = []
         self.has_root_call = False
         """Whether LangChain has announced the try's own runnable."""
-        self.is_journaled = True
         self.muted_queues: list[ItemQueue] = []
         """The queues that do not get its items, because a replay has delivered them."""
 
@@ -114,6 +129,12 @@ def find_scope(node: SavepointNode | None) -> Scope | None:
     return node
 
 
+def is_in_loop_body(node: SavepointNode | None) -> bool:
+    while node is not None and not isinstance(node, Scope | Emission):
+        node = node.parent
+    return isinstance(node, Emission)
+
+
 @contextlib.contextmanager
 def enter_savepoint(node: SavepointNode | None) -> Iterator[None]:
     previous = current_savepoint.get()
@@ -139,3 +160,8 @@ def find_asyncio_task() -> "asyncio.Task[Any] | None":
         return asyncio.current_task()
     except RuntimeError:
         return None
+
+
+def count_cancellations(task: "asyncio.Task[Any] | None") -> int:
+    """Returns the number of pending requests, which Python 3.10 does not count."""
+    return int(getattr(task, "cancelling", int)())
