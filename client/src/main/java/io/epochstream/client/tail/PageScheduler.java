@@ -1,5 +1,6 @@
 package io.epochstream.client.tail;
 
+import com.google.common.base.Suppliers;
 import io.epochstream.client.cluster.Caller;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.InternalApi;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Starts the reads of one event loop only as fast as its {@link OutputMemory} can take their pages.
@@ -126,16 +128,18 @@ public final class PageScheduler {
   }
 
   /**
-   * Runs {@code consumers}, each of which handles the {@code eventCount} events of one page. Those
-   * beyond a poll's share run after later polls, so that the loop serves its other streams
-   * meanwhile.
+   * Runs the consumers that {@code consumerSource} returns at the page's turn, each of which
+   * handles the {@code eventCount} events of one page. Those beyond a poll's share run after later
+   * polls, so that the loop serves its other streams meanwhile.
    */
-  void deliverPage(int eventCount, long sizeBytes, List<Runnable> consumers) {
+  void deliverPage(int eventCount, long sizeBytes, Supplier<List<Runnable>> consumerSource) {
     if (eventCount <= MAX_UNQUEUED_EVENTS || undeliveredBytes >= MAX_UNDELIVERED_BYTES) {
-      consumers.forEach(Runnable::run);
+      consumerSource.get().forEach(Runnable::run);
       return;
     }
-    deliveries.add(new Delivery(eventCount, sizeBytes, consumers.iterator()));
+    deliveries.add(
+        new Delivery(
+            eventCount, sizeBytes, Suppliers.memoize(() -> consumerSource.get().iterator())));
     undeliveredBytes += sizeBytes;
     runDeliveries();
   }
@@ -150,8 +154,8 @@ public final class PageScheduler {
             });
       }
       Delivery delivery = deliveries.element();
-      Runnable consumer = delivery.consumers().next();
-      if (!delivery.consumers().hasNext()) {
+      Runnable consumer = delivery.consumers().get().next();
+      if (!delivery.consumers().get().hasNext()) {
         deliveries.remove();
         undeliveredBytes -= delivery.sizeBytes();
       }
@@ -210,7 +214,7 @@ public final class PageScheduler {
     }
   }
 
-  private record Delivery(int eventCount, long sizeBytes, Iterator<Runnable> consumers) {}
+  private record Delivery(int eventCount, long sizeBytes, Supplier<Iterator<Runnable>> consumers) {}
 
   private record QueuedRead(Query query, long startNanos, Runnable starter) {}
 

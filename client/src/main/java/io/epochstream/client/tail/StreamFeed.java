@@ -207,12 +207,15 @@ final class StreamFeed implements ClusterChannel.Subscriber {
           query,
           expectedBytes,
           response -> {
-            pendingReads.remove(query);
             Page page = createPage(readNumber, query, response);
             pageScheduler.deliverPage(
                 page.events().size(),
                 page.sizeBytes(),
-                Lists.transform(callbacks, waiting -> () -> waiting.accept(page)));
+                () -> {
+                  // Until now, the cursors that finish the previous page have joined this read.
+                  pendingReads.remove(query);
+                  return Lists.transform(callbacks, waiting -> () -> waiting.accept(page));
+                });
           });
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -43,6 +44,16 @@ class CatchUpTest extends HttpConnectionFixture {
   }
 
   @Test
+  void readersThatFinishAPageInDifferentPollsShareTheNextRead() {
+    startReaders("", 500, "1");
+    cluster.sendResponse(createPage(500, 500, "1"));
+
+    cluster.advanceTime(Duration.ZERO);
+
+    assertThat(cluster.requests).filteredOn(Query.Read.class::isInstance).hasSize(2);
+  }
+
+  @Test
   void backlogBeyondTheCompressionRateIsSentUncompressed() {
     startReaders("Accept-Encoding: gzip\r\n", 1, "1".repeat(100_000));
 
@@ -62,23 +73,29 @@ class CatchUpTest extends HttpConnectionFixture {
       reader.writeInbound(
           Unpooled.copiedBuffer("GET /v1/events?stream=s HTTP/1.1\r\n" + headers + "\r\n", UTF_8));
     }
-    StreamInfo stream =
-        new StreamInfo(
-            "s", 1, "application/json", 0, commitCount, false, null, Expiry.NEVER, "", 0, 0);
-    cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
+    StreamInfo stream = createStream(2L * commitCount);
+cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
     for (int i = 0; i < READER_COUNT; i++) {
       cluster.sendResponse(new Response.Described(stream));
     }
     removeOutputSizes();
-    cluster.sendResponse(
-        new Response.Records(
-            stream,
-            IntStream.range(0, commitCount)
-                .mapToObj(
-                    offset ->
-                        new CommittedRecords(
-                            offset, "p", new Epoch(0, offset, 1), RecordBatch.ofStrings(record)))
-                .toList()));
+    cluster.sendResponse(createPage(0, commitCount, record));
+  }
+
+  private static StreamInfo createStream(long nextOffset) {
+    return new StreamInfo(
+        "s", 1, "application/json", 0, nextOffset, false, null, Expiry.NEVER, "", 0, 0);
+  }
+
+  private static Response createPage(int firstOffset, int commitCount, String record) {
+    return new Response.Records(
+        createStream(2L * commitCount),
+        IntStream.range(firstOffset, firstOffset + commitCount)
+            .mapToObj(
+                offset ->
+                    new CommittedRecords(
+                        offset, "p", new Epoch(0, offset, 1), RecordBatch.ofStrings(record)))
+            .toList());
   }
 
   private List<Integer> removeOutputSizes() {
