@@ -10,4 +10,6 @@
 
 **Cost.** The connection of an abandoned read stays open for up to 5 s.
 
-**Tests.** `HttpConnectionTest`.
+**Wrong guesses.** The first fix missed a shutdown that arrives while `ProtocolDetector` has the channel, which an independent model-run test found.
+
+**Tests.** `HeadRequestTest`, `HttpConnectionTest`.

@@ -6,8 +6,10 @@
 
 **Cause.** One task delivered every event of the page to every waiting cursor.
 
-**Fix.** `PageScheduler` delivers about 4,096 events per poll. Each reader still encodes them itself.
+**Fix.** `PageScheduler` delivers about 512 events, or one reader's page, per poll. Readers join a read until its page's turn. Each reader still encodes them itself.
 
 **Cost.** Up to 8 MiB of pages wait on each loop. Beyond that, a page is delivered at once.
+
+**Wrong guesses.** With 4,096 events per poll, the script still showed 1.5 s on a busy machine. A poll starts only 16 connections, so long polls probably delayed the writers' new ones.
 
 **Tests.** `CatchUpTest`.

@@ -43,8 +43,8 @@ public final class PageScheduler {
   /** An older read gives up its share, so that an unavailable shard does not block the others. */
   private static final long RESERVATION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** About 2 ms of encoding. */
-  private static final int MAX_EVENTS_PER_POLL = 4096;
+  /** Small, because a poll also starts only a few new connections, among them those of writers. */
+  private static final int MAX_EVENTS_PER_POLL = 512;
 
   /** A page with so few events never waits, because a reader at the tail may need it. */
   private static final int MAX_UNQUEUED_EVENTS = 16;

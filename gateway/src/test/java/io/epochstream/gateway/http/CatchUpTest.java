@@ -74,7 +74,7 @@ class CatchUpTest extends HttpConnectionFixture {
           Unpooled.copiedBuffer("GET /v1/events?stream=s HTTP/1.1\r\n" + headers + "\r\n", UTF_8));
     }
     StreamInfo stream = createStream(2L * commitCount);
-cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
+    cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
     for (int i = 0; i < READER_COUNT; i++) {
       cluster.sendResponse(new Response.Described(stream));
     }

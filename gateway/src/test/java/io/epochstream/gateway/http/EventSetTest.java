@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.protocol.Expiry;
-import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamChange;
@@ -27,8 +26,6 @@ class EventSetTest extends HttpConnectionFixture {
     commitRecord(first, 0);
     assertThat(readText()).contains("event: records").doesNotContain("\"stream\":\"b\"");
 
-    cluster.sendResponse(NO_LEADER);
-    cluster.advanceTime(Duration.ofSeconds(1));
     var second = startStream(1, "b", 0);
     commitRecord(second, 0);
 
@@ -39,22 +36,29 @@ class EventSetTest extends HttpConnectionFixture {
   }
 
   @Test
-  void streamContinuesFromItsPositionAfterAnOutage() {
+  void unavailableStreamEndsTheResponseOnceTheOthersHaveHadTime() {
     sendPost("", TWO_STREAMS);
-    var first = startStream(0, "a", 0);
+    cluster.sendResponse(NO_LEADER);
+    var available = startStream(0, "b", 0);
+    advancePolls(40);
+    commitRecord(available, 0);
+    assertThat(readText()).contains("event: records").doesNotContain("failure");
+
+    advancePolls(20);
+
+    assertThat(readText()).endsWith("\"stream\":\"a\"}\n\n\r\n0\r\n\r\n").contains("UNAVAILABLE");
+  }
+
+  @Test
+  void unavailableStreamEndsAnOlderResponseAtOnce() {
+    sendPost("", TWO_STREAMS);
+    startStream(0, "a", 0);
     var second = startStream(1, "b", 0);
-    commitRecord(second, 0);
-    readText();
+    advancePolls(60);
 
     second.onFailure(NO_LEADER);
-    commitRecord(first, 0);
-    assertThat(readText()).contains("event: records").doesNotContain("failure");
-    cluster.advanceTime(Duration.ofSeconds(1));
-    startStream(1, "b", 2);
 
-    assertThat(readText()).doesNotContain("event: start");
-    assertThat(((Query.Read) cluster.requests.get(cluster.requests.size() - 1)).offset())
-        .isEqualTo(1);
+    assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
   }
 
   @Test

@@ -375,6 +375,25 @@ class RequestMemoryTest {
   }
 
   @Test
+  void readersWithATokenEachEvictNoConnectionOfASharedToken() {
+    String request =
+        createEventsRequest("")
+            .replace("\r\n\r\n", "\r\nAuthorization: Bearer %s\r\n\r\n")
+            .replaceAll("&stream=[1-9][0-9]", "");
+    for (int i = 0; i < 10; i++) {
+      sendText(openSocket(), request.formatted("shared"));
+    }
+    List<EmbeddedChannel> sharedSockets = List.copyOf(sockets);
+
+    for (int i = 0; i < 200; i++) {
+      sendText(openSocket(), request.formatted("reader" + i));
+    }
+
+    assertThat(countOpenSockets()).isPositive();
+    assertThat(sharedSockets).allMatch(EmbeddedChannel::isOpen);
+  }
+
+  @Test
   void connectionsWithoutATokenEvictNoHandshakeOfAnotherAddress() {
     EmbeddedChannel handshake = openSocket(createSocketFrom("192.0.2.1"));
     for (int i = 0; i < 1000; i++) {

@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Bounds the memory that the accepted connections of one port retain. Thread-safe.
  *
  * <p>Connections without a valid credential have their own pool, so they cannot displace the
- * others. A full pool takes from the token that holds the most, and otherwise closes a connection
- * that holds much more than the one that asks. The pool of unauthenticated connections otherwise
- * closes its oldest, because refusing the newest would keep every client out, but first those of an
- * address that has many. See journal/bugs/connection-memory.md.
+ * others. A full pool takes from a token that holds more than all others, and otherwise closes a
+ * connection that holds much more than the one that asks. The pool of unauthenticated connections
+ * otherwise closes its oldest, because refusing the newest would keep every client out, but first
+ * those of an address that has many. See journal/bugs/connection-memory.md.
  */
 public final class ConnectionBudget {
   /** Charges are rounded down to this size, so that an ordinary connection takes no lock. */
@@ -256,6 +256,9 @@ public final class ConnectionBudget {
 
     long usedBytes;
 
+    /** The part of {@link #usedBytes} without the shared charges. */
+    long accountBytes;
+
     Pool(long limitBytes, ToLongFunction<Owner> weight) {
       this.limitBytes = limitBytes;
       ownersByWeight =
@@ -271,6 +274,7 @@ public final class ConnectionBudget {
       ownersByWeight.add(owner);
       accountsBySize.add(account);
       usedBytes += account.chargedBytes;
+      accountBytes += account.chargedBytes;
     }
 
     void removeAccount(Account account) {
@@ -286,6 +290,7 @@ public final class ConnectionBudget {
       }
       accountsBySize.remove(account);
       usedBytes -= account.chargedBytes;
+      accountBytes -= account.chargedBytes;
     }
   }
 
@@ -484,13 +489,16 @@ public final class ConnectionBudget {
     private Account chooseAuthenticatedVictim(long chargeBytes, long addedBytes) {
       Owner own = authenticatedPool.ownersByKey.get(credentialHash);
       Owner largest = authenticatedPool.ownersByWeight.last();
-      if (largest != own
+      // Workers share a token, which is the largest beside many readers with a token each.
+      boolean isDominant = largest.chargedBytes > authenticatedPool.accountBytes / 2;
+      if (isDominant
+          && largest != own
           && largest.chargedBytes > 2 * ((own == null ? 0 : own.chargedBytes) + addedBytes)) {
         return largest.accountsBySize.last();
       }
-      return own != null && own.accountsBySize.last().chargedBytes > 2 * chargeBytes
-          ? own.accountsBySize.last()
-          : this;
+      Account victim =
+          (isDominant ? largest.accountsBySize : authenticatedPool.accountsBySize).last();
+      return victim.chargedBytes > 2 * chargeBytes ? victim : this;
     }
 
     private Account chooseUnauthenticatedVictim(long chargeBytes) {

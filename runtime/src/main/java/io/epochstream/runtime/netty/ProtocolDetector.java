@@ -11,10 +11,13 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +46,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   /** "PRI ", which starts HTTP/2 both in cleartext and after ALPN, and no request of HTTP/1.1. */
   private static final int HTTP_2_PREFACE_START = 0x50524920;
 
+  /** "GET " and "HEAD", the requests that are answered after the client's shutdown. */
+  private static final Set<Integer> READ_REQUEST_STARTS = Set.of(0x47455420, 0x48454144);
+
   private final TransportSecurity security;
   private final SocketLimit socketLimit;
   private final EndpointSelector selector;
@@ -52,6 +58,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private @Nullable Service service;
   private boolean isUnverifiedGateway;
   private boolean isInputForwarded;
+  private boolean inputEnded;
 
   /** What the connection's account holds for this handler. */
   private int chargedBytes;
@@ -142,6 +149,9 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     Endpoint endpoint = selector.selectEndpoint(service);
     requireNonNull(timeout).cancel(false);
     channel.config().setAutoRead(false);
+    if (service == null && READ_REQUEST_STARTS.contains(received.getInt(0))) {
+      channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    }
     Executor executor =
         service == null
             ? httpExecutors.computeIfAbsent(endpoint.loop(), PacedExecutor::new)
@@ -254,15 +264,38 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
               if (registration.isSuccess() && context != null && channel.isOpen()) {
                 ConnectionBudget.getAccount(channel).releaseBytes(chargedBytes);
                 channel.config().setAutoRead(true);
+                channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
                 endpoint.initializer().accept(channel);
                 isInputForwarded = true;
                 // The received bytes are already decrypted, so they enter after any TLS handler.
                 context.fireChannelRead(received).fireChannelReadComplete();
+                if (inputEnded) {
+                  forwardInputEnd(context);
+                }
                 if (!context.isRemoved()) {
                   channel.pipeline().remove(this);
                 }
               }
             });
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent && !isInputForwarded) {
+      inputEnded = true;
+    } else {
+      context.fireUserEventTriggered(event);
+    }
+  }
+
+  /** An endpoint that handles the end of the input has allowed half closure again. */
+  private static void forwardInputEnd(ChannelHandlerContext context) {
+    if (Boolean.TRUE.equals(
+        context.channel().config().getOption(ChannelOption.ALLOW_HALF_CLOSURE))) {
+      context.fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    } else {
+      context.close();
+    }
   }
 
   @Override

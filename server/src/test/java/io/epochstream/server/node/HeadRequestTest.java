@@ -38,6 +38,25 @@ class HeadRequestTest {
     }
   }
 
+  @Test
+  void firstRequestIsAnsweredAfterAnImmediateShutdown(@TempDir Path directory) throws IOException {
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 1)) {
+      HostAndPort address = cluster.getAddresses().get(0);
+      for (int i = 0; i < 50; i++) {
+        try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+          socket.setSoTimeout(60_000);
+          socket
+              .getOutputStream()
+              .write(
+                  "HEAD /v1/stream/absent HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
+          socket.shutdownOutput();
+
+          assertThat(socket.getInputStream()).asString(US_ASCII).startsWith("HTTP/1.1 404");
+        }
+      }
+    }
+  }
+
   private static void assertHeadResponse(HostAndPort address, String path, int expectedStatus)
       throws IOException {
     try (Socket socket = new Socket(address.getHost(), address.getPort())) {

@@ -6,7 +6,6 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Lists;
 import io.epochstream.client.tail.TailCursor;
 import io.epochstream.client.tail.TailEvent;
-import io.epochstream.client.tail.TailHub;
 import io.epochstream.client.tail.TailListener;
 import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.tail.TailView;
@@ -29,7 +28,6 @@ import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
-import io.epochstream.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -37,14 +35,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One response of {@code /v1/events}. Its headers wait until every stream's start position is
  * checked and resolved, so that a bad one can get its HTTP status and the first id is complete.
- * Independent streams wait only briefly for each other, and an unavailable one is retried while the
- * others continue.
+ * Independent streams wait only briefly for each other, and an unavailable one ends the response
+ * only once the others have had time to deliver.
  */
 public final class EventsResponse implements ReaderMover.MovableReader {
   private static final int RECONNECT_DELAY_MS = 250;
@@ -55,7 +52,11 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   /** How long the first independent stream that is ready waits for the others. */
   private static final long START_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * An unavailable stream ends no younger response of independent streams. It must end an older
+   * one, because another node may reach that stream.
+   */
+  private static final long MIN_SET_DURATION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The estimated size of a stream's listener and cursor, without its name. */
   private static final int STREAM_BYTES = 560;
@@ -103,14 +104,8 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   private int readyCount;
   private int endedCount;
 
-  /**
-   * The streams whose last cursor has failed with {@code UNAVAILABLE}, and has no running
-   * successor.
-   */
   private int unavailableCount;
-
-  /** The refusal of the latest of those. */
-  private Response.@Nullable Refused outage;
+  private long cursorsOpenedNanos;
 
   public EventsResponse(HttpExchange exchange, SseContext sseContext, EventEncoder encoder) {
     IncomingRequest head = exchange.getRequest();
@@ -222,6 +217,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   }
 
   private void openCursors(TailRegistry tails) {
+    cursorsOpenedNanos = exchange.getLoop().nanoTime();
     for (Source source : request.sources()) {
       if (!source.start().ended()) {
         listeners.add(new StreamListener(source, tails));
@@ -269,11 +265,8 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     List<Source> sources = request.sources();
     List<StreamListener> readyListeners =
         listeners.stream().filter(StreamListener::isReady).toList();
-    startBody(
-        readyListeners.stream()
-            .filter(listener -> !listener.isUnavailable)
-            .map(listener -> listener.cursor)
-            .toList());
+    startBody(readyListeners.stream().map(listener -> listener.cursor).toList());
+
     Source first = sources.get(0);
     if (isMovable) {
       exchange.cancelOnFinish(shared.mover.addReader(this, StreamHash.hashName(first.stream())));
@@ -353,32 +346,27 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   private void onStreamEnded() {
     if (++endedCount == openStreamCount) {
       writer.finish();
-    } else {
-      failIfAllUnavailable();
     }
   }
 
-  /** Sends the reader to another node if this one serves none of its streams. */
-  private void failIfAllUnavailable() {
-    Response.Refused refusal = outage;
-    if (refusal != null && unavailableCount + endedCount == openStreamCount) {
-      exchange.failTail(refusal, () -> exchange.runHandler(() -> sendFailure(null, refusal)));
+  private void onStreamUnavailable(String stream, Response.Refused refusal) {
+    Runnable failure = () -> exchange.failTail(refusal, () -> sendFailure(stream, refusal));
+    long delayNanos = cursorsOpenedNanos + MIN_SET_DURATION_NANOS - exchange.getLoop().nanoTime();
+    if (++unavailableCount + endedCount == openStreamCount || delayNanos <= 0) {
+      failure.run();
+    } else if (unavailableCount == 1) {
+      exchange.cancelOnFinish(
+          exchange.getLoop().schedule(delayNanos, () -> exchange.runHandler(failure)));
     }
   }
 
   private final class StreamListener implements TailListener {
     private final Source source;
     private final EventId eventId;
-    private final TailRegistry tails;
+    private final TailCursor cursor;
     private final byte[] quotedName;
     private final @Nullable ProvisionalPosition idPosition;
-    private TailCursor cursor;
-
-    /** Ends the cursor, or the wait for the next one. */
-    private Cancellable release = () -> {};
-
     private boolean started;
-    private boolean isUnavailable;
 
     /** The stream's own failure, while the response has not started. */
     private Response.@Nullable Refused earlyFailure;
@@ -393,64 +381,24 @@ public final class EventsResponse implements ReaderMover.MovableReader {
       eventId = source.eventId();
       idPosition = idPositions.get(eventId);
       quotedName = new JsonOutput(0).writeSingleLineString(source.name()).toByteArray();
-      this.tails = tails;
-      cursor = openCursor(this::createFirstCursor);
-      exchange.cancelOnFinish(() -> release.cancel());
-    }
-
-    private TailCursor createFirstCursor(TailHub hub, TailListener listener) {
       EventId.Entry start = source.start();
-      return source.isResumed()
-          ? hub.resumeCursor(
+      cursor =
+          tails.openCursor(
+              exchange,
               source.stream(),
-              view,
-              start.position(),
-              source.provisionalCounts(),
-              start.maxDeletedIncarnation(),
-              listener)
-          : hub.openCursor(source.stream(), view, start.position(), listener);
-    }
-
-    /** Continues where the failed cursor has stopped, as the reader's resume would. */
-    private TailCursor createNextCursor(TailHub hub, TailListener listener) {
-      return started
-          ? hub.resumeCursor(
-              source.stream(),
-              view,
-              cursor.getPosition(),
-              cursor.getProvisionalCounts(),
-              cursor.getMaxDeletedIncarnation(),
-              listener)
-          : createFirstCursor(hub, listener);
-    }
-
-    private TailCursor openCursor(BiFunction<TailHub, TailListener, TailCursor> factory) {
-      TailRegistry.OpenCursor opened =
-          tails.openSetCursor(exchange, source.stream(), request.sources().size(), this, factory);
-      release = opened.release();
-      opened.cursor().pause();
-      return opened.cursor();
-    }
-
-    private void scheduleRetry(Response.Refused refusal) {
-      if (bodyStarted) {
-        writer.removeCursor(cursor);
-      }
-      release.cancel();
-      release =
-          exchange
-              .getLoop()
-              .schedule(
-                  RETRY_DELAY_NANOS,
-                  () -> exchange.runHandler(() -> cursor = openCursor(this::createNextCursor)));
-      outage = refusal;
-      setUnavailable(true);
-      failIfAllUnavailable();
-    }
-
-    private void setUnavailable(boolean value) {
-      unavailableCount += Boolean.compare(value, isUnavailable);
-      isUnavailable = value;
+              request.sources().size(),
+              this,
+              (hub, listener) ->
+                  source.isResumed()
+                      ? hub.resumeCursor(
+                          source.stream(),
+                          view,
+                          start.position(),
+                          source.provisionalCounts(),
+                          start.maxDeletedIncarnation(),
+                          listener)
+                      : hub.openCursor(source.stream(), view, start.position(), listener));
+      cursor.pause();
     }
 
     /** Returns whether the stream's first event is known. */
@@ -476,9 +424,9 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
     @Override
     public void onStart(@Nullable StreamInfo stream) {
-      boolean isFirstStart = !started;
+
       started = true;
-      setUnavailable(false);
+
       updateEventId(/* ended= */ false);
       updateIdPosition();
       if (stream != null) {
@@ -488,15 +436,11 @@ public final class EventsResponse implements ReaderMover.MovableReader {
       exchange.runHandler(
           () -> {
             if (eventsStarted) {
-              if (isFirstStart) {
-                writeFirstEvent();
-              }
+              writeFirstEvent();
               writer.addCursor(cursor);
               writer.requestFlush(FlushPriority.URGENT);
             }
-            if (isFirstStart) {
-              onStreamReady();
-            }
+            onStreamReady();
           });
     }
 
@@ -592,14 +536,12 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
     @Override
     public void onFailure(Response.Refused refusal) {
-      if (request.areIndependent()
-          && refusal.code() == ErrorCode.UNAVAILABLE
-          && openStreamCount > 1) {
-        exchange.runHandler(() -> scheduleRetry(refusal));
+      if (request.areIndependent() && refusal.code() == ErrorCode.UNAVAILABLE) {
+        exchange.runHandler(() -> onStreamUnavailable(source.name(), refusal));
       } else if (!request.areIndependent() || !STREAM_FAILURES.contains(refusal.code())) {
         exchange.failTail(refusal, () -> sendFailure(source.name(), refusal));
       } else {
-        setUnavailable(false);
+
         earlyFailure = refusal;
         if (eventsStarted) {
           exchange.runHandler(() -> endWithFailure(refusal));

@@ -161,10 +161,6 @@ public final class SseWriter extends FlushTarget
     }
   }
 
-  public void removeCursor(TailCursor cursor) {
-    cursors.remove(cursor);
-  }
-
   /** Appends {@code bytes}, which must never change. The caller then requests a flush. */
   public void writeBytes(byte[] bytes) {
     output.addBytes(bytes);

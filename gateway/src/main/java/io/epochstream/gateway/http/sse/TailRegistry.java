@@ -114,16 +114,11 @@ public final class TailRegistry {
       String stream,
       TailListener listener,
       BiFunction<TailHub, TailListener, TailCursor> factory) {
-    OpenCursor opened = openSetCursor(exchange, stream, /* streamCount= */ 1, listener, factory);
-    exchange.cancelOnFinish(opened.release());
-    return opened.cursor();
+    return openCursor(exchange, stream, /* streamCount= */ 1, listener, factory);
   }
 
-  /** A cursor, and what its owner must cancel once, at the latest when its exchange finishes. */
-  public record OpenCursor(TailCursor cursor, Cancellable release) {}
-
   /** Opens the cursor of one of the {@code streamCount} streams of {@code exchange}. */
-  public OpenCursor openSetCursor(
+  public TailCursor openCursor(
       HttpExchange exchange,
       String stream,
       int streamCount,
@@ -132,14 +127,14 @@ public final class TailRegistry {
     DetachableListener detachable =
         new DetachableListener(listener, exchange.getAccount(), computeUnchargedBytes(streamCount));
     TailCursor cursor = factory.apply(hub, detachable);
-    return new OpenCursor(
-        cursor,
+    exchange.cancelOnFinish(
         () -> {
           cursor.cancel();
           detachable.delegate = null;
           detachable.account = null;
           chargeCancelledCursor(stream);
         });
+    return cursor;
   }
 
   /** Any unanswered request of {@code stream} may retain the cursor, so the newest one counts. */
