@@ -394,6 +394,26 @@ class RequestMemoryTest {
   }
 
   @Test
+  void setThatIsRefusedEvictsNoSmallerConnection() {
+    for (int i = 0; i < POOL_BYTES / (64 << 10); i++) {
+      var account = ConnectionBudget.getAccount(openSocket());
+      assertThat(account.trySetAuthenticated(true) && account.tryAddBytes(64 << 10)).isTrue();
+    }
+    String body =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "{\"stream\":\"" + index + "\"}")
+            .collect(Collectors.joining(",", "{\"streams\":[", "]}"));
+    List<EmbeddedChannel> holders = List.copyOf(sockets);
+    holders.forEach(
+        holder -> ConnectionBudget.getAccount(holder).setCredentialHash(holders.indexOf(holder)));
+
+    assertThat(sendText(openSocket(), createPost("/v1/events", body))).startsWith("HTTP/1.1 429");
+
+    assertThat(countOpenSockets()).isPositive();
+    assertThat(holders).allMatch(EmbeddedChannel::isOpen);
+  }
+
+  @Test
   void connectionsWithoutATokenEvictNoHandshakeOfAnotherAddress() {
     EmbeddedChannel handshake = openSocket(createSocketFrom("192.0.2.1"));
     for (int i = 0; i < 1000; i++) {

@@ -39,7 +39,8 @@ public final class JsonBody {
   /** The estimated size of an object or array, or of a scalar with its name and map entry. */
   private static final int VALUE_BYTES = 160;
 
-  private static final int VALUES_PER_RESERVATION = 64;
+  /** A small charge would evict connections that are smaller than the whole request. */
+  private static final int VALUES_PER_RESERVATION = 4096;
 
   /** The values of a longer text must have a reservation. */
   private static final int MAX_UNRESERVED_TEXT_BYTES = 64 << 10;
