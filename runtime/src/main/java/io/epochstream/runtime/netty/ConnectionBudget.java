@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.RejectedExecutionException;
@@ -226,7 +227,7 @@ public final class ConnectionBudget {
         : 0;
   }
 
-  private static TreeSet<Account> createSetBySize() {
+  private static NavigableSet<Account> createSetBySize() {
     return new TreeSet<>(
         Comparator.<Account>comparingLong(account -> account.chargedBytes)
             .thenComparingLong(account -> account.id));
@@ -235,7 +236,7 @@ public final class ConnectionBudget {
   /** The charged accounts of one token, or of one address if they have no valid token. */
   private static final class Owner {
     final long key;
-    final TreeSet<Account> accountsBySize = createSetBySize();
+    final NavigableSet<Account> accountsBySize = createSetBySize();
     final TreeSet<Account> accountsByAge =
         new TreeSet<>(Comparator.comparingLong(account -> account.id));
     long chargedBytes;
@@ -249,7 +250,7 @@ public final class ConnectionBudget {
     final long limitBytes;
 
     /** The accounts with a charge. */
-    final TreeSet<Account> accountsBySize = createSetBySize();
+    final NavigableSet<Account> accountsBySize = createSetBySize();
 
     final Map<Long, Owner> ownersByKey = new HashMap<>();
     final TreeSet<Owner> ownersByWeight;
