@@ -9,6 +9,7 @@ import io.epochstream.core.feed.FeedHistory;
 import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
 import io.netty.buffer.ByteBuf;
@@ -57,6 +58,9 @@ public final class RowCodec {
 
   /** Replaces {@link #FEATURE_LEVEL_VERSION} once {@link ShardState#hasArchivedNames} holds. */
   private static final int ARCHIVED_NAMES_VERSION = 9;
+
+  /** The version of a shard row with {@link Feature#CLOCK_OFFSET_HISTORY}. */
+  private static final int OFFSET_HISTORY_VERSION = 10;
 
   private static final int OLDEST_ROW_VERSION = 3;
   private static final int ROW_VERSION = 7;
@@ -120,14 +124,18 @@ public final class RowCodec {
     if (!Feature.STORED_LEVEL.isEnabledAt(shard.getFeatureLevel())) {
       return encodeRow(ROW_VERSION, shard, RowCodec::writeShard);
     }
+    int earlierVersion = shard.hasArchivedNames() ? ARCHIVED_NAMES_VERSION : FEATURE_LEVEL_VERSION;
     return encodeRow(
-        shard.hasArchivedNames() ? ARCHIVED_NAMES_VERSION : FEATURE_LEVEL_VERSION,
+        shard.hasOffsetHistory() ? OFFSET_HISTORY_VERSION : earlierVersion,
         shard,
         (output, value) -> {
           writeShard(output, value);
           writeVarLong(output, value.getFeatureLevel());
           writeVarLong(output, value.nextFeedSequence);
           value.feedHistory.writeTo(output);
+          if (value.hasOffsetHistory()) {
+            value.offsetHistory.writeTo(output.writeBoolean(value.hasArchivedNames()));
+          }
         });
   }
 
@@ -150,7 +158,7 @@ public final class RowCodec {
   }
 
   public static ShardState decodeShard(byte[] row) {
-    return decodeRow("shard", ARCHIVED_NAMES_VERSION, row, RowCodec::readShard);
+    return decodeRow("shard", OFFSET_HISTORY_VERSION, row, RowCodec::readShard);
   }
 
   private static ShardState readShard(ByteBuf input, int version) {
@@ -172,8 +180,13 @@ public final class RowCodec {
       shard.nextFeedSequence = readVarLong(input);
       shard.feedHistory = FeedHistory.readFrom(input);
     }
-    if (version >= ARCHIVED_NAMES_VERSION) {
+    if (version >= OFFSET_HISTORY_VERSION
+        ? Fields.readBoolean(input)
+        : version == ARCHIVED_NAMES_VERSION) {
       shard.markNamesArchived();
+    }
+    if (version >= OFFSET_HISTORY_VERSION) {
+      shard.offsetHistory = ClockOffsetHistory.readFrom(input);
     }
     return shard;
   }

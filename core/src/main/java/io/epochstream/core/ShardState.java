@@ -1,6 +1,7 @@
 package io.epochstream.core;
 
 import io.epochstream.core.feed.FeedHistory;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.ReservedNames;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,7 @@ public final class ShardState {
   private StartThreshold purgeHorizon;
   private long purgedIncarnation;
   private WallClockEstimate wallClock;
+  ClockOffsetHistory offsetHistory = ClockOffsetHistory.EMPTY;
 
   /** The {@link DataLoss#unprovenTimeMs} that this state would have as the source of a rebuild. */
   long unprovenTimeMs = DataLoss.NO_TIME;
@@ -71,6 +73,7 @@ public final class ShardState {
             purgedIncarnation,
             wallClock);
     copy.unprovenTimeMs = unprovenTimeMs;
+    copy.offsetHistory = offsetHistory;
     copy.dataLoss = dataLoss;
     copy.featureLevel = featureLevel;
     copy.hasArchivedNames = hasArchivedNames;
@@ -88,6 +91,10 @@ public final class ShardState {
   }
 
   public void raiseFeatureLevel(int level) {
+    if (!hasOffsetHistory() && Feature.CLOCK_OFFSET_HISTORY.isEnabledAt(level)) {
+      offsetHistory =
+          offsetHistory.withChange(timeMs, getExpiryOffsetMs(), wallClock.latestOffsetMs());
+    }
     featureLevel = Math.max(featureLevel, level);
   }
 
@@ -215,11 +222,20 @@ public final class ShardState {
     return precedesGenerations ? 0 : Math.max(0, timeMs + wallClock.latestOffsetMs());
   }
 
-  /**
-   * Returns a time that the wall clock has certainly reached at the shard time {@code shardTimeMs}.
-   */
-  public long toEarliestWallClockMs(long shardTimeMs) {
-    return shardTimeMs + wallClock.getExpiryOffsetMs(settings.maxClockErrorMs());
+  /** Returns a lower bound on the times of the commits from the shard time {@code sinceMs} on. */
+  public long getMinCommitTimeMs(long sinceMs) {
+    return sinceMs
+        + (hasOffsetHistory()
+            ? offsetHistory.getLowestOffsetMs(sinceMs, wallClock.latestOffsetMs())
+            : getExpiryOffsetMs());
+  }
+
+  boolean hasOffsetHistory() {
+    return Feature.CLOCK_OFFSET_HISTORY.isEnabledAt(featureLevel);
+  }
+
+  private long getExpiryOffsetMs() {
+    return wallClock.getExpiryOffsetMs(settings.maxClockErrorMs());
   }
 
   public ShardSettings getSettings() {
@@ -246,6 +262,10 @@ public final class ShardState {
 
   /** Records that the wall clock shows {@code wallClockMs} at the current shard time. */
   public void recordWallClock(long wallClockMs) {
+    if (hasOffsetHistory() && wallClock.hasReading()) {
+      offsetHistory =
+          offsetHistory.withChange(timeMs, wallClock.latestOffsetMs(), wallClockMs - timeMs);
+    }
     wallClock = wallClock.withReading(timeMs, wallClockMs);
     if (!legacyEntry) {
       wallClock = wallClock.withLatestOffsetRetained();

@@ -29,16 +29,16 @@ class RowCodecTest {
         RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
     assertCorruptionRejected(
         replica.producerRows.get(AttemptId.DEFAULT_PRODUCER), RowCodec::decodeProducer);
-    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 9, RowCodec::decodeShard);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 10, RowCodec::decodeShard);
     replica.shard.raiseFeatureLevel(2);
-    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 9, RowCodec::decodeShard);
+    assertCorruptionRejected(RowCodec.encodeShard(replica.shard), 10, RowCodec::decodeShard);
     replica.deleteStream();
     assertCorruptionRejected(
         RowCodec.encodeStream(replica.stream), row -> RowCodec.decodeStream(STREAM, row));
   }
 
   @ParameterizedTest
-  @CsvSource({"1,7", "2,8"})
+  @CsvSource({"1,7", "2,8", "3,10"})
   void shardRowKeepsEveryFieldInTheFormatOfItsLevel(int featureLevel, byte expectedVersion) {
     ShardState shard =
         new ShardState(

@@ -35,6 +35,9 @@ public enum Feature {
   /** The expiry in the tombstone of a conversation whose last generation expired while open. */
   KEPT_NAME_EXPIRY(3),
 
+  /** The shard row's history of the wall clock offsets that have dated its commits. */
+  CLOCK_OFFSET_HISTORY(3),
+
   /** The time of a supersede in the stream's row. */
   SUPERSEDE_TIMES(3),
 

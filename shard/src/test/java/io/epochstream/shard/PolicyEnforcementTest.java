@@ -15,12 +15,15 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** An age policy among forks, and on a name with more generations than one page has. */
+/**
+ * An age policy among forks and clock steps, and on a name with more generations than one page has.
+ */
 class PolicyEnforcementTest {
   private static final long AGE_MS = 200_000_000;
   private static final List<RetentionPolicy> POLICIES =
@@ -67,6 +70,46 @@ class PolicyEnforcementTest {
 
     shard.runFor(ShardSettings.DEFAULT.tombstoneGraceMs());
     assertThat(shard.listStreams("chat", 10)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStepCounts")
+  void ageIsElapsedTimeWhateverTheWallClocksShow(int seed) {
+    Random random = new Random(seed);
+    TestShard shard =
+        new TestShard(1, ReplicaSettings.DEFAULT.withRetentionPolicies(POLICIES), seed);
+    shard.execute(
+        new Command.Create(
+            "chat", TestAttempt.CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, false));
+    List<Long> commitTimesMs = new ArrayList<>();
+    long errorMs = 0;
+    for (int round = 0; round < 80; round++) {
+      // The clocks end far ahead, as after a restore, and stay so for over two ages.
+      long nextErrorMs =
+          round >= 40 ? 10 * AGE_MS : random.nextLong(-2 * AGE_MS, AGE_MS) >> random.nextInt(12);
+      shard.stepWallClocks(nextErrorMs - errorMs);
+      errorMs = nextErrorMs;
+      shard.execute(
+          new Command.PlainAppend(
+              "chat", TestAttempt.CONTENT_TYPE, RecordBatch.ofStrings("x"), false, null, null));
+      commitTimesMs.add(shard.nowMs - errorMs);
+      shard.writeCheckpoints();
+      if (round % 10 == 9) {
+        shard.crashNode(shard.leaderIndex);
+        shard.runUntilIdle();
+      }
+      shard.runFor(AGE_MS / 16);
+
+      int firstOffset = (int) shard.describeStream("chat").firstOffset();
+      if (firstOffset > 0) {
+        assertThat(shard.nowMs - errorMs - commitTimesMs.get(firstOffset - 1))
+            .isGreaterThanOrEqualTo(AGE_MS);
+      }
+    }
+
+    int firstOffset = (int) shard.describeStream("chat").firstOffset();
+    assertThat(shard.nowMs - errorMs - commitTimesMs.get(firstOffset))
+        .isLessThan(AGE_MS + AGE_MS / 8);
   }
 
   @Test

@@ -152,7 +152,12 @@ final class RetentionEnforcer {
     long startMs = state.clock.getTimeMs();
     RetentionScan scan =
         new RetentionScan(
-            state.context.store, scannedPolicies, state.shard, startMs, checkedBeforeMs);
+            state.context.store,
+            state.route,
+            scannedPolicies,
+            state.shard,
+            startMs,
+            checkedBeforeMs);
     readExecutor.submit(
         () -> scan.readNames(start, state.route.endHash()),
         end -> {

@@ -14,8 +14,10 @@ import io.epochstream.core.tier.Extent;
 import io.epochstream.core.tier.NameStub;
 import io.epochstream.protocol.RetentionAction;
 import io.epochstream.protocol.RetentionPolicy;
+import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.store.NamePage;
+import io.epochstream.shard.store.ShardRow;
 import io.epochstream.shard.store.StreamId;
 import io.epochstream.shard.tier.Block;
 import io.epochstream.shard.tier.CommitPart;
@@ -47,9 +49,9 @@ public final class RetentionScan {
   private static final int MAX_BLOCKS = 64;
 
   private final KeyValueStore store;
+  private final ShardRoute route;
   private final List<RetentionPolicy> policies;
   private final long timeMs;
-  private final long wallClockMs;
   private final long seedTimeoutMs;
   private final long sizesCheckedBeforeMs;
   private final Map<String, RetentionAction> actions = new LinkedHashMap<>();
@@ -57,6 +59,9 @@ public final class RetentionScan {
 
   /** The results of {@link #isNeededByFork}, so that a long chain is followed once. */
   private final Map<String, Boolean> neededByStream = new HashMap<>();
+
+  /** The state in the snapshot, which alone has every clock reading that dates its commits. */
+  private @Nullable ShardRow shardRow;
 
   /** A block that the scan needs. {@code callback} does not block, and may request further ones. */
   public record BlockRequest(BlockLocation location, Consumer<Block> callback) {}
@@ -68,15 +73,16 @@ public final class RetentionScan {
    */
   public RetentionScan(
       KeyValueStore store,
+      ShardRoute route,
       List<RetentionPolicy> policies,
       ShardState shard,
       long timeMs,
       long sizesCheckedBeforeMs) {
     this.store = store;
+    this.route = route;
     this.policies = policies;
     this.timeMs = timeMs;
     this.sizesCheckedBeforeMs = sizesCheckedBeforeMs;
-    wallClockMs = shard.toEarliestWallClockMs(timeMs);
     seedTimeoutMs = shard.getSettings().tombstoneGraceMs();
   }
 
@@ -87,6 +93,7 @@ public final class RetentionScan {
   public NamePage.Position readNames(NamePage.Position start, long toHash) {
     NamePage.Position position = start;
     try (KeyValueStore.Snapshot snapshot = store.openSnapshot()) {
+      shardRow = ShardRow.read(snapshot, route);
       for (int pageCount = 0;
           pageCount < MAX_PAGES && position.hash() < toHash && !isFull();
           pageCount++) {
@@ -196,13 +203,18 @@ public final class RetentionScan {
             member,
             isIdleFor(state, policy.maxAgeMs())
                 ? TrimPoints.Result.of(state.getNextOffset())
-                : points.findByAge(wallClockMs - policy.maxAgeMs()));
+                : points.findByAge(computeCutoffMs(policy.maxAgeMs())));
       }
       if (policy.maxBytes() != RetentionPolicy.UNLIMITED
           && state.getLastWriteMs() >= sizesCheckedBeforeMs) {
         addTrim(member, points.findBySize(policy.maxBytes()));
       }
     }
+  }
+
+  /** Returns a commit time that every commit younger than {@code ageMs} exceeds. */
+  private long computeCutoffMs(long ageMs) {
+    return shardRow == null ? 0 : shardRow.state().getMinCommitTimeMs(timeMs - ageMs);
   }
 
   private boolean isIdleFor(StreamState state, long durationMs) {
