@@ -2,6 +2,7 @@ import { ApplicationFailure } from "@temporalio/activity";
 import { expect, inject, test, vi } from "vitest";
 import { EpochStreamChatTransport } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
+import { savepoint } from "../dist/temporal/index.js";
 import {
   ACCEPTED,
   createCall,
@@ -12,10 +13,12 @@ import {
   QUESTION,
   waitForAbort,
 } from "./support/chat-fixture.js";
-import { describeParts, getToolStates } from "./support/chat.js";
+import { describeParts, getToolParts, getToolStates } from "./support/chat.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
+
+const createDeepValue = () => JSON.parse("[".repeat(520) + "]".repeat(520));
 
 test("one workflow runs every kind of tool once, for two pages, and the chat stays streaming", async (context) => {
   const names = ["search", "archive", "locate", "ask", "pay", "transfer", "share"];
@@ -100,6 +103,9 @@ test("an action whose reply is lost is resent, and applies once", async (context
 test.for([
   ["a page tool that exceeds the limit of an action", "locate", () => "x".repeat(5_000_000), "too large"],
   ["a page tool that overfills the conversation", "locate", () => "x".repeat(20_000), "too large"],
+  ["a page tool that is nested too deeply", "locate", createDeepValue, "too large"],
+  ["a workflow tool that overfills the conversation", "archive", () => "x".repeat(20_000), "too large"],
+  ["a workflow tool that is nested too deeply", "archive", createDeepValue, "too large"],
   ["a page tool that is not JSON", "locate", () => 1n, "BigInt"],
   ["a page tool that never ends", "locate", waitForAbort, "sent no result"],
   [
@@ -153,6 +159,58 @@ test("an oversized result of the user is refused, and the call stays open", asyn
   expect(await page.addOutput("ask", { output: "x".repeat(1_899_000) })).toEqual(ACCEPTED);
   expect((await fixture.expectAgreement(page)).status).toBe("finished");
 });
+
+test("an answer fails if the model's own output overfills the next call", async (context) => {
+  const fixture = await createFixture(context, {
+    responses: [[...createText("x".repeat(300_000)), createCall("archive")]],
+  });
+  const page = fixture.openPage();
+  await page.sendMessage({ text: "?".repeat(1_850_000) });
+  await expect(fixture.getHandle().result()).rejects.toMatchObject({
+    cause: { message: expect.stringContaining("maxConversationBytes") },
+  });
+  expect(page.error).toBeDefined();
+});
+
+test("a failed savepoint withdraws the callback's chunks", async (context) => {
+  const createPart = (data) => ({ type: "data-status", data });
+  const beforeModelCall = async (write) => {
+    const block = () => write(createPart("failed")).then(() => Promise.reject(new Error("failed")));
+    await savepoint(block).catch(() => savepoint(() => write(createPart("fallback"))));
+  };
+  const fixture = await createFixture(context, { beforeModelCall });
+  const { message } = await fixture.expectAgreement(fixture.askQuestion());
+  expect(message.parts.filter(({ type }) => type === "data-status")).toEqual([createPart("fallback")]);
+});
+
+test.for([true, false])(
+  "a reloaded page's approval in an earlier answer runs its tool once (first: %s)",
+  async (isFirst, context) => {
+    const fixture = await createFixture(context, { responses: [[createCall("pay")]] });
+    const page = fixture.askQuestion();
+    await page.waitForStates("approval-requested");
+    const handle = fixture.getHandle();
+    const messages = JSON.parse(JSON.stringify(page.messages));
+    await fixture.startAnswer({
+      answerId: "later",
+      messages: [...messages, { ...QUESTION, id: "later question" }],
+    });
+    await fixture.getHandle().result();
+    const reloaded = fixture.openPage({}, { messages });
+    const [first, second] = isFirst ? [reloaded, page] : [page, reloaded];
+    const { approval } = getToolParts(page)[0];
+
+    expect(await first.respond("pay")).toEqual(ACCEPTED);
+    await handle.result();
+    const response = { id: approval.id, approved: true };
+    expect(await second.transport.respondToApproval(fixture.chatId, response)).toEqual(
+      createRefusal("ended"),
+    );
+
+    await Promise.all([page, reloaded].map((chat) => chat.waitForStates("output-available")));
+    expect(fixture.toolRuns).toEqual(["pay"]);
+  },
+);
 
 test("an answer ends after userTimeoutMs", async (context) => {
   const responses = [[createCall("pay"), createCall("ask")]];

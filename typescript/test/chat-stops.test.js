@@ -69,22 +69,56 @@ test.for([
   },
 );
 
-test("a workflow tool that completes in spite of a stop keeps its result", async (context) => {
-  const latch = createLatch();
-  const tools = { archive: () => latch.then(() => "archived") };
-  const fixture = await createFixture(context, {
-    responses: [[createCall("archive"), createCall("ask")]],
-    tools,
-  });
-  const page = fixture.askQuestion();
-  await expect.poll(() => fixture.toolRuns).toEqual(["archive"]);
+test.for(["answerQuestion", "answerWithDefaultActivities"])(
+  "in %s, a workflow tool that completes in spite of a stop keeps its result",
+  async (workflowType, context) => {
+    const latch = createLatch();
+    const tools = { archive: () => latch.then(() => "archived") };
+    const fixture = await createFixture(context, {
+      responses: [[createCall("archive"), createCall("ask")]],
+      tools,
+      startOptions: { workflowType },
+    });
+    const page = fixture.askQuestion();
+    await expect.poll(() => fixture.toolRuns).toEqual(["archive"]);
+    const stop = page.stopAnswer();
+    await page.waitForStates("input-available", "output-error");
+    expect(await page.addOutput("ask", { output: 1 })).toEqual(createRefusal("stopped"));
+    const repeatedStop = {
+      answerId: fixture.storedAnswer.answerId,
+      actionId: "repeated",
+      action: { type: "stop" },
+    };
+    expect(await fixture.sendAction(repeatedStop)).toEqual(ACCEPTED);
+    latch.release();
+    expect(await stop).toEqual(ACCEPTED);
+    expect((await fixture.expectAgreement(page)).calls).toMatchObject([{ output: "archived" }, STOPPED_PART]);
+    expect(fixture.prompts).toHaveLength(1);
+  },
+);
+
+test("a question right after a stop has the stopped message", async (context) => {
+  const fixture = await createFixture(context, { responses: [[createCall("transfer")]] });
+  const requests = [];
+  const startAnswer = (request) =>
+    requests.push(structuredClone(request.messages)) && fixture.startAnswer(request);
+  const page = fixture.askQuestion({ startAnswer });
+  await page.waitForStates("approval-requested");
   await page.stopAnswer();
-  await page.waitForStates("input-available", "output-error");
-  expect(await page.addOutput("ask", { output: 1 })).toEqual(createRefusal("stopped"));
-  expect(await page.stopAnswer()).toEqual(ACCEPTED);
-  latch.release();
-  expect((await fixture.expectAgreement(page)).calls).toMatchObject([{ output: "archived" }, STOPPED_PART]);
-  expect(fixture.prompts).toHaveLength(1);
+  await page.sendMessage({ text: "next" });
+  expect(requests[1][1].parts.at(-1)).toMatchObject(STOPPED_REQUEST);
+});
+
+test("a regeneration right after a stop replaces the stopped answer", async (context) => {
+  const fixture = await createFixture(context, { responses: [[...createText("Half", false), waitForAbort]] });
+  const page = fixture.askQuestion();
+  await expect.poll(() => describeParts(page)).toContain("Half");
+  const stoppedHandle = fixture.getHandle();
+  await page.stopAnswer();
+  await page.regenerate();
+  await stoppedHandle.result();
+  await fixture.expectAgreement(page);
+  expect(page.messages.map(({ role }) => role)).toEqual(["user", "assistant"]);
 });
 
 test.for([
@@ -115,8 +149,8 @@ test("a stop between two attempts of the model call ends an approved call", asyn
 });
 
 test.for([
-  ["a stop", "provisional", (_, page) => page.stopAnswer()],
-  ["a stop", "committed", (_, page) => page.stopAnswer()],
+  ["a stop", "provisional", (fixture, page) => fixture.startStop(page)],
+  ["a stop", "committed", (fixture, page) => fixture.startStop(page)],
   ["a cancellation", "provisional", (fixture) => fixture.getHandle().cancel()],
 ])(
   "after %s that the activity misses, no page in the %s view runs a call",
@@ -313,7 +347,7 @@ test("a model call that fails after a stop leaves the answer stopped", async (co
   const fixture = await createFixture(context, { responses, modelOptions: { abortSignal: undefined } });
   const page = fixture.askQuestion();
   await expect.poll(() => describeParts(page)).toContain("Half");
-  await page.stopAnswer();
+  await fixture.startStop(page);
   latch.release();
   expect(await fixture.expectAgreement(page)).toMatchObject({ status: "stopped", message: { parts: [] } });
 });

@@ -71,6 +71,21 @@ export function createRefusal(reason: RefusalReason): ActionResult {
   return { isAccepted: false, reason };
 }
 
+/** The `answerId` with which every page continues `message`, whose open calls have no known workflow. */
+export function getContinuationId(message: UIMessage): string {
+  // A message id can be a stream's name, which is too long for an `answerId` or has a control character.
+  return `${encodeURIComponent(message.id).slice(-400)}.${message.parts.length}`;
+}
+
+/** Whether the cluster would refuse the record with `result`, which it limits to a depth of 512. */
+export function isNestedTooDeeply(result: unknown, maxDepth = 511): boolean {
+  return (
+    typeof result === "object" &&
+    result !== null &&
+    (maxDepth === 0 || Object.values(result).some((value) => isNestedTooDeeply(value, maxDepth - 1)))
+  );
+}
+
 /** Whether `value`, which comes from a page, is a well-formed action. */
 export function isAction(value: unknown): value is Action {
   const fields = (value ?? {}) as Record<string, unknown>;

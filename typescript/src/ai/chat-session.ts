@@ -12,6 +12,7 @@ import {
   type AnswerRequest,
   type CallId,
   createRefusal,
+  getContinuationId,
 } from "./actions.js";
 import { AnswerRead, type ReadOutcome } from "./answer-read.js";
 import { callBackend, createRandomId } from "./backend-request.js";
@@ -69,6 +70,7 @@ export class ChatSession<Message extends UIMessage> {
   #start: { request: StartRequest<Message>; state: "in-flight" | "failed" } | undefined;
   /** The answer that the next `reconnectToStream` reads, without `findAnswer`. */
   #nextReplay: Promise<KnownAnswer> | undefined;
+  #lastReplay: Promise<KnownAnswer> | undefined;
 
   constructor(chatId: string, options: ChatTransportOptions<Message>) {
     this.#chatId = chatId;
@@ -96,7 +98,9 @@ export class ChatSession<Message extends UIMessage> {
     const start = this.#start;
     if (start === undefined) {
       const known = await this.#latestAnswer;
-      return known ? this.#sendUserAction(known, { type: "stop" }) : createRefusal("ended");
+      const result = known ? await this.#sendUserAction(known, { type: "stop" }) : createRefusal("ended");
+      await (known && result.isAccepted && this.#waitForLastChange(known));
+      return result;
     }
     // The workflow may not exist yet. Whichever request arrives first starts it.
     start.request.isStopped = true;
@@ -105,7 +109,21 @@ export class ChatSession<Message extends UIMessage> {
       this.#start = undefined;
       this.#replayAnswer(this.#setLatestAnswer(Promise.resolve(known)));
     }
-    return known.answer.isStopped ? ACCEPTED : this.#sendAction(known.answer, { type: "stop" });
+    const result = known.answer.isStopped ? ACCEPTED : await this.#sendAction(known.answer, { type: "stop" });
+    await (result.isAccepted && this.#waitForLastChange(known));
+    return result;
+  }
+
+  /** An earlier request would send, or remove, a message that the read of `known` still changes. */
+  async #waitForLastChange(known: KnownAnswer): Promise<void> {
+    let read: AnswerRead | undefined;
+    do {
+      read = known.read;
+      await read?.outcome;
+      await this.#lastReplay?.catch(() => {});
+      // The timer lets the SDK finish that read, or start the next.
+      await waitForDelay(0);
+    } while (read !== known.read);
   }
 
   /** Sends the action for the latest tool part that `isTarget` selects. */
@@ -155,8 +173,7 @@ export class ChatSession<Message extends UIMessage> {
     const started = this.#startAnswer({
       ...{ chatId: this.#chatId, trigger: "submit-message", messageId: message.id, abortSignal: undefined },
       messages: [...this.#getChat().messages],
-      // A message id can be a stream's name, which is too long for an `answerId` or has a control character.
-      answerId: `${encodeURIComponent(message.id).slice(-400)}.${message.parts.length}`,
+      answerId: getContinuationId(message),
       continuedMessage: message,
     }).then((known) => {
       if (known.answer.answerId === undefined) {
@@ -188,7 +205,9 @@ export class ChatSession<Message extends UIMessage> {
     const retryOptions = { signal: request.abortSignal, onRetry };
     const answer = await callBackend("startAnswer", () => startAnswer({ ...request }), retryOptions);
     checkAnswer("startAnswer", answer);
-    return this.#addAnswer({ ...answer, continuedMessage: request.continuedMessage });
+    // The answer that wrote a message replays all of it.
+    const isOwner = answer.answerId !== undefined && answer.answerId === request.continuedMessage?.id;
+    return this.#addAnswer({ ...answer, continuedMessage: isOwner ? undefined : request.continuedMessage });
   }
 
   async #findAnswer(request: ReconnectRequest): Promise<KnownAnswer | null> {
@@ -257,6 +276,7 @@ export class ChatSession<Message extends UIMessage> {
   #replayAnswer(answer: Promise<KnownAnswer>): void {
     // The timer lets the SDK finish the previous read, whose end would otherwise overwrite the chat's status.
     this.#nextReplay = Promise.all([answer, waitForDelay(0)]).then(([known]) => known);
+    this.#lastReplay = this.#nextReplay;
     void this.#getChat().resumeStream();
   }
 

@@ -40,7 +40,10 @@ export class EpochStreamChatTransport<
     return this.#getSession(request.chatId).reconnectToStream(request);
   }
 
-  /** Stops the latest answer of `chatId`, and keeps its partial output. The SDK's `stop()` only stops reading. */
+  /**
+   * Stops the latest answer of `chatId`, and keeps its partial output. An accepted stop resolves once the chat has
+   * the final message. The SDK's `stop()` only stops reading.
+   */
   stopAnswer(chatId: string): Promise<ActionResult> {
     return this.#getSession(chatId).stopAnswer();
   }

@@ -2,6 +2,7 @@
 import type { Payload } from "@temporalio/common";
 import type { coresdk } from "@temporalio/proto";
 import { proxySinks, type Sinks, workflowInfo, type WorkflowInterceptors } from "@temporalio/workflow";
+import { awaitedScopeInterceptor } from "./awaited-scopes.js";
 import { encodePosition, POSITION_HEADER } from "./position.js";
 import {
   computeRunScope,
@@ -81,6 +82,7 @@ export function createInterceptors(separateChildStreams: boolean): WorkflowInter
   }
 
   return {
+    outbound: [awaitedScopeInterceptor],
     internals: [
       {
         activate(input, next) {

@@ -131,6 +131,7 @@ class ChatFixture {
   storedAnswer = null;
   #options;
   #pages = [];
+  #isStopAccepted = false;
 
   /**
    * @param options.responses The model's responses: arrays of parts, or functions that return one. A function
@@ -198,7 +199,17 @@ class ChatFixture {
     return (this.storedAnswer = copyJson(answer));
   };
 
-  sendAction = (request) => this.answerClient.sendAction(this.chatId, copyJson(request));
+  sendAction = async (request) => {
+    const result = await this.answerClient.sendAction(this.chatId, copyJson(request));
+    this.#isStopAccepted ||= request.action?.type === "stop" && result.isAccepted;
+    return result;
+  };
+
+  /** Returns once the workflow has accepted the stop of `page`, whose `stopAnswer` also waits for the answer's end. */
+  async startStop(page) {
+    void page.stopAnswer();
+    await expect.poll(() => this.#isStopAccepted).toBe(true);
+  }
 
   getHandle(answerId = this.storedAnswer.answerId) {
     return this.temporalClient.workflow.getHandle(`chat/${this.chatId}/${answerId}`);

@@ -73,6 +73,7 @@ async function runRace(createFixture, context, seed, outcomes) {
         outcomes.add(`${result.isAccepted ? "accepted" : "refused"} ${action.type}`);
         if (result.isAccepted) {
           accepted.set(actionId, action);
+          isStopAcknowledged ||= action.type === "stop";
         }
         return result;
       });
@@ -112,7 +113,10 @@ async function runRace(createFixture, context, seed, outcomes) {
   const users = [firstPage, secondPage, reloadedPage].map(async (page) => actAsUser(await page));
   const stopAnswer = async () => {
     await setTimeout(stopDelayMs);
-    isStopAcknowledged = (await (random(2) ? firstPage : await secondPage).stopAnswer()).isAccepted;
+    const { isAccepted } = await (random(2) ? firstPage : await secondPage).stopAnswer();
+    // A stop with the start request needs no action.
+    isStopAcknowledged ||= isAccepted;
+    expect(isAccepted).toBe(isStopAcknowledged);
   };
   try {
     await secondPage;

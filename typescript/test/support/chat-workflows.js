@@ -15,6 +15,14 @@ const { runTool, generateAnswer, writeAbort } = proxyActivities({
   cancellationType: "WAIT_CANCELLATION_COMPLETED",
 });
 
+const defaultActivities = proxyActivities({ startToCloseTimeout: "1 minute" });
+
+/** Like the manual's workflow, it sets no `cancellationType`. */
+export function answerWithDefaultActivities(input) {
+  const archive = (_, call) => defaultActivities.runTool(input.chatId, "archive", call.toolCallId);
+  return runAnswer(input, { tools: { archive }, pageTools: ["ask"] });
+}
+
 /** `input.context` holds the test's options. */
 export function answerQuestion(input) {
   const createTool = (toolName) => (_, call) => runTool(input.chatId, toolName, call.toolCallId);

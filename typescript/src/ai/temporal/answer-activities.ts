@@ -44,7 +44,7 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
   ): Promise<ModelCallResult> {
     const { chatId, answerId, context, message } = input;
     const output = getOutput("epochstreamCallModel");
-    let written: { chunk: Chunk; savepoint?: Savepoint }[] = [];
+    const written: { chunk: Chunk; savepoint?: Savepoint }[] = [];
     const writeChunk = (chunk: Chunk, savepoint?: Savepoint) => {
       // The copy has the values that a page reads.
       written.push({ chunk: parseJson(stringifyJson(chunk)!, parseNumber) as Chunk, savepoint });
@@ -54,10 +54,7 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
       const savepoint = new Savepoint(output);
       return {
         append: (chunk: Chunk) => writeChunk(chunk, savepoint),
-        rollBack() {
-          written = written.filter((entry) => entry.savepoint !== savepoint);
-          return savepoint.rollBack();
-        },
+        rollBack: () => savepoint.rollBack(),
       };
     };
     const conversation = closeInterruptedToolCalls([...input.messages, message]) as Message[];
@@ -65,7 +62,7 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
       ...{ chatId, answerId, context: context as AnswerContext },
       messages: message.parts.length > 0 ? conversation : conversation.slice(0, -1),
       abortSignal: activity.cancellationSignal,
-      write: (chunk) => writeChunk(chunk),
+      write: (chunk) => writeChunk(chunk, output.findSavepoint()),
     });
     let finishReason: ModelCallResult["finishReason"];
     // Only the workflow knows whether the answer ends here, so it writes `finish` and `abort`.
@@ -87,7 +84,11 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
       // A worker's shutdown also aborts the signal, and must not keep the partial output.
       isStopRequested: () => activity.cancellationDetails?.cancelRequested,
     });
-    const chunks = written.map(({ chunk }) => chunk);
+    // The activity's return would roll these back, after the message is built.
+    output.openSavepoints.forEach((savepoint) => output.closeSavepoint(savepoint, true));
+    const savepoints = new Set(written.map(({ savepoint }) => savepoint));
+    const withdrawn = new Set([...savepoints].filter((savepoint) => savepoint?.listSequences().length === 0));
+    const chunks = written.filter(({ savepoint }) => !withdrawn.has(savepoint)).map(({ chunk }) => chunk);
     return { message: await applyChunks(message, chunks), finishReason };
   }
 

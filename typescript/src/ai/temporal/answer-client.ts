@@ -17,7 +17,9 @@ import {
   type Answer,
   type AnswerRequest,
   createRefusal,
+  getContinuationId,
   isAction,
+  isNestedTooDeeply,
   type RefusalReason,
 } from "../actions.js";
 import { ACTION_UPDATE, type AnswerInput, REFUSAL_FAILURE_TYPE } from "../workflow/protocol.js";
@@ -57,6 +59,10 @@ export class AnswerClient {
     checkRequest(request);
     const { temporalClient, plugin, workflowType, workflowIdPrefix, ...startOptions } = this.#options;
     const { answerId, messages, continuedMessage } = request;
+    const owner = await this.#findOwner(chatId, request);
+    if (owner !== undefined) {
+      return owner;
+    }
     const workflowId = getWorkflowId(workflowIdPrefix, chatId, answerId);
     let isStopped = request.isStopped === true;
     const input: AnswerInput = { chatId, answerId, messages, continuedMessage, isStopped, context };
@@ -81,13 +87,37 @@ export class AnswerClient {
     };
   }
 
+  /** Returns the answer that wrote the message whose calls `request` would continue. Only it may run them. */
+  async #findOwner(
+    chatId: string,
+    { answerId, continuedMessage }: AnswerRequest,
+  ): Promise<Answer | undefined> {
+    if (!isId(continuedMessage?.id) || answerId !== getContinuationId(continuedMessage)) {
+      return undefined;
+    }
+    const { temporalClient, plugin, workflowIdPrefix } = this.#options;
+    const workflowId = getWorkflowId(workflowIdPrefix, chatId, continuedMessage.id);
+    try {
+      await temporalClient.workflow.getHandle(workflowId).describe();
+    } catch (error) {
+      if (error instanceof WorkflowNotFoundError) {
+        return undefined;
+      }
+      throw error;
+    }
+    return {
+      stream: await plugin.getStreamName(temporalClient, { workflowId }),
+      answerId: continuedMessage.id,
+    };
+  }
+
   /** Returns the workflow's decision. It waits for a worker. */
   async sendAction(chatId: string, request: Omit<ActionRequest, "chatId">): Promise<ActionResult> {
     const { answerId, actionId, action } = request ?? {};
     if (!isId(answerId) || !isId(actionId) || !isAction(action)) {
       return createRefusal("invalid");
     }
-    if (getUtf8Length(JSON.stringify(action)) > MAX_ACTION_BYTES) {
+    if (getUtf8Length(JSON.stringify(action)) > MAX_ACTION_BYTES || isNestedTooDeeply(action)) {
       return createRefusal("too-large");
     }
     const { temporalClient, workflowIdPrefix } = this.#options;

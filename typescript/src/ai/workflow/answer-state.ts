@@ -18,7 +18,7 @@ export interface AnswerRules {
   pageTools: readonly string[];
   userTimeoutMs: number;
   claimTimeoutMs: number;
-  /** The largest size that a page's result may give the message, as JSON. */
+  /** The largest size that a result may give the message, as JSON. */
   maxMessageBytes: number;
 }
 
@@ -177,9 +177,12 @@ export class AnswerState {
     if (!isExpectedAction(action, this.#waits.get(part))) {
       return "conflict";
     }
-    const sizeBytes = getUtf8Length(JSON.stringify([this.#message, action]));
     const addsText = action.type === "result" || ("reason" in action && action.reason !== undefined);
-    return addsText && sizeBytes > this.#rules.maxMessageBytes ? "too-large" : undefined;
+    return addsText && !this.hasSpaceFor(action) ? "too-large" : undefined;
+  }
+
+  hasSpaceFor(result: Action | ToolResult): boolean {
+    return getUtf8Length(JSON.stringify([this.#message, result])) <= this.#rules.maxMessageBytes;
   }
 
   /** `getRefusal` must have returned undefined for `action`. */

@@ -7,14 +7,16 @@ import {
   defineUpdate,
   isCancellation,
   log,
+  patched,
   proxyActivities,
   setHandler,
   upsertMemo,
   workflowInfo,
 } from "@temporalio/workflow";
 import type { UIMessage } from "ai";
-import { getUtf8Length } from "../../json.js";
-import type { Action, ToolResult } from "../actions.js";
+import { getUtf8Length, stringifyJson } from "../../json.js";
+import { awaitedScopes } from "../../temporal/awaited-scopes.js";
+import { type Action, isNestedTooDeeply, type ToolResult } from "../actions.js";
 import type { Chunk } from "../chunks.js";
 import { getToolName, type ToolPart } from "../tool-parts.js";
 import { AnswerState } from "./answer-state.js";
@@ -41,7 +43,7 @@ export interface AnswerOptions {
   claimTimeoutMs?: number;
   /** The limit on the model activities of one answer. Default: 20. */
   maxModelCalls?: number;
-  /** A page's result is refused if the messages would exceed this size. Default: 1,900,000, for Temporal's 2 MiB. */
+  /** A tool's result is refused if the messages would exceed this size. Default: 1,900,000, for Temporal's 2 MiB. */
   maxConversationBytes?: number;
   /** Overrides the options of the model activity. Its `taskQueue` also applies to the writes. */
   activityOptions?: ActivityOptions;
@@ -61,6 +63,11 @@ const MODEL_ACTIVITY_OPTIONS: ActivityOptions = {
   retry: { maximumAttempts: 5 },
 };
 const FAILED_TOOL_TEXT = "The tool failed.";
+const LARGE_RESULT_TEXT = "The tool ran, but its result is too large for the conversation.";
+/** Temporal's default limit. It retries a workflow task with a larger payload without an end. */
+const MAX_PAYLOAD_BYTES = (2 << 20) - 1024;
+/** Earlier histories continued past the limits, and must replay. */
+const SIZE_LIMITS_PATCH = "epochstream-size-limits";
 
 /**
  * Writes one whole answer: its model calls, its tools and its waits for the user. It decides the actions of all
@@ -101,7 +108,7 @@ class AnswerRun {
     const { maxModelCalls = 20, pageTools = [], tools = {} } = options;
     checkLimits({ userTimeoutMs, claimTimeoutMs, maxConversationBytes, maxModelCalls });
     this.#input = input;
-    this.#options = { ...options, maxModelCalls };
+    this.#options = { ...options, maxModelCalls, maxConversationBytes };
     // `streamText` runs an approved tool only if it is in the last message.
     const continuedIndex = messages.findIndex(({ id }) => id === continuedMessage?.id);
     this.#earlierMessages = continuedIndex < 0 ? messages : messages.slice(0, continuedIndex);
@@ -232,7 +239,15 @@ class AnswerRun {
       cancellationType: "WAIT_CANCELLATION_COMPLETED",
     });
     const { message } = this.#state;
-    return epochstreamCallModel({ chatId, answerId, context, messages: this.#earlierMessages, message });
+    const input = { chatId, answerId, context, messages: this.#earlierMessages, message };
+    const sizeBytes = getUtf8Length(stringifyJson(input)!);
+    const maxBytes = Math.max(MAX_PAYLOAD_BYTES, this.#options.maxConversationBytes!);
+    if (sizeBytes > maxBytes && patched(SIZE_LIMITS_PATCH)) {
+      throw ApplicationFailure.nonRetryable(
+        `the model call's input has ${sizeBytes} bytes, which exceeds Temporal's limit and maxConversationBytes`,
+      );
+    }
+    return epochstreamCallModel(input);
   }
 
   #createShortActivities(): Omit<AnswerActivities, "epochstreamCallModel"> {
@@ -259,12 +274,18 @@ class AnswerRun {
         result = { errorText: getToolErrorText(error) };
       }
     }
-    this.#state.finishTool(part, result);
+    const isUsable = result === undefined || (this.#state.hasSpaceFor(result) && !isNestedTooDeeply(result));
+    this.#state.finishTool(
+      part,
+      isUsable || !patched(SIZE_LIMITS_PATCH) ? result : { errorText: LARGE_RESULT_TEXT },
+    );
   }
 
   async #runInScope<Result>(run: () => Result): Promise<Awaited<Result>> {
     const scope = new CancellationScope();
     this.#scopes.add(scope);
+    // Only an activity's end shows whether its side effect has happened.
+    awaitedScopes.add(scope);
     try {
       return await scope.run(async () => await run());
     } finally {
