@@ -1,5 +1,7 @@
 # Following LangGraph for JavaScript
 
+This describes 0.4.0. [A journal](langgraph-journal.md) has replaced its task log and its callback handler for tries.
+
 The TypeScript plugin kept the records of a node's failed try. The rules are those of [Python](langgraph.md), but three mechanisms had to differ. The source read was `@langchain/langgraph` 1.8.3. The tests also passed with 1.4.0; 1.0.0 orders its values differently.
 
 ## Finding the try

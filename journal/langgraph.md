@@ -1,5 +1,7 @@
 # Following LangGraph
 
+This describes 0.4.0. [A journal](langgraph-journal.md) has replaced its task log and its callback handler for tries.
+
 The goal was that a graph in an activity needs no code for its retries and resumes. Most programs do not write in nodes, but in a loop over `astream`, which runs
 after the node, and outside it.
 

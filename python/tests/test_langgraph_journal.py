@@ -386,3 +386,17 @@ async def test_records_before_an_interrupt_commit_once():
     scenario, graph = Scenario("ainvoke"), build_graph({"book": book}, checkpointer=InMemorySaver())
     await scenario.run_activity(graph)
     assert await scenario.run_activity(graph, [Command(resume="yes")], "2") == "Approve? "
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+async def test_retry_that_reads_the_checkpointer_directly_commits_no_empty_answer():
+    node = Scenario("astream").create_node("Canberra")
+    graph = build_graph({"answer": node}, checkpointer=InMemorySaver())
+
+    async def answer_once():
+        if graph.checkpointer.get_tuple(CONFIG) is None:
+            await write_items(stream_text(graph))
+        fail_first_attempt()
+
+    with contextlib.suppress(ApplicationError):
+        assert await run_attempts(answer_once) == ["C", "anberra"]
