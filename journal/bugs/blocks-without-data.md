@@ -11,5 +11,6 @@
 **Still open.** A new reader at the tail needs the id to notice a delete, so that library delivers one empty message. Its resume has none.
 
 **Wrong guesses.** A `start` event for every first id changed the documented sequence of events, and broke the tests that read it.
+`tail` took the first id for a sign that a node had accepted its request, and now takes the headers.
 
 **Tests.** `SseWriterTest`.

@@ -74,6 +74,7 @@ final class TailCommand implements Callable<Integer> {
 
   private @Nullable ContentKind contentKind;
   private String lastEventId = "";
+  private boolean wasAccepted;
   private final Set<String> successors = new HashSet<>();
 
   /** With {@code --no-follow}: the number of printed records, by producer and epoch. */
@@ -83,14 +84,14 @@ final class TailCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterApi api = new ClusterApi(options);
-    boolean hasFollowedFork = false;
+
     stream = generation.pinName(stream);
     boolean hasReachedTail = false;
     while (true) {
       try {
         if (!hasReachedTail) {
           while (printResponse(api)) {
-            hasFollowedFork = true;
+            // The next request follows the successor.
           }
           hasReachedTail = true;
         }
@@ -99,7 +100,7 @@ final class TailCommand implements Callable<Integer> {
         }
         return 0;
       } catch (IOException | ClusterApi.RefusedException e) {
-        if ((lastEventId.isEmpty() && !hasFollowedFork)
+        if (!wasAccepted
             || (e instanceof ClusterApi.RefusedException refusal && !refusal.isTransient())) {
           throw e;
         }
@@ -121,6 +122,7 @@ final class TailCommand implements Callable<Integer> {
     try (var reader =
         new EventStreamReader(
             api.openResponse(path, HttpRequest.Builder::GET, /* isIdempotent= */ true))) {
+      wasAccepted = true;
       while (true) {
         EventStreamReader.Event event = reader.readEvent();
         if (event.type().equals("failure")) {

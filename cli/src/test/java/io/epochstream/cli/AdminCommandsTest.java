@@ -25,6 +25,7 @@ import java.net.URLConnection;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -239,6 +240,35 @@ class AdminCommandsTest {
       records.forEach(writer::append);
       writer.prepare();
       return writer.getId().writer();
+    }
+  }
+
+  @Test
+  void tailResumesAfterAResponseWithoutAnEvent() throws IOException {
+    String writerId = prepareAttempt("interrupted", 1, List.of("\"text\""));
+    runCommand(0, "attempt commit interrupted --epoch=0,1,1 --writer=" + writerId);
+    runCommand(0, "stream close interrupted");
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext(
+        "/v1/events",
+        exchange -> {
+          URI target = cluster.getUrls().get(0).resolve(exchange.getRequestURI());
+          try (exchange;
+              InputStream response = target.toURL().openStream()) {
+            exchange.sendResponseHeaders(200, 0);
+            if (hasFailed.getAndSet(true)) {
+              response.transferTo(exchange.getResponseBody());
+            }
+          }
+        });
+    proxy.start();
+    try {
+      String url = "http://localhost:" + proxy.getAddress().getPort();
+      assertThat(runCommand(0, "tail interrupted", url).lines()).containsExactly("\"text\"");
+    } finally {
+      proxy.stop(0);
     }
   }
 

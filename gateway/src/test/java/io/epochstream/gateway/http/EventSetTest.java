@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The streams of {@code POST /v1/events} start, fail and resume apart from each other. */
 class EventSetTest extends HttpConnectionFixture {
@@ -59,6 +61,22 @@ class EventSetTest extends HttpConnectionFixture {
     second.onFailure(NO_LEADER);
 
     assertThat(readText()).contains("event: failure", "UNAVAILABLE").endsWith("0\r\n\r\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void headersWaitUntilEachStartAtTheTailIsResolvedOrUnavailable(boolean isAvailable) {
+    sendPost("?offset=now", TWO_STREAMS);
+    startStream(0, "a", 0);
+    advancePolls(20);
+    assertThat(readText()).isEmpty();
+
+    cluster.sendResponse(isAvailable ? new Response.Described(createStream("b", 0)) : NO_LEADER);
+
+    assertThat(readText())
+        .startsWith("HTTP/1.1 200")
+        .contains("event: start")
+        .doesNotContain("failure");
   }
 
   @Test

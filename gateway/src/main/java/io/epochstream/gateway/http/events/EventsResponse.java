@@ -100,6 +100,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
 
   private boolean bodyStarted;
   private boolean eventsStarted;
+  private boolean hasStartWaitEnded;
   private int openStreamCount;
   private int readyCount;
   private int endedCount;
@@ -253,7 +254,27 @@ public final class EventsResponse implements ReaderMover.MovableReader {
       exchange.cancelOnFinish(
           exchange
               .getLoop()
-              .schedule(START_WAIT_NANOS, () -> exchange.runHandler(this::startEvents)));
+              .schedule(
+                  START_WAIT_NANOS,
+                  () ->
+                      exchange.runHandler(
+                          () -> {
+                            hasStartWaitEnded = true;
+                            startEventsIfDue();
+                          })));
+    } else {
+      startEventsIfDue();
+    }
+  }
+
+  /**
+   * A reader may write once it has the headers, and expects a start at the tail to precede that.
+   */
+  private void startEventsIfDue() {
+    if (hasStartWaitEnded
+        && !eventsStarted
+        && (acceptsEarlyHeaders || listeners.stream().noneMatch(StreamListener::isLocatingTail))) {
+      startEvents();
     }
   }
 
@@ -350,6 +371,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   }
 
   private void onStreamUnavailable(String stream, Response.Refused refusal) {
+    startEventsIfDue();
     Runnable failure = () -> exchange.failTail(refusal, () -> sendFailure(stream, refusal));
     long delayNanos = cursorsOpenedNanos + MIN_SET_DURATION_NANOS - exchange.getLoop().nanoTime();
     if (++unavailableCount + endedCount == openStreamCount || delayNanos <= 0) {
@@ -367,6 +389,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     private final byte[] quotedName;
     private final @Nullable ProvisionalPosition idPosition;
     private boolean started;
+    private boolean isUnavailable;
 
     /** The stream's own failure, while the response has not started. */
     private Response.@Nullable Refused earlyFailure;
@@ -404,6 +427,13 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     /** Returns whether the stream's first event is known. */
     boolean isReady() {
       return started || earlyFailure != null;
+    }
+
+    boolean isLocatingTail() {
+      return !isReady()
+          && !isUnavailable
+          && !source.isResumed()
+          && source.start().position().isRelativeToTail();
     }
 
     void writeFirstEvent() {
@@ -537,6 +567,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
     @Override
     public void onFailure(Response.Refused refusal) {
       if (request.areIndependent() && refusal.code() == ErrorCode.UNAVAILABLE) {
+        isUnavailable = true;
         exchange.runHandler(() -> onStreamUnavailable(source.name(), refusal));
       } else if (!request.areIndependent() || !STREAM_FAILURES.contains(refusal.code())) {
         exchange.failTail(refusal, () -> sendFailure(source.name(), refusal));
