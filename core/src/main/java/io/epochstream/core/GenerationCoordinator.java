@@ -413,11 +413,16 @@ public final class GenerationCoordinator {
       }
       nameExpiry = adopted == null ? nameExpiry : adopted.header.expiry;
       preset = createPreset(stream, adopted, nameExpiry);
-    } else if (createsMessage(command, stream)
+    } else if ((createsMessage(command, stream)
+            && Feature.INHERITED_MESSAGE_EXPIRY.isEnabledAt(shard.getFeatureLevel()))
         || (command instanceof Command.Open && !stream.exists())) {
       StreamState configured = findAdoptableStream(stream, streams);
-      nameExpiry = configured == null ? nameExpiry : configured.header.expiry;
-      preset = createPreset(stream, /* adopted= */ null, nameExpiry);
+      // The name gets this expiry only at the adoption, which a delete may prevent.
+      preset =
+          createPreset(
+              stream,
+              /* adopted= */ null,
+              configured == null ? nameExpiry : configured.header.expiry);
     }
     ForkNotice notice = findSeedNotice(command, stream);
     // Only a creation reads the preset, so a refusal leaves no trace of it.

@@ -45,7 +45,10 @@ public enum Feature {
   GAPLESS_SEEDS(3),
 
   /** The rule that an ended generation keeps its children's fences, for a later fork. */
-  ENDED_GENERATION_FENCES(3);
+  ENDED_GENERATION_FENCES(3),
+
+  /** The rule that a message inherits its name's expiry, for which 0.4.0 refuses its repeat. */
+  INHERITED_MESSAGE_EXPIRY(3);
 
   /** The levels at which this release can run: its own, and those of all earlier releases. */
   public static final VersionRange SUPPORTED_LEVELS = new VersionRange(1, 3);

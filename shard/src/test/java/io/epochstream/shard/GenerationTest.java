@@ -25,10 +25,12 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Aliases, forks and conversations, through a shard's requests. */
@@ -425,6 +427,84 @@ class GenerationTest {
 
     assertThat(shard.getErrorCode(new Command.Delete(NAME, 0)))
         .isEqualTo(ErrorCode.STREAM_CONFLICT);
+  }
+
+  static IntStream listStepCounts() {
+    return IntStream.range(0, 40);
+  }
+
+  /** Like a client, this looks up the incarnation, and repeats the command if that is replaced. */
+  @ParameterizedTest
+  @MethodSource("listStepCounts")
+  void cleanupByPlainNameDuringASeedAlsoReachesTheFork(int stepCount) {
+    write(FIRST, "workflow", 1, START_MS, "removed");
+    write(
+        FIRST,
+        "workflow",
+        2,
+        START_MS,
+        Collections.nCopies(30, "x".repeat(100_000)).toArray(String[]::new));
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.submit(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 31)));
+    for (int step = 0; step < stepCount; step++) {
+      shard.runStep();
+    }
+
+    long unknown = Command.IncarnationCommand.UNKNOWN;
+    Command.IncarnationCommand cleanup =
+        stepCount % 2 == 0 ? new Command.Delete(NAME, unknown) : new Command.Trim(NAME, unknown, 1);
+    while (true) {
+      List<Response> responses = shard.submitSequentially(cleanup);
+      shard.runUntil(() -> !responses.isEmpty());
+      if (!(responses.get(0) instanceof Response.Refused refusal)) {
+        break;
+      }
+      assertThat(refusal.code()).isEqualTo(ErrorCode.STREAM_REPLACED);
+      cleanup = cleanup.withIncarnation(refusal.stream().incarnation());
+    }
+    shard.runUntilIdle();
+
+    for (String stream : shard.listStreams(CONVERSATION, 10)) {
+      if (stream.equals(SECOND) || cleanup instanceof Command.Delete) {
+        assertThat(shard.readStream(stream, 1 << 20).contains("removed")).as(stream).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void expiryOfADeletedPlainStreamAppliesToNoLaterGeneration() {
+    shard.execute(
+        new Command.Create(
+            NAME,
+            TestAttempt.CONTENT_TYPE,
+            new Expiry(3_600_000, Expiry.UNSET),
+            RecordBatch.EMPTY,
+            false));
+    writeMessage("m1", "question");
+    shard.execute(new Command.Delete(NAME, 0));
+
+    write(FIRST, "workflow", 1, START_MS, "answer");
+
+    assertThat(shard.describeStream(FIRST).expiry()).isEqualTo(Expiry.NEVER);
+  }
+
+  @Test
+  void messageInheritsNoExpiryBeforeTheFinalization() {
+    TestShard previous = new TestShard(1, ReplicaSettings.DEFAULT, 1, /* featureLevel= */ 2);
+    String message = StreamNames.pinGeneration(NAME, "m1");
+    previous.execute(
+        new Command.Create(
+            NAME,
+            TestAttempt.CONTENT_TYPE,
+            new Expiry(3_600_000, Expiry.UNSET),
+            RecordBatch.EMPTY,
+            false));
+
+    previous.execute(
+        new Command.Create(
+            message, TestAttempt.CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, true));
+
+    assertThat(previous.describeStream(message).expiry()).isEqualTo(Expiry.NEVER);
   }
 
   @Test

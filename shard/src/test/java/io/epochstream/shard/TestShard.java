@@ -7,6 +7,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
@@ -51,6 +52,7 @@ final class TestShard {
   final List<TestReplica> nodes = new ArrayList<>();
   private final ReplicaSettings settings;
   private final ShardRoute route;
+  private final int featureLevel;
   private long restoreId;
   long nowMs = START_MS;
   int leaderIndex;
@@ -58,15 +60,30 @@ final class TestShard {
   boolean confirmationsStalled;
 
   TestShard(int replicaCount, ReplicaSettings settings, long seed) {
+    this(replicaCount, settings, seed, Feature.SUPPORTED_LEVELS.highest());
+  }
+
+  TestShard(int replicaCount, ReplicaSettings settings, long seed, int featureLevel) {
     this(
         Stream.generate(MemoryKeyValueStore::new).limit(replicaCount).toList(),
         FULL_ROUTE,
         settings,
-        seed);
+        seed,
+        featureLevel);
   }
 
   TestShard(
       List<MemoryKeyValueStore> stores, ShardRoute route, ReplicaSettings settings, long seed) {
+    this(stores, route, settings, seed, Feature.SUPPORTED_LEVELS.highest());
+  }
+
+  private TestShard(
+      List<MemoryKeyValueStore> stores,
+      ShardRoute route,
+      ReplicaSettings settings,
+      long seed,
+      int featureLevel) {
+    this.featureLevel = featureLevel;
     this.settings = settings;
     this.route = route;
     random = new Random(seed);
@@ -335,7 +352,9 @@ final class TestShard {
   }
 
   private TestReplica startNode(MemoryKeyValueStore store) {
-    return new TestReplica(store, new ShuffledLoop(random, nowMs), route, settings);
+    TestReplica node = new TestReplica(store, new ShuffledLoop(random, nowMs), route, settings);
+    node.context.setFeatureLevels(featureLevel, Feature.SUPPORTED_LEVELS.highest());
+    return node;
   }
 
   /**

@@ -123,7 +123,15 @@ final class ExecutionDeleter {
 
   private void deleteStreams(Iterator<String> names) {
     if (!names.hasNext()) {
-      sender.send(delete, callback);
+      sender.send(
+          delete,
+          response -> {
+            if (response instanceof Response.Done) {
+              deleteNewSuccessors(1);
+            } else {
+              callback.accept(response);
+            }
+          });
       return;
     }
     String name = names.next();
@@ -132,6 +140,23 @@ final class ExecutionDeleter {
         response -> {
           if (response instanceof Response.Done || SeedCopier.isDeleted(response)) {
             deleteStreams(names);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
+  /** A seed that began after the listing may have copied the records. */
+  private void deleteNewSuccessors(int index) {
+    if (index == chain.size()) {
+      callback.accept(new Response.Done());
+      return;
+    }
+    sender.send(
+        new Command.Delete(chain.get(index), Command.IncarnationCommand.ANY),
+        response -> {
+          if (response instanceof Response.Done || SeedCopier.isDeleted(response)) {
+            deleteNewSuccessors(index + 1);
           } else {
             callback.accept(response);
           }

@@ -2,6 +2,7 @@ package io.epochstream.shard.generation;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Strings;
 import io.epochstream.core.AliasHistory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
@@ -337,9 +338,32 @@ public final class NameRouter {
       new ExecutionDeleter(
               state, sender, new Command.Delete(chain.get(0), incarnation), chain, callback)
           .start();
+    } else if (chain.size() > 1
+        && (request instanceof Command.Trim || request instanceof Command.Delete)) {
+      sender.send(
+          withStream(request, chain.get(0)),
+          response -> followMovedAlias(request, chain, response));
     } else {
       sender.send(withStream(request, chain.get(0)), callback);
     }
+  }
+
+  /** If {@code request} has waited for a seed, the name now means the fork, which has copies. */
+  private void followMovedAlias(Request request, List<String> chain, Response response) {
+    runWhenLoaded(
+        streams -> {
+          StreamState conversation =
+              streams.findStream(StreamNames.getConversation(getStream(request)));
+          if (conversation == null) {
+            return false;
+          }
+          if (chain.indexOf(Strings.nullToEmpty(conversation.findAliasName())) > 0) {
+            routeToGeneration(request, /* incarnation= */ 0, /* hasPlainStream= */ false, response);
+          } else {
+            callback.accept(response);
+          }
+          return true;
+        });
   }
 
   private static boolean isCleanup(Request request) {
