@@ -1,5 +1,6 @@
 package io.epochstream.storage.wal;
 
+import io.epochstream.testsupport.KnownIssues;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -252,6 +253,21 @@ class BlockCopyTest {
     disk.openFile(Segment.listFileNames(disk).get(0)).truncate(startPosition);
 
     assertThatThrownBy(() -> openLog(disk)).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
+  void acknowledgedBlockIsNotDroppedIfItAndItsCopyAreDamaged() throws Exception {
+    WriteAheadLog log = openSlowLog(disk);
+    long startPosition = log.getDurablePosition();
+    assertThat(appendEntry(log, 10)).isEqualTo(log.getDurablePosition());
+    MemoryDisk crashed = disk.copy();
+    crashed.openFile(Segment.listFileNames(crashed).get(0)).truncate(startPosition);
+    BlockCopy.FILE_NAMES.forEach(name -> crashed.openFile(name).truncate(0));
+
+    KnownIssues.expectFailure(
+        "An acknowledged block can pass as a torn tail on a slow disk",
+        "Expecting code to raise a throwable",
+        () -> assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
   }
 
   @Test

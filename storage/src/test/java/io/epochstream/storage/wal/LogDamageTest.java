@@ -1,5 +1,6 @@
 package io.epochstream.storage.wal;
 
+import io.epochstream.testsupport.KnownIssues;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +66,28 @@ class LogDamageTest {
     fileNames.stream().skip(1).forEach(damaged::deleteFile);
     try (ScannedLog foreign = new ScannedLog(damaged, StorageOwner.of("cluster", 2))) {
       assertThat(foreign.getGroupIds()).isEmpty();
+    }
+  }
+
+  @Test
+  void zeroedFirstSectorAndDamagedLastBlockCostTheSalvageTwoBlocks() throws Exception {
+    WriteAheadLog log = openLog(disk);
+    for (long index = 1; index <= 8; index++) {
+      log.appendEntry(1, createEntry(index));
+      loop.runUntilIdle();
+    }
+    MemoryDisk damaged = disk.copy();
+    flipBit(damaged, (int) log.getDurablePosition() - 1);
+    damaged
+        .openFile(Segment.listFileNames(damaged).get(0))
+        .write(0, ByteBuffer.allocate(Segment.HEADER_BYTES + Segment.BLOCK_HEADER_BYTES));
+
+    try (ScannedLog scanned = new ScannedLog(damaged, OWNER)) {
+      assertThat(scanned.getGapCount()).isPositive();
+      KnownIssues.expectFailure(
+          "A salvage skips a log segment whose first sector and last block are damaged",
+          "could not find the following element(s)",
+          () -> assertThat(scanned.getGroup(1).getIndexes()).contains(2L, 7L));
     }
   }
 
