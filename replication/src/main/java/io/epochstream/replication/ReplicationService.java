@@ -94,6 +94,7 @@ public final class ReplicationService {
   private Consumer<Mutation> historyWriter = mutation -> {};
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private IntFunction<CommittedVoters> publishedVoterSource = groupId -> CommittedVoters.NONE;
+  private IntFunction<List<Integer>> publishedLearnerSource = groupId -> List.of();
   private LongSupplier operationCountSource = () -> 0;
   private long previousOperationCount;
   private long lastTickNanos;
@@ -157,6 +158,7 @@ public final class ReplicationService {
             new PressureExchange(localNodeId, loop, transport),
             new SlowNodeDetector(loop, transport, starvation, settings.balanceWindow()),
             groupId -> publishedVoterSource.apply(groupId),
+            groupId -> publishedLearnerSource.apply(groupId),
             new HashMap<>(),
             lostLog,
             settings);
@@ -447,6 +449,11 @@ public final class ReplicationService {
    */
   public void setPublishedVoterSource(IntFunction<CommittedVoters> source) {
     publishedVoterSource = source;
+  }
+
+  /** Sets the source of each group's published learners, which a restored replica awaits. */
+  public void setPublishedLearnerSource(IntFunction<List<Integer>> source) {
+    publishedLearnerSource = source;
   }
 
   /** Sets the receiver of each local replica's shard id and latest committed membership. */

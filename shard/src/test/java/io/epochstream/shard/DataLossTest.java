@@ -10,6 +10,7 @@ import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.ReservedNames;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
+import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.ShardRoute;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
@@ -18,6 +19,7 @@ import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.store.ShardRow;
 import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -166,6 +168,29 @@ class DataLossTest {
     assertThat(shard.log.size() - entryCount)
         .as("the election's entry and a wall clock reading")
         .isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void chainThatHadWrittenNothingBeforeARestoreStartsUnmarked() throws Exception {
+    long chainStartedAtMs = shard.nowMs - 1;
+    declareRestore(shard, 7);
+
+    Response response =
+        shard.call(
+            new Command.Open(
+                new TestAttempt(STREAM, 1, 1).id(),
+                shard.nowMs,
+                List.of(),
+                0,
+                TestAttempt.CONTENT_TYPE,
+                "",
+                SeedPolicy.NONE,
+                chainStartedAtMs));
+
+    KnownIssues.expectFailure(
+        "A stream can end with data-lost although it lacks nothing",
+        "SUPERSEDED",
+        () -> assertThat(response).isNotInstanceOf(Response.Refused.class));
   }
 
   /** A later loss would otherwise treat every write since that time as unproven. */

@@ -28,6 +28,7 @@ public record NodeContext(
     PressureExchange pressure,
     SlowNodeDetector slowNodes,
     IntFunction<CommittedVoters> publishedVoters,
+    IntFunction<List<Integer>> publishedLearners,
     Map<Integer, CommittedVoters> reportedVotersByGroup,
     LostLog lostLog,
     ReplicationSettings settings) {

@@ -2,6 +2,8 @@ package io.epochstream.replication.recovery;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
@@ -271,7 +273,12 @@ public final class Recovery {
   }
 
   public List<Integer> getAwaitedNodeIds() {
-    return getReplies().listAwaitedIds(seedNodeIds);
+    return getReplies()
+        .listAwaitedIds(
+            node.isRestored(log.getGroupId())
+                ? ImmutableList.copyOf(
+                    Iterables.concat(seedNodeIds, node.publishedLearners().apply(log.getGroupId())))
+                : seedNodeIds);
   }
 
   /** Returns the nodes whose lost logs make this replica wait for an operator. */

@@ -274,23 +274,17 @@ final class LocalReplicas {
 
   private ReplicaGroup startGroup(
       int groupId, ReplicatedStateMachine stateMachine, boolean create) {
+    ShardDescriptor known = context.map().findShard(groupId);
     ReplicaGroup group =
         context
             .replication()
-            .startGroup(groupId, listSeedIds(groupId, create), stateMachine, create);
+            .startGroup(
+                groupId,
+                known == null ? List.of(context.nodeId()) : known.membership().voters(),
+                stateMachine,
+                create);
     groups.put(groupId, group);
     return group;
-  }
-
-  /** After a restore, a learner that only the map knows may have the latest log. */
-  private List<Integer> listSeedIds(int groupId, boolean create) {
-    ShardDescriptor known = context.map().findShard(groupId);
-    if (known == null) {
-      return List.of(context.nodeId());
-    }
-    return !create && lostLog.getLoss(groupId).cause() == LogLoss.Cause.RESTORED
-        ? known.membership().getMembers()
-        : known.membership().voters();
   }
 
   private void attachShard(ShardReplica replica, ReplicaGroup group) {

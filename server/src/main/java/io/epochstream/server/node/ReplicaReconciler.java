@@ -72,6 +72,7 @@ final class ReplicaReconciler {
     context.map().getShards().forEach(this::onRecordChanged);
     context.map().addListener(this::onRecordChanged);
     context.replication().setPublishedVoterSource(this::getPublishedVoters);
+    context.replication().setPublishedLearnerSource(this::getPublishedLearners);
     context.replication().setMembershipListener((groupId, membership) -> requestPass());
 
     requestPass();
@@ -133,6 +134,11 @@ final class ReplicaReconciler {
   private CommittedVoters getPublishedVoters(int groupId) {
     ShardDescriptor group = context.map().findShard(groupId);
     return group == null ? CommittedVoters.NONE : group.toCommittedVoters();
+  }
+
+  private List<Integer> getPublishedLearners(int groupId) {
+    ShardDescriptor group = context.map().findShard(groupId);
+    return group == null ? List.of() : group.membership().learners();
   }
 
   private boolean isVoter(ShardDescriptor group) {

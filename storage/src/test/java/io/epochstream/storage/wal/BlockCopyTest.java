@@ -1,6 +1,5 @@
 package io.epochstream.storage.wal;
 
-import io.epochstream.testsupport.KnownIssues;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.epochstream.storage.DiskFile;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -267,7 +267,8 @@ class BlockCopyTest {
     KnownIssues.expectFailure(
         "An acknowledged block can pass as a torn tail on a slow disk",
         "Expecting code to raise a throwable",
-        () -> assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
+        () ->
+            assertThatThrownBy(() -> openLog(crashed)).isInstanceOf(CorruptStorageException.class));
   }
 
   @Test

@@ -34,6 +34,7 @@ final class LedgerWorkload {
   private static final String CONTENT_TYPE = "application/octet-stream";
 
   private final SimulatedCluster cluster;
+  private final String host;
   private final SimulatedClient client;
   private final ClusterChannel channel;
 
@@ -52,8 +53,14 @@ final class LedgerWorkload {
   record Contents(List<String> records, boolean marked) {}
 
   LedgerWorkload(SimulatedCluster cluster) {
+    this(cluster, "ledger");
+  }
+
+  /** {@code host} is also the prefix of the streams' names. */
+  LedgerWorkload(SimulatedCluster cluster, String host) {
+    this.host = host;
     this.cluster = cluster;
-    client = cluster.addClient("ledger");
+    client = cluster.addClient(host);
     channel = client.openChannel(ChannelOptions.DEFAULT.withRequestTimeout(Duration.ofSeconds(2)));
     for (runningCount = 0; runningCount < WRITER_COUNT; runningCount++) {
       client.loop.execute(this::createStream);
@@ -137,7 +144,7 @@ final class LedgerWorkload {
   }
 
   private void createStream() {
-    String name = "ledger-" + streamCount++;
+    String name = host + "-" + streamCount++;
     channel.send(
         new Command.Create(
             name, CONTENT_TYPE, new Expiry(Expiry.UNSET, Expiry.UNSET), RecordBatch.EMPTY, false),

@@ -48,6 +48,8 @@ final class RebuildSimulation {
   private final SimulatedOperator operator;
   private final List<SimulatedNode> lostNodes = new ArrayList<>();
 
+  private int earlierRebuildCount;
+
   private enum Fate {
     INTACT,
     LOST,
@@ -63,10 +65,20 @@ final class RebuildSimulation {
     operator = new SimulatedOperator(cluster);
   }
 
+  /** A second disaster finds the quarantined files of the first. */
   void runRebuild() {
+    runDisaster("ledger");
+    if (random.nextInt(4) == 0) {
+      runDisaster("second-ledger");
+      cluster.trace.countEvent("rebuild: a second disaster", 1);
+    }
+  }
+
+  private void runDisaster(String ledgerHost) {
     cluster.pollCondition(
         "the start", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
-    LedgerWorkload ledger = new LedgerWorkload(cluster);
+    earlierRebuildCount = cluster.placement.map.getRebuilds().size();
+    LedgerWorkload ledger = new LedgerWorkload(cluster, ledgerHost);
     cluster.runFor(Duration.ofMillis(500));
     NavigableMap<String, Long> earlyCounts = ledger.getAcknowledgedCounts();
     cluster.runFor(Duration.ofSeconds(cluster.objectStores.isEnabled() ? 3 : 1));
@@ -194,6 +206,7 @@ final class RebuildSimulation {
       LedgerWorkload ledger, Map<String, Long> earlyCounts) {
     List<Rebuild.Group> groups =
         cluster.placement.map.getRebuilds().stream()
+            .skip(earlierRebuildCount)
             .flatMap(rebuild -> rebuild.groups().stream())
             .toList();
     Map<String, LedgerWorkload.@Nullable Contents> results = new TreeMap<>();

@@ -75,6 +75,14 @@ final class ClusterFixture {
 
   /** Publishes a plan with {@code voterIds}, as the controller would, and waits for the move. */
   static void moveGroup(SimulatedCluster cluster, int groupId, List<Integer> voterIds) {
+    planMove(cluster, groupId, voterIds);
+    cluster.awaitCondition(
+        "the move to " + voterIds,
+        () -> cluster.placement.map.findShard(groupId).membership().voters().equals(voterIds));
+  }
+
+  /** Like {@link #moveGroup}, but does not wait. */
+  static void planMove(SimulatedCluster cluster, int groupId, List<Integer> voterIds) {
     ShardDescriptor group = cluster.placement.map.findShard(groupId);
     ShardPlan previous = cluster.placement.map.findPlan(groupId);
     Version version = previous == null ? Version.INITIAL : previous.version();
@@ -88,9 +96,6 @@ final class ClusterFixture {
             voterIds);
     cluster.nodes.forEach(
         node -> node.runOnControlPlane(control -> control.getMap().mergeRecord(plan)));
-    cluster.awaitCondition(
-        "the move to " + voterIds,
-        () -> cluster.placement.map.findShard(groupId).membership().voters().equals(voterIds));
   }
 
   /** Runs {@code cluster rebuild --accept-data-loss} through {@code node} until it is complete. */

@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.metadata.Version;
@@ -15,8 +16,10 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.RestoreRequest;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -219,6 +222,44 @@ class RestoreTest {
 
       writeStreams(cluster, "restored");
       assertRestoredHistory(cluster, backup, restoredNodes);
+    }
+  }
+
+  /** Node 4 became a learner after the voters' snapshots, and may not have saved its map since. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shardContinuesFromTheSnapshotOfALearner(boolean hasSavedMap) throws Exception {
+    try (SimulatedCluster cluster =
+        ClusterFixture.startFixedCluster(ReplicationSettings.DEFAULTS)) {
+      addNodes(cluster, 1);
+      SimulatedNode learner = cluster.getNode(4);
+      SimulatedBackup backup = takeBackup(cluster, cluster.nodes.subList(0, 3));
+      byte[] earlierMap = learner.getStorage().disk().readFile(ClusterMapFile.FILE_NAME);
+      writeStreams(cluster, "later");
+      ClusterFixture.planMove(cluster, 1, List.of(1, 2, 4));
+      cluster.awaitCondition("the learner", () -> learner.hasRole(GroupStatus.Role.LEARNER));
+      setDisconnected(cluster, learner, cluster.nodes, true);
+      cluster.runFor(Duration.ofSeconds(1));
+      if (!hasSavedMap) {
+        learner.getStorage().disk().replaceFile(ClusterMapFile.FILE_NAME, earlierMap);
+      }
+      backup.addSnapshots(List.of(learner));
+      setDisconnected(cluster, learner, cluster.nodes, false);
+
+      List<SimulatedNode> restoredNodes = backup.markNodes();
+      restoredNodes.forEach(SimulatedNode::start);
+      backup.awaitFounding(restoredNodes);
+      cluster.runFor(CONTACT_TIME);
+
+      Response response = describeStream(new ScriptedClient(cluster), "later", 0);
+      if (hasSavedMap) {
+        assertThat(response).isInstanceOf(Response.Described.class);
+      } else {
+        KnownIssues.expectFailure(
+            "A restore ignores the snapshot of a learner that no map names",
+            "Refused",
+            () -> assertThat(response).isInstanceOf(Response.Described.class));
+      }
     }
   }
 
