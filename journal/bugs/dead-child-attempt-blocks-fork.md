@@ -8,7 +8,7 @@ An independent model-run test found it.
 
 **Fix.** After 15 s the resolver fails that attempt by id, retryably. Temporal then has recorded either the failure or the completion.
 
-**Cost.** A worker that was only paused for that long loses one attempt.
+**Cost.** A worker that was only paused for that long loses one attempt. That would fail an activity without further attempts, so its last one still blocks the fork until its timeout.
 
 **Rejected.** Moving the prepared attempt to the new generation. The child's next task could open there first, unless the seed itself carried the attempt.
 

@@ -12,4 +12,6 @@ An independent model-run test found it.
 
 **Rejected.** The prefix `child/<run>.` for every earlier run. It also admits the children that an earlier reset has discarded, and those of forks on other branches.
 
+**Regression.** A model-run review found that the first fix blocked a fork if a cached reset run had expired, and had a child that was only initiated at its reset point. Such a child now counts as unknown.
+
 **Test.** `ForkTest.childOfAnEarlierRunContinuesInLaterForks`.

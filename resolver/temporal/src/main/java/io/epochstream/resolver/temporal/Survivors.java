@@ -66,6 +66,9 @@ final class Survivors {
   private final Supplier<Set<String>> discardedReleasedRunIds =
       Suppliers.memoize(this::listDiscardedReleasedRunIds);
 
+  /** Whether the run of a child that a reset point had only initiated was not found. */
+  private boolean hasUnknownChildren;
+
   private record TaskKey(String producer, long run, long task) {}
 
   /** The surviving commits in their order, and the prefixes of the producers that may write on. */
@@ -122,6 +125,7 @@ final class Survivors {
           listed.state() == ChildState.INITIATED
               ? findStartedChild(histories, resetRun.run(), listed).orElse(null)
               : listed;
+      hasUnknownChildren |= child == null;
       if (child != null) {
         childRunIds.add(child.run().runId());
         if (child.state() == ChildState.RUNNING) {
@@ -137,7 +141,11 @@ final class Survivors {
    */
   private static Optional<Child> findStartedChild(RunHistories histories, Run fork, Child child) {
     long initiatedId = child.initiatedEventId();
-    var description = histories.getNamespace().describeRun(fork);
+    // The reset point is cached, so an earlier reset run may have expired since.
+    var description = histories.getNamespace().findDescription(fork).orElse(null);
+    if (description == null) {
+      return Optional.empty();
+    }
     Optional<String> runId =
         description.getPendingChildrenList().stream()
             .filter(pending -> pending.getInitiatedId() == initiatedId)
@@ -246,7 +254,7 @@ final class Survivors {
           }
         });
     Ancestor oldest = ancestors.get(ancestors.size() - 1);
-    if (!oldest.run().runId().equals(oldest.follower().firstRunId())) {
+    if (hasUnknownChildren || !oldest.run().runId().equals(oldest.follower().firstRunId())) {
       Lists.reverse(List.copyOf(baseChildren)).stream()
           .filter(child -> !childRunIds.contains(child.runId()))
           .limit(MAX_UNKNOWN_CHILDREN)

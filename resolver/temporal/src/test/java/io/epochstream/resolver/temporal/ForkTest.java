@@ -5,9 +5,15 @@ import static io.epochstream.resolver.temporal.TestSystem.WITHOUT_SCANS;
 import static io.epochstream.resolver.temporal.TestSystem.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.client.Outcome;
+import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
+import io.epochstream.resolver.temporal.history.OutcomeReader;
+import io.epochstream.resolver.temporal.history.Run;
+import io.epochstream.resolver.temporal.history.RunHistories;
+import io.epochstream.resolver.temporal.history.TemporalNamespace;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.epochstream.testsupport.KnownIssues;
 import io.temporal.api.enums.v1.ParentClosePolicy;
@@ -272,6 +278,24 @@ class ForkTest extends ResolverTestBase {
   }
 
   @Test
+  void forkDoesNotFailTheLastAttemptOfAnActivity() {
+    ScriptedWorkflow workflow = system.startWorkflow().limitActivityAttempts(1);
+    Activity slow = workflow.startActivity().write("slow").prepare();
+    var attempt =
+        new AttemptInfo(
+            slow.getId(), /* prepared= */ true, "", 0, 1, Duration.ofHours(1).toMillis());
+    var reader =
+        new OutcomeReader(new RunHistories(new TemporalNamespace(system.service, "default")));
+    Run run = new Run(workflow.workflowId, workflow.getRunId());
+
+    assertThat(reader.findOutcome(run, attempt, OutcomeReader.Situation.BLOCKS_FORK))
+        .isEqualTo(Outcome.RUNNING);
+    slow.complete();
+    assertThat(reader.findOutcome(run, attempt, OutcomeReader.Situation.BLOCKS_FORK))
+        .isEqualTo(Outcome.COMPLETED);
+  }
+
+  @Test
   void completionThatAnActivityResetMakesValidAfterAForkKeepsItsRecords() throws Exception {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow root = system.startWorkflow();
@@ -504,7 +528,7 @@ class ForkTest extends ResolverTestBase {
 
     assertThat(system.readTexts(child.getPlainName())).containsExactly("again");
     KnownIssues.expectFailure(
-        "A reset of a child does not fork its root's stream",
+        "A reset or a retry of a child does not fork its root's stream",
         "Expecting actual: [\"a\", \"b\"]",
         () -> assertThat(system.readTexts(root.getPlainName())).containsExactly("a", "again"));
   }

@@ -67,6 +67,7 @@ final class ScriptedWorkflow {
   private @Nullable ReleasedWorker releasedWorker;
 
   private boolean addsHeaders = true;
+  private int maxActivityAttempts;
 
   /** The id of the WorkflowTaskCompleted event of a run, to which it can be reset. */
   record Point(String runId, long eventId) {}
@@ -163,6 +164,11 @@ final class ScriptedWorkflow {
     return this;
   }
 
+  ScriptedWorkflow limitActivityAttempts(int maxAttempts) {
+    maxActivityAttempts = maxAttempts;
+    return this;
+  }
+
   /** Runs one activity for each text. Returns the point before the last of them. */
   Point write(String... texts) {
     Point point = null;
@@ -219,7 +225,10 @@ final class ScriptedWorkflow {
                   .setTaskQueue(taskQueue)
                   .setStartToCloseTimeout(Durations.fromMinutes(10));
           activity.getActivityTypeBuilder().setName("Write");
-          activity.getRetryPolicyBuilder().setInitialInterval(Durations.fromMillis(10));
+          activity
+              .getRetryPolicyBuilder()
+              .setInitialInterval(Durations.fromMillis(10))
+              .setMaximumAttempts(maxActivityAttempts);
           if (hasHeaders) {
             activity.setHeader(
                 createHeader(task, scope -> scope.toActivityHeader(/* isDetached= */ false))

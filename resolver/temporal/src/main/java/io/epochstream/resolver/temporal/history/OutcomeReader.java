@@ -42,7 +42,8 @@ public record OutcomeReader(RunHistories histories) {
     BLOCKS_OTHER_PRODUCER,
     /**
      * Its retry cannot write until it is decided, so a later attempt counts as its failure. An
-     * activity's attempt whose worker seems dead is failed, instead of awaiting its timeout.
+     * activity's attempt whose worker seems dead is failed if it can be retried, instead of
+     * awaiting its timeout.
      */
     BLOCKS_FORK
   }
@@ -106,6 +107,7 @@ public record OutcomeReader(RunHistories histories) {
           case BLOCKS_FORK ->
               hasOtherAttempt
                   || (attempt.idleMs() > MAX_FORK_WAIT_MS
+                      && pending.getAttempt() != pending.getMaximumAttempts()
                       && pending.getState() != PendingActivityState.PENDING_ACTIVITY_STATE_SCHEDULED
                       && histories.getNamespace().failActivityAttempt(run, activityId));
           case BLOCKS_OTHER_PRODUCER -> false;
