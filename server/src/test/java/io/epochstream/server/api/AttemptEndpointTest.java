@@ -49,10 +49,13 @@ class AttemptEndpointTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"temporal2", "temporal2-claim"})
-  void openOfAnOutdatedTemporalWorkerCreatesNoStream(String tag) {
-    api.sendOperation(
-            "open", "outdated", FIRST, "'reference':'" + tag + "/id/default/run/run/outdated'")
+  @CsvSource({
+    "reference, temporal2/id/default/run/run/outdated",
+    "reference, temporal2-claim/id/default/run/run/outdated",
+    "contentType, application/x-epochstream-probe"
+  })
+  void openOfAnOutdatedTemporalWorkerCreatesNoStream(String field, String value) {
+    api.sendOperation("open", "outdated", FIRST, "'%s':'%s'".formatted(field, value))
         .expectProblem(400, "INVALID_REQUEST");
 
     api.get("/v1/stream/outdated").expectStatus(404);

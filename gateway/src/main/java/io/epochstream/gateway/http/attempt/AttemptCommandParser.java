@@ -53,6 +53,11 @@ public final class AttemptCommandParser {
   private static final Pattern RELEASED_WORKER_REFERENCE =
       Pattern.compile("temporal2(-claim|-revoked|-index)?/");
 
+  /**
+   * Such a worker's first open has no reference, and would create a stream that hides the alias.
+   */
+  private static final String RELEASED_WORKER_PROBE_TYPE = "application/x-epochstream-probe";
+
   private static final JsonFactory FACTORY = new JsonFactory();
 
   private AttemptCommandParser() {}
@@ -99,10 +104,12 @@ public final class AttemptCommandParser {
   /** Such a worker would write to a stream that no reader of its workflow opens. */
   private static String parseReference(JsonFields fields) {
     String reference = fields.getString("reference", "");
-    if (RELEASED_WORKER_REFERENCE.matcher(reference).lookingAt()) {
+    String contentType = fields.getString("contentType", "");
+    if (RELEASED_WORKER_REFERENCE.matcher(reference).lookingAt()
+        || contentType.equals(RELEASED_WORKER_PROBE_TYPE)) {
       throw RefusalException.invalidRequest(
-          "reference \"%s\" comes from the Temporal plugin of release 0.2.0 or 0.3.0; upgrade this worker",
-          reference);
+          "reference \"%s\" and contentType \"%s\" come from the Temporal plugin of release 0.2.0 or 0.3.0; upgrade this worker",
+          reference, contentType);
     }
     return reference;
   }
