@@ -6,8 +6,7 @@ An independent model-run test found it.
 
 **Cause.** The plugins decided on sharing only at the child's start.
 
-**Fix.** In Java and Python, such a successor gets the header of a child with its own stream. TypeScript's SDK has no such option.
+**Tried and undone.** Such a successor got the header of a child with its own stream. That split the child's output even if no run failed, and the name from its
+first run did not lead to the rest. A model-run review found that. The bug is open: like a reset of a child, it needs a fork of the root's stream.
 
-**Limit.** `getStreamName` of the child's first run still names the root's stream. Ask for a later run.
-
-**Tests.** `RunChainTest.childThatGainsARetryPolicyContinuesInItsOwnStream` and `test_child_that_gains_retry_policy_leaves_stream_of_its_root`.
+**Test.** `RunChainTest.retryOfAChildThatGainedARetryPolicyReplacesItsFailedRun` is expected to fail.

@@ -6,10 +6,10 @@ An independent model-run test found it.
 
 **Cause.** The failed attempt's records are withdrawn, but its details claimed them as done.
 
-**Fix.** After an attempt's first write, the plugins send only checkpoints. Any other heartbeat repeats the last details before that write if they are a string or a number, such as a job's id, and otherwise has none.
+**Fix.** After an attempt's first write, the plugins send only checkpoints. Any other heartbeat repeats a copy of the last details before that write, such as a job's id. Those may come from an earlier attempt.
 
-**Cost.** The retry repeats the work since the first write, and Temporal no longer shows those details.
+**Cost.** The retry repeats the work since the first write, and Temporal no longer shows those details. Each heartbeat before a write copies its details.
 
-**Rejected.** Marking the details and hiding them from the retry. The TypeScript SDK sends one value, so the mark would change its type for workflows and for workers of 0.4.0. Repeating an object is unsafe, because the activity may have changed it since.
+**Rejected.** Marking the details and hiding them from the retry. The TypeScript SDK sends one value, so the mark would change its type for workflows and for workers of 0.4.0. The first fix repeated only strings and numbers, and a model-run review showed a job that was submitted twice.
 
 **Tests.** `InterruptedActivityTest`, `temporal-activities.test.js` and `test_retry_resumes_from_heartbeat_details_before_first_write`.

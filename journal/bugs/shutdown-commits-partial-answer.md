@@ -6,8 +6,11 @@ An independent model-run test found it.
 
 **Cause.** The TypeScript and Python SDKs report a shutdown, a pause and a reset like a requested cancellation, and the plugins completed any attempt that returned.
 
-**Fix.** An attempt that has written and returns after a cancellation that nobody requested fails with that cancellation. Java does the same for an exception of `heartbeat`.
+**Fix.** An attempt of an activity type that has written on this worker, and that returns after a cancellation that nobody requested fails with that cancellation. Java does the same for an exception of `heartbeat`.
 
 **Cost.** An activity that ignores such a cancellation and finishes is repeated. TypeScript cancels at once by default, so it exempts an activity that cannot have noticed: otherwise every deployment would repeat the running activities.
 
-**Tests.** `temporal-activities.test.js`, `test_activity_that_returns_at_worker_shutdown_is_retried` and `InterruptedActivityTest`.
+**Limit.** Before a type's first write on a worker, the plugin cannot tell it from one that never writes, and an empty answer can complete. Failing every activity would repeat
+the side effects of those that have no output. Python exempts a thread with `no_thread_cancel_exception` that has sent no heartbeat.
+
+**Tests.** `temporal-activities.test.js`, `test_worker_shutdown_commits_only_whole_answers` and `InterruptedActivityTest`.

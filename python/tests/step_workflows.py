@@ -14,6 +14,8 @@ from epochstream.temporal import get_writer, restore_checkpoint, save_checkpoint
 
 TIMEOUT = timedelta(seconds=30)
 
+waiting_for_shutdown = threading.Event()
+
 
 @activity.defn
 async def write_async(text: str) -> str:
@@ -120,10 +122,34 @@ async def resume_from_heartbeat(row_count: int) -> int:
 
 
 @activity.defn
-async def keep_partial_answer(_argument: None) -> None:
-    await write(["answer", activity.info().attempt])
+async def reattach_to_job(_argument: None) -> None:
+    attempt = activity.info().attempt
+    details = next(iter(activity.info().heartbeat_details), {"job": attempt})
+    activity.heartbeat(details)
+    await write(details)
+    activity.heartbeat({"job": "changed"})
+    if attempt == 1:
+        raise RuntimeError("injected failure")
+
+
+@activity.defn(no_thread_cancel_exception=True)
+def write_through_shutdown(_argument: None) -> None:
+    write(["answer", activity.info().attempt])
+    if activity.info().attempt == 1:
+        waiting_for_shutdown.set()
+        activity.wait_for_worker_shutdown_sync()
+        # The cancellation follows the start of the shutdown.
+        time.sleep(1)
+
+
+@activity.defn
+async def keep_partial_answer(mode: str) -> None:
+    attempt = activity.info().attempt
+    if mode != "silent" or attempt > 1:
+        await write([mode, attempt])
     with contextlib.suppress(asyncio.CancelledError):
-        while activity.info().attempt == 1:
+        while attempt == 1 and mode != "whole":
+            waiting_for_shutdown.set()
             activity.heartbeat()
             await asyncio.sleep(0.05)
 
@@ -156,6 +182,8 @@ ACTIVITIES = [
     resume_from_heartbeat,
     write_pages,
     keep_partial_answer,
+    reattach_to_job,
+    write_through_shutdown,
     write_threaded_until_canceled,
     write_async,
     write_threaded,
@@ -179,8 +207,6 @@ class StepWorkflow:
             return await workflow.execute_child_workflow(StepWorkflow.run, argument)
         if name == "continue_as_new":
             workflow.continue_as_new(argument)
-        if name == "continue_with_retries":
-            workflow.continue_as_new(argument, retry_policy=RetryPolicy(maximum_attempts=2))
         if name == "sleep":
             return await workflow.sleep(argument)
         if name == "local":

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import temporalio.client
 from attempts import read_state, read_until
-from step_workflows import ACTIVITIES, CheckpointWorkflow, StepWorkflow
+from step_workflows import ACTIVITIES, CheckpointWorkflow, StepWorkflow, waiting_for_shutdown
 from temporalio.api.common.v1 import Payload
 from temporalio.common import HeaderCodecBehavior
 from temporalio.converter import (
@@ -120,12 +120,6 @@ async def test_checkpoint_without_progress_repeats_no_record(system):
     assert await system.read_output(handle) == ([0, 1, 2], "completed")
 
 
-async def test_child_that_gains_retry_policy_leaves_stream_of_its_root(system):
-    successor = ["continue_with_retries", [["write_async", "own"]]]
-    handle = await system.start_steps(["child", [["write_async", "shared"], successor]])
-    assert await system.read_output(handle) == ([["shared", 2]], "completed")
-
-
 async def test_handle_selects_its_own_execution_after_id_is_reused(system):
     first = await system.start_steps(["write_async", "first"])
     await first.result()
@@ -142,16 +136,43 @@ async def test_retry_resumes_from_heartbeat_details_before_first_write(system):
     assert await handle.result() == [2]
 
 
-async def test_activity_that_returns_at_worker_shutdown_is_retried(run_system):
+async def test_details_before_first_write_reach_the_retry(system):
+    handle = await system.start_steps(["reattach_to_job", None])
+    assert await system.read_output(handle) == ([{"job": 1}], "completed")
+
+
+async def run_through_shutdown(run_system, *steps):
+    """Shuts the first worker down during the last step, and returns the committed records."""
     options = {"max_cached_workflows": 0}
+    waiting_for_shutdown.clear()
     async with run_system(options) as system:
-        handle = await system.start_steps(["keep_partial_answer", None])
-        stream = await get_stream_name(system.temporal_client, handle)
-        reader = system.client.read_events(stream, view="provisional")
-        async with contextlib.aclosing(reader):
-            await read_until(reader, events.Provisional)
+        handle = await system.start_steps(*steps)
+        assert await asyncio.to_thread(waiting_for_shutdown.wait, 60)
     async with run_system(options, system.task_queue) as system:
-        assert await system.read_output(handle) == ([["answer", 2]], "completed")
+        records, end_reason = await system.read_output(handle)
+    assert end_reason == "completed"
+    return records
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_records"),
+    [
+        ([["keep_partial_answer", "partial"]], [["partial", 2]]),
+        (
+            [["keep_partial_answer", "whole"], ["keep_partial_answer", "silent"]],
+            [["whole", 1], ["silent", 2]],
+        ),
+        ([["write_through_shutdown", None]], [["answer", 1]]),
+    ],
+)
+async def test_worker_shutdown_commits_only_whole_answers(run_system, steps, expected_records):
+    assert await run_through_shutdown(run_system, *steps) == expected_records
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
+async def test_shutdown_before_first_write_of_activity_type_is_retried(run_system):
+    records = await run_through_shutdown(run_system, ["keep_partial_answer", "silent"])
+    assert records == [["silent", 2]]
 
 
 async def test_thread_writes_while_event_loop_is_blocked(system):

@@ -93,6 +93,40 @@ test.concurrent("a retry resumes from the heartbeat details before the first wri
   expect(firstIndexes).toEqual([0, 2]);
 });
 
+test.concurrent("the details before the first write outlast later changes and retries", async (context) => {
+  const { scripts, startWorkflow } = await createFixture(context);
+  scripts.model = async (attempt) => {
+    const details = activityInfo().heartbeatDetails ?? { jobId: `job ${attempt}` };
+    if (attempt === 1) {
+      heartbeat(details);
+    }
+    await write(details.jobId);
+    heartbeat({ jobId: "changed" });
+    if (attempt < 3) {
+      throw new Error("injected failure");
+    }
+  };
+  const { reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript("job 1", "end:completed");
+});
+
+test.concurrent("a shutdown before the first write does not complete an empty answer", async (context) => {
+  const { testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);
+  const waiting = createLatch();
+  scripts.model = (attempt) => {
+    waiting.release();
+    return attempt === 1 ? sleep("1m").catch(() => {}) : write("answer");
+  };
+  const stopWorker = await startWorker();
+  const { reader } = await startWorkflow(
+    ["earlier", "model"].map((name) => ["activity", name, { taskQueue: testId }]),
+  );
+  await waiting;
+  await stopWorker();
+  await startWorker();
+  await reader.expectTranscript("earlier", "answer", "end:completed");
+});
+
 test.concurrent("a retry that resumes a LangGraph graph commits each node once", async (context) => {
   const { scripts, startWorkflow } = await createFixture(context);
   const scenario = new Scenario("stream");

@@ -6,17 +6,50 @@ import { type ActivityOutput, findOutput } from "./activity-output.js";
 /** The properties through which an activity can learn of its cancellation, besides `sleep`. */
 const CANCELLATION_PROPERTIES = ["cancelled", "cancellationSignal", "cancellationDetails", "client"] as const;
 
-/** It must run within the interceptor that creates the activity's output. */
-export const createContextInterceptor: ActivityInterceptorsFactory = (context) => ({
-  inbound: {
-    async execute(input, next) {
-      const attemptContext = new AttemptContext(context, findOutput()!);
-      const result = await next(input);
-      attemptContext.checkNotInterrupted();
-      return result;
+/** Returns one worker's interceptor. It must run within the one that creates the activity's output. */
+export function createContextInterceptor(): ActivityInterceptorsFactory {
+  // An attempt that is interrupted before its first write would complete with an empty answer.
+  const writingActivityTypes = new Set<string>();
+  return (context) => ({
+    inbound: {
+      async execute(input, next) {
+        const { activityType } = context.info;
+        const output = findOutput()!;
+        const attemptContext = new AttemptContext(context, output);
+        let result: unknown;
+        try {
+          result = await next(input);
+        } finally {
+          if (output.nextSequence > 0) {
+            writingActivityTypes.add(activityType);
+          }
+        }
+        if (writingActivityTypes.has(activityType)) {
+          attemptContext.checkNotInterrupted();
+        }
+        return result;
+      },
     },
-  },
-});
+  });
+}
+
+function isCheckpoint(details: unknown): boolean {
+  return typeof details === "object" && details !== null && "epochstreamCheckpoint" in details;
+}
+
+/** The activity may change `details` later. Returns undefined for a checkpoint, or if no copy is possible. */
+function copyDetails(details: unknown): unknown {
+  try {
+    const hasJsonForm = typeof (details as { toJSON?: unknown } | undefined)?.toJSON === "function";
+    return isCheckpoint(details)
+      ? undefined
+      : hasJsonForm
+        ? JSON.parse(JSON.stringify(details))
+        : structuredClone(details);
+  } catch {
+    return undefined;
+  }
+}
 
 /** Observes one activity's use of its context. */
 class AttemptContext {
@@ -28,6 +61,7 @@ class AttemptContext {
   constructor(context: Context, output: ActivityOutput) {
     this.#context = context;
     this.#output = output;
+    this.#detailsBeforeWrite = copyDetails(context.info.heartbeatDetails);
     const prototype = Object.getPrototypeOf(context) as object;
     const original = Object.create(prototype, Object.getOwnPropertyDescriptors(context)) as Context;
     for (const name of CANCELLATION_PROPERTIES) {
@@ -54,28 +88,22 @@ class AttemptContext {
 
   /**
    * A retry starts without records, so it must not resume from details that follow a write, unless they are a
-   * checkpoint. Such a heartbeat repeats the last details before the first write instead, if those are immutable.
+   * checkpoint. Such a heartbeat repeats the last details before the first write instead.
    */
   #selectDetails(details: unknown): unknown {
     if (this.#output.nextSequence === 0) {
-      this.#detailsBeforeWrite = ["string", "number"].includes(typeof details) ? details : undefined;
+      this.#detailsBeforeWrite = copyDetails(details);
       return details;
     }
-    const isCheckpoint =
-      typeof details === "object" && details !== null && "epochstreamCheckpoint" in details;
-    return isCheckpoint ? details : this.#detailsBeforeWrite;
+    return isCheckpoint(details) ? details : this.#detailsBeforeWrite;
   }
 
   /**
-   * Throws the cancellation of an attempt that has written and returned, if nobody requested it, as at the worker's
+   * Throws the cancellation of an attempt that has returned, if nobody requested it, as at the worker's
    * shutdown. The output may then be partial, unless the activity cannot have noticed that cancellation.
    */
   checkNotInterrupted(): void {
-    if (
-      this.#output.nextSequence > 0 &&
-      this.#observesCancellation &&
-      !this.#context.cancellationDetails?.cancelRequested
-    ) {
+    if (this.#observesCancellation && !this.#context.cancellationDetails?.cancelRequested) {
       this.#context.cancellationSignal.throwIfAborted();
     }
   }

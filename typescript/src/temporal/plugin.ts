@@ -125,7 +125,7 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
         this.#hooksInstalled,
         ({ info }, headers) => new ClusterAttempt(session, info, headers),
       ),
-      createContextInterceptor,
+      createContextInterceptor(),
     );
     try {
       await next(worker);

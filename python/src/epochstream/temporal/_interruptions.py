@@ -1,5 +1,7 @@
 """Keeps an attempt's heartbeats and cancellation from leading to incomplete output."""
 
+import contextlib
+import copy
 from collections.abc import Callable
 from typing import Any
 
@@ -19,17 +21,35 @@ CHECKPOINT_VERSION_FIELD = "epochstreamCheckpoint"
 class InterruptionInterceptor(ActivityInboundInterceptor):
     """It must run within the interceptor that creates the activity's output."""
 
-    _output: ActivityOutput[Any] | None = None
+    def __init__(self, next: ActivityInboundInterceptor, writing_activity_types: set[str]) -> None:
+        super().__init__(next)
+        # An attempt that is interrupted before its first write would complete with an empty answer.
+        self._writing_activity_types = writing_activity_types
+        self._output: ActivityOutput[Any] | None = None
 
     def init(self, outbound: ActivityOutboundInterceptor) -> None:
-        super().init(_HeartbeatFilter(outbound, self._has_written))
+        self._heartbeats = _HeartbeatFilter(outbound, self._has_written)
+        super().init(self._heartbeats)
 
     async def execute_activity(self, input: ExecuteActivityInput) -> Any:
         self._output = find_output()
-        result = await super().execute_activity(input)
-        if self._has_written():
+        activity_type = activity.info().activity_type
+        try:
+            result = await super().execute_activity(input)
+        finally:
+            if self._has_written():
+                self._writing_activity_types.add(activity_type)
+        if activity_type in self._writing_activity_types and self._handles_cancellation(input):
             _check_not_interrupted()
         return result
+
+    def _handles_cancellation(self, input: ExecuteActivityInput) -> bool:
+        """A thread that gets no exception and sends no heartbeat cannot be stopped on request."""
+        definition = activity._Definition.from_callable(input.fn)
+        is_shielded = (
+            definition and not definition.is_async and definition.no_thread_cancel_exception
+        )
+        return not is_shielded or self._heartbeats.has_sent
 
     def _has_written(self) -> bool:
         return self._output is not None and self._output.attempt is not None
@@ -39,23 +59,33 @@ class _HeartbeatFilter(ActivityOutboundInterceptor):
     """A retry starts without records, so it must not resume from details that follow a write.
 
     Unless those are a checkpoint, the heartbeat repeats the last details before the first write
-    instead, if they are immutable.
+    instead.
     """
 
     def __init__(self, next: ActivityOutboundInterceptor, has_written: Callable[[], bool]) -> None:
         super().__init__(next)
         self._has_written = has_written
-        self._details_before_write: tuple[Any, ...] = ()
+        self._details_before_write = _copy_details(tuple(next.info().heartbeat_details))
+        self.has_sent = False
 
     def heartbeat(self, *details: Any) -> None:
+        self.has_sent = True
         if not self._has_written():
-            is_immutable = all(isinstance(item, str | int | float) for item in details)
-            self._details_before_write = details if is_immutable else ()
-        elif not (
-            details and isinstance(details[0], dict) and CHECKPOINT_VERSION_FIELD in details[0]
-        ):
+            self._details_before_write = _copy_details(details)
+        elif not _is_checkpoint(details):
             details = self._details_before_write
         super().heartbeat(*details)
+
+
+def _is_checkpoint(details: tuple[Any, ...]) -> bool:
+    return bool(details) and isinstance(details[0], dict) and CHECKPOINT_VERSION_FIELD in details[0]
+
+
+def _copy_details(details: tuple[Any, ...]) -> tuple[Any, ...]:
+    """The activity may change `details` later. Returns none for a checkpoint or without a copy."""
+    with contextlib.suppress(TypeError, copy.Error):
+        return () if _is_checkpoint(details) else copy.deepcopy(details)
+    return ()
 
 
 def _check_not_interrupted() -> None:

@@ -38,7 +38,9 @@ class _SessionInterceptor(temporalio.client.Interceptor, Interceptor):
 
     def intercept_activity(self, next: ActivityInboundInterceptor) -> ActivityInboundInterceptor:
         start_attempt = functools.partial(ClusterAttempt, _current_session.get())
-        return OutputInterceptor(start_attempt).intercept_activity(InterruptionInterceptor(next))
+        return OutputInterceptor(start_attempt).intercept_activity(
+            InterruptionInterceptor(next, _current_session.get().writing_activity_types)
+        )
 
 
 class EpochStreamPlugin(SimplePlugin):

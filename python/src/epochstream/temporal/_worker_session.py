@@ -32,6 +32,7 @@ class WorkerSession:
         self.calls = TemporalCalls(lambda: worker.client)
         self.loop = asyncio.get_running_loop()
         self.identity = worker.config(active_config=True).get("identity") or worker.client.identity
+        self.writing_activity_types: set[str] = set()
         self._tasks: set[asyncio.Task[object]] = set()
         self._prefetch = self.loop.create_task(self._prefetch_namespace())
 

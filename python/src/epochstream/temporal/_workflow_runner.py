@@ -11,7 +11,6 @@ from typing import Any
 from temporalio import workflow
 from temporalio.bridge.proto.workflow_activation import ResolveActivity, WorkflowActivation
 from temporalio.bridge.proto.workflow_commands import (
-    ContinueAsNewWorkflowExecution,
     ScheduleActivity,
     StartChildWorkflowExecution,
 )
@@ -118,7 +117,8 @@ class _HeaderInstance:
             elif variant == "start_child_workflow_execution":
                 self._add_child_header(command.start_child_workflow_execution)
             elif variant == "continue_as_new_workflow_execution":
-                self._add_successor_header(command.continue_as_new_workflow_execution)
+                header = encode_scope(replace(self._scope, run=self._scope.run + 1))
+                command.continue_as_new_workflow_execution.headers[SCOPE_HEADER].CopyFrom(header)
             is_closing |= variant in _CLOSING_COMMANDS
         if is_closing and not activation.is_replaying and self._scope.producer == DEFAULT_PRODUCER:
             self._hooks.on_run_end(self._run, self._scope)
@@ -140,13 +140,6 @@ class _HeaderInstance:
             else:
                 scope = replace(scope, detached=True)
         command.headers[POSITION_HEADER].CopyFrom(position)
-        command.headers[SCOPE_HEADER].CopyFrom(encode_scope(scope))
-
-    def _add_successor_header(self, command: ContinueAsNewWorkflowExecution) -> None:
-        scope = replace(self._scope, run=self._scope.run + 1)
-        if scope.producer != DEFAULT_PRODUCER and command.HasField("retry_policy"):
-            # A child that can repeat its steps from here on continues in a stream of its own.
-            scope = Scope(self._run.run_id)
         command.headers[SCOPE_HEADER].CopyFrom(encode_scope(scope))
 
     def _add_child_header(self, command: StartChildWorkflowExecution) -> None:

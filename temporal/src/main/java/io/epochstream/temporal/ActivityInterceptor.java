@@ -136,6 +136,7 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       ActivityInfo info, Map<String, Payload> header) {
     if (writer == null) {
       requireNonNull(context).markWritten();
+      streams.markWritten(info.getActivityType());
       checkState(
           info.isInWorkflow(), "the standalone activity %s has no stream", info.getActivityType());
       writer = streams.openAttempt(createAttemptSpec(info, header).timeout(ATTEMPT_TIMEOUT));
@@ -175,6 +176,10 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
     if (writeFailure != null) {
       throw writeFailure;
     }
+    // An attempt that was interrupted before its first write would complete with an empty answer.
+    if (streams.hasWritten(info.getActivityType())) {
+      requireNonNull(context).checkNotInterrupted();
+    }
     if (writer == null) {
       return;
     }
@@ -183,7 +188,6 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
           "an activity that writes to a stream cannot complete asynchronously",
           "EpochStreamAsyncCompletion");
     }
-    context.checkNotInterrupted();
     try {
       PreparedAttempt attempt = streams.prepareAttempt(writer);
       activities.addAttempt(getToken(info), attempt, () -> streams.commitIfRecorded(info, attempt));

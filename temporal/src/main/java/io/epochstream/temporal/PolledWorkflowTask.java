@@ -148,18 +148,10 @@ final class PolledWorkflowTask {
             .putFields(TaskPosition.HEADER_NAME, scheduled.position().toPayload());
       }
     } else if (command.hasContinueAsNewWorkflowExecutionCommandAttributes()) {
-      var successor = command.getContinueAsNewWorkflowExecutionCommandAttributesBuilder();
-      // A child that can repeat its steps from here on continues in a stream of its own.
-      boolean leavesStream =
-          !scope.isOwner()
-              && (successor.hasRetryPolicy() || !successor.getCronSchedule().isEmpty());
-      successor
+      command
+          .getContinueAsNewWorkflowExecutionCommandAttributesBuilder()
           .getHeaderBuilder()
-          .putFields(
-              RunScope.HEADER_NAME,
-              leavesStream
-                  ? scope.toChildHeader(/* sharesStream= */ false)
-                  : scope.toContinueAsNewHeader());
+          .putFields(RunScope.HEADER_NAME, scope.toContinueAsNewHeader());
     } else if (command.hasStartChildWorkflowExecutionCommandAttributes()) {
       var child = command.getStartChildWorkflowExecutionCommandAttributesBuilder();
       child

@@ -24,8 +24,10 @@ import io.temporal.failure.ApplicationFailure;
 import io.temporal.serviceclient.WorkflowServiceStubs;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -55,6 +57,7 @@ final class WorkflowStreams implements AutoCloseable {
   private final boolean separateChildStreams;
   private final TemporalLookups lookups = new TemporalLookups();
   private final AtomicBoolean hasPrefetched = new AtomicBoolean();
+  private final Set<String> writingActivityTypes = ConcurrentHashMap.newKeySet();
   private final WaitLimiter waitLimiter = new WaitLimiter();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
@@ -76,6 +79,15 @@ final class WorkflowStreams implements AutoCloseable {
 
   boolean separatesChildStreams() {
     return separateChildStreams;
+  }
+
+  void markWritten(String activityType) {
+    writingActivityTypes.add(activityType);
+  }
+
+  /** Returns whether an attempt of {@code activityType} has written on this worker. */
+  boolean hasWritten(String activityType) {
+    return writingActivityTypes.contains(activityType);
   }
 
   /** Starts the worker's one lookup, so that an outage of Temporal cannot fail its first write. */

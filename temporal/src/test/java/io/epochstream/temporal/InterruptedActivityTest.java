@@ -12,9 +12,13 @@ import io.temporal.client.ActivityCompletionException;
 import io.temporal.failure.ApplicationFailure;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An activity that stops early and is retried still has its whole output. */
 @EnabledIf(
@@ -48,6 +52,30 @@ class InterruptedActivityTest extends TemporalTestBase {
   }
 
   @Test
+  void detailsBeforeTheFirstWriteOutlastLaterChangesAndRetries() {
+    worker.addScript(
+        "job",
+        () -> {
+          ActivityExecutionContext context = Activity.getExecutionContext();
+          Map<String, String> details = new HashMap<>(Map.of("jobId", "first"));
+          if (getActivityAttempt() == 1) {
+            context.heartbeat(details);
+          }
+          EpochStream.write(
+              context.getLastHeartbeatDetails(Map.class).map(Object::toString).orElse("none"));
+          details.put("jobId", "changed");
+          context.heartbeat(details);
+          if (getActivityAttempt() < 3) {
+            throw ApplicationFailure.newFailure("injected failure", "Test");
+          }
+        });
+
+    startWorkflow(() -> runActivity("job"));
+
+    assertThat(readStream()).containsExactly("{jobId=first}", "end:completed");
+  }
+
+  @Test
   void checkpointKeepsEveryDigitOfItsProgress() {
     BigDecimal saved = new BigDecimal("1799596755.497231809");
     worker.addScript(
@@ -66,13 +94,17 @@ class InterruptedActivityTest extends TemporalTestBase {
     assertThat(readStream()).containsExactly(saved.toString(), "end:completed");
   }
 
-  @Test
-  void activityThatReturnsAtItsWorkersShutdownIsRetried() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void activityThatReturnsAtItsWorkersShutdownIsRetried(boolean hasWritten) {
+    worker.addScript("earlier", () -> EpochStream.write("earlier"));
     CountDownLatch written = new CountDownLatch(1);
     worker.addScript(
         "model",
         () -> {
-          EpochStream.write("partial");
+          if (hasWritten) {
+            EpochStream.write("partial");
+          }
           written.countDown();
           boolean isStopped = false;
           while (!isStopped) {
@@ -84,7 +116,11 @@ class InterruptedActivityTest extends TemporalTestBase {
             }
           }
         });
-    Runnable script = () -> runActivity("model", Duration.ofSeconds(30));
+    Runnable script =
+        () -> {
+          runActivity("earlier");
+          runActivity("model", Duration.ofSeconds(30));
+        };
     startWorkflow(script);
     awaitLatch(written);
 
@@ -95,7 +131,7 @@ class InterruptedActivityTest extends TemporalTestBase {
       next.addScript("model", () -> EpochStream.write("whole"));
       next.start();
 
-      assertThat(readStream()).containsExactly("whole", "end:completed");
+      assertThat(readStream()).containsExactly("earlier", "whole", "end:completed");
     }
   }
 }

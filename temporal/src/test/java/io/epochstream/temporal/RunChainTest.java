@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
 import io.epochstream.testkit.cluster.TemporalDevServer;
+import io.epochstream.testsupport.KnownIssues;
 import io.temporal.client.WorkflowStub;
 import io.temporal.failure.ApplicationFailure;
 import io.temporal.workflow.ChildWorkflowOptions;
 import io.temporal.workflow.ContinueAsNewOptions;
 import io.temporal.workflow.Workflow;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,7 @@ class RunChainTest extends TemporalTestBase {
   private final CountDownLatch resumed = new CountDownLatch(1);
 
   @Test
-  void childThatGainsARetryPolicyContinuesInItsOwnStream() {
+  void retryOfAChildThatGainedARetryPolicyReplacesItsFailedRun() throws Exception {
     String childId = workflowId + "/child";
     worker.addScript(
         "child",
@@ -51,8 +53,11 @@ class RunChainTest extends TemporalTestBase {
             Workflow.newChildWorkflowStub(TestWorker.ScriptedWorkflow.class, options)
                 .runScript("child"));
 
-    assertThat(readStream()).containsExactly("shared", "end:completed");
-    assertThat(readStream(childId)).containsExactly("attempt 2", "end:completed");
+    List<String> items = readStream();
+    KnownIssues.expectFailure(
+        "A reset or a retry of a child does not fork its root's stream",
+        "Expecting actual: [\"shared\", \"attempt 1\", \"end:completed\"]",
+        () -> assertThat(items).containsExactly("shared", "attempt 2", "end:completed"));
   }
 
   @Test
