@@ -8,6 +8,8 @@
 
 **Fix.** The socket's session sends through the channel of the HTTP requests, with the issue time and the deadline of the message. The direct path for local appends is gone. A stop ignores further messages and answers the accepted ones, for up to a request timeout.
 
-**Cost.** The direct path had saved about 1.3 µs per append, and the relay had lingered for 3 ms. An isolated node now answers after 5 s instead of 0.5 s, so it stops its keep-alives, and a client leaves after 1.5 s.
+**Cost.** The direct path had saved about 1.3 µs per append, and the relay had lingered for 3 ms.
+Saltgrove over the WebSocket at scale 0.02 took 3.12, 2.71 and 2.41 cores, alternating with 2.94 and 2.37 for 0.4.0. The host was overloaded, only the last run was valid, and none had a violation.
+An isolated node now answers after 5 s instead of 0.5 s, so it stops its keep-alives, and a client leaves after 1.5 s.
 
 **Tests.** `SocketCommandTest`, `OperationSocketTest`.
