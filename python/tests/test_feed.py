@@ -1,7 +1,8 @@
 from contextlib import aclosing
+from decimal import Decimal
 
 import pytest
-from attempts import commit_records, open_attempt
+from attempts import commit_records, open_attempt, read_state
 
 from epochstream import EpochStreamError, SyncClient
 
@@ -32,6 +33,20 @@ async def test_reports_commits_ends_and_deletes(client, stream):
     assert [entry.type for entry in entries] == ["delete"]
     with pytest.raises(EpochStreamError, match="prefix"):
         await client.read_feed(prefix=stream + "/other", cursor=cursor)
+
+
+async def test_delivers_integer_with_more_digits_than_int_converts(client, stream):
+    digits = "7" * 5000
+    writer = await open_attempt(client, stream)
+    await writer.append_encoded(f"[{digits}, 1]".encode())
+    await writer.prepare(close=True)
+    await writer.commit()
+    expected = [[Decimal(digits), 1]]
+
+    entries, _ = await read_to_end(client, prefix=stream, records=True)
+    assert entries[0].records == expected
+    assert (await client.read_records(stream)).records == expected
+    assert (await read_state(client, stream)).get_committed_records() == expected
 
 
 async def test_follows_binary_records(client, stream):

@@ -8,6 +8,7 @@ import {
   waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts } from "./support/chat.js";
+import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
@@ -47,6 +48,43 @@ test.for(["provisional", "committed"])(
     expect(fixture.toolRuns).toEqual(["Kept", "Final"]);
   },
 );
+
+test("a reload shows the new run after the reset of an ended answer", async (context) => {
+  const fixture = await createFixture(context, {
+    responses: ["Discarded", "Final"].map((text) => createText(text)),
+  });
+  await fixture.expectAgreement(fixture.askQuestion());
+  await expect
+    .poll(async () => (await fixture.plugin.client.admin.describeStream(fixture.storedAnswer.stream)).closed)
+    .toBe(true);
+  await resetLastModelCall(fixture);
+  expect((await fixture.getHandle().result()).message.parts.at(-1).text).toBe("Final");
+  const page = fixture.openPage();
+  await page.resumeStream();
+
+  await expectFailure(
+    "A reload shows the discarded run after the reset of an ended answer",
+    /Discarded/,
+    () => expect(describeParts(page).at(-1)).toBe("Final"),
+  );
+});
+
+test("the history of an answer does not grow by its message at each model call", async (context) => {
+  const resultBytes = 100_000;
+  const responses = ["archive", "locate", "locate", "locate"].map((name, index) => [
+    createCall(name, `${index}`),
+  ]);
+  const fixture = await createFixture(context, {
+    responses,
+    tools: { archive: () => "x".repeat(resultBytes) },
+  });
+  await fixture.expectAgreement(fixture.askQuestion());
+  const { historySize } = await fixture.getHandle().describe();
+
+  await expectFailure("Temporal terminates a large answer with many model calls", /to be less than/, () =>
+    expect(historySize).toBeLessThan(8 * resultBytes),
+  );
+});
 
 test("after a retry of the workflow, pages show only the new run", async (context) => {
   const fixture = await createFixture(context, {

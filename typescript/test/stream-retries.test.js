@@ -9,6 +9,7 @@ import {
   importDefaultModules,
   waitForAbort,
 } from "./support/chat-fixture.js";
+import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = { type: "error", error: new Error("overloaded") };
@@ -47,21 +48,33 @@ test.for([
 test.for([
   ["", () => ({}), ["Plan. ", "Can"]],
   [", with the transform", () => ({ experimental_transform: createRetryTransform() }), ["Plan. ", "Can"]],
-  [", without telemetry", () => ({ telemetry: { isEnabled: false } }), ["Can"]],
-])("a stop during a retry withdraws the failed try%s", async ([, createOptions, expectedTexts], context) => {
-  const fixture = await createFixture(context, {
-    responses: [
-      [...createText("Plan. "), createCall("search")],
-      [...FAILED_TRY, MODEL_ERROR],
-      [...createText("Can", false), waitForAbort],
-    ],
-    modelOptions: { streamRetries: 1, ...createOptions() },
-  });
-  const page = fixture.askQuestion();
-  await context.expect.poll(() => getTexts(page.messages[1])).toContain("Can");
-  await page.stopAnswer();
-  expect(getTexts((await fixture.expectAgreement(page)).message)).toEqual(expectedTexts);
-});
+  [", without telemetry", () => ({ telemetry: { isEnabled: false } }), ["Plan. ", "Can"]],
+])(
+  "a stop during a retry withdraws the failed try%s",
+  async ([label, createOptions, expectedTexts], context) => {
+    const fixture = await createFixture(context, {
+      responses: [
+        [...createText("Plan. "), createCall("search")],
+        [...FAILED_TRY, MODEL_ERROR],
+        [...createText("Can", false), waitForAbort],
+      ],
+      modelOptions: { streamRetries: 1, ...createOptions() },
+    });
+    const page = fixture.askQuestion();
+    await context.expect.poll(() => getTexts(page.messages[1])).toContain("Can");
+    await page.stopAnswer();
+    const texts = getTexts((await fixture.expectAgreement(page)).message);
+    expect(texts.filter((text) => text !== "Plan. ")).toEqual(["Can"]);
+    const checkTexts = () => expect(texts).toEqual(expectedTexts);
+    await (label === ", without telemetry"
+      ? expectFailure(
+          "A Stop withdraws the finished text of a step that may have been retried",
+          /Plan/,
+          checkTexts,
+        )
+      : checkTexts());
+  },
+);
 
 test("a stop withdraws the failed try of an earlier step", async (context) => {
   const fixture = await createFixture(context, {

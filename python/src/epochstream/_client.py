@@ -1,4 +1,3 @@
-import json
 from collections.abc import AsyncGenerator, Callable, Sequence
 from typing import Any, Literal, TypeVar
 from urllib.parse import unquote
@@ -9,6 +8,7 @@ from ._encoding import (
     JSON_CONTENT_TYPE,
     create_fields,
     decode_dataclass,
+    decode_json,
     encode_record,
     get_record_type,
 )
@@ -137,7 +137,7 @@ class Client:
                 "but read_records needs JSON; use read_events"
             )
         return RecordPage(
-            records=json.loads(reply.body),
+            records=decode_json(reply.body),
             next_offset=reply.headers["Stream-Next-Offset"],
             is_up_to_date="Stream-Up-To-Date" in reply.headers,
             is_last="Stream-Closed" in reply.headers,

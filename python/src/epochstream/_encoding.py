@@ -6,6 +6,7 @@ import json
 import math
 import re
 from collections.abc import Mapping
+from decimal import Decimal
 from typing import Any, NoReturn, TypeVar
 
 import orjson
@@ -28,6 +29,22 @@ _VALIDATING_DECODER = json.JSONDecoder(parse_int=str, parse_constant=_refuse_con
 
 def encode_json(value: object) -> bytes:
     return _ENCODER.encode(value).encode()
+
+
+def decode_json(text: str | bytes) -> Any:
+    """An integer with more digits than `int` converts becomes a `Decimal`."""
+    try:
+        return json.loads(text)
+    except ValueError:
+        # The callback is several times slower. Any other error is raised again.
+        return json.loads(text, parse_int=_parse_integer)
+
+
+def _parse_integer(text: str) -> int | Decimal:
+    try:
+        return int(text)
+    except ValueError:
+        return Decimal(text)
 
 
 def get_record_type(content_type: str) -> type:

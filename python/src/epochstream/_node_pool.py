@@ -16,7 +16,7 @@ from urllib.parse import quote, urlencode
 import aiohttp
 from yarl import URL
 
-from ._encoding import JSON_CONTENT_TYPE, encode_json
+from ._encoding import JSON_CONTENT_TYPE, decode_json, encode_json
 from ._errors import EpochStreamError, SilenceError, create_unavailable_error, has_code
 
 if sys.version_info >= (3, 11):
@@ -244,10 +244,10 @@ class NodePool:
             failure_count += 1
 
     async def get_json(self, path: str, query: Mapping[str, object]) -> Any:
-        return json.loads((await self.send_request("GET", add_query(path, query))).body)
+        return decode_json((await self.send_request("GET", add_query(path, query))).body)
 
     async def post_json(self, path: str, fields: Mapping[str, object]) -> Any:
-        return json.loads((await self.send_request("POST", path, encode_json(fields))).body)
+        return decode_json((await self.send_request("POST", path, encode_json(fields))).body)
 
     async def repeat_until_resolved(self, send_request: Callable[[], Awaitable[T]]) -> T:
         """Resends while the request waits for a resolver, which each such refusal wakes."""

@@ -1,5 +1,4 @@
 import asyncio
-import json
 from collections.abc import AsyncGenerator, Awaitable, Callable, Sequence
 from contextlib import aclosing
 from dataclasses import dataclass
@@ -9,7 +8,7 @@ from urllib.parse import quote
 import aiohttp
 
 from . import events
-from ._encoding import JSON_CONTENT_TYPE, create_fields, encode_json, get_record_type
+from ._encoding import JSON_CONTENT_TYPE, create_fields, decode_json, encode_json, get_record_type
 from ._errors import EpochStreamError, create_unavailable_error
 from ._event_decoder import decode_event
 from ._event_parser import EventParser
@@ -133,7 +132,7 @@ class Reader:
 
     def _decode_event(self, fields: dict[str, str], target: Target) -> events.Event | None:
         name = fields.get("event", "")
-        data: dict[str, Any] = json.loads(fields.get("data", "{}"))
+        data: dict[str, Any] = decode_json(fields.get("data", "{}"))
         # Only the failure of one stream among several has an id, and lets the response continue.
         if name == "failure" and (self._only_stream is not None or "id" not in fields):
             raise EpochStreamError(data)

@@ -19,6 +19,7 @@ import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,40 @@ class GenerationLossTest {
     shard.writeCheckpoints();
     assertThat(shard.nodes.get(1).dumpRows(Table.STATE))
         .isEqualTo(shard.getLeader().dumpRows(Table.STATE));
+  }
+
+  /** The lost history had the workflow's first task. */
+  @Test
+  void lostStreamIsMarkedForAWriterWithoutAChainStart() throws Exception {
+    task = 1;
+    shard.declareRestore();
+
+    write(FIRST, OWNER, /* chainStartedAtMs= */ 0, "second task");
+
+    KnownIssues.expectFailure(
+        "A stream that a restore has lost can start again unmarked",
+        "data-lost",
+        () -> assertThat(shard.describeStream(FIRST).endReason()).isEqualTo("data-lost"));
+  }
+
+  @Test
+  void messageFollowsAnAnswerThatWasPreparedBeforeIt() throws Exception {
+    TestAttempt answer = stageRecord(new TestAttempt(FIRST, OWNER, 1, 1), START_MS, "answer");
+    shard.execute(answer.prepare(1));
+    shard.call(
+        new Command.Create(
+            SECOND,
+            TestAttempt.CONTENT_TYPE,
+            Expiry.NEVER,
+            RecordBatch.ofStrings("question"),
+            true));
+    shard.execute(answer.commit());
+    List<String> texts = readConversation();
+
+    KnownIssues.expectFailure(
+        "A conversation can show an answer after the next question",
+        "same order",
+        () -> assertThat(texts).containsExactly("answer", "question"));
   }
 
   @ParameterizedTest

@@ -25,6 +25,7 @@ import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import io.epochstream.storage.object.ObjectStore;
+import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
@@ -180,6 +181,23 @@ class ContinuousBackupTest {
     node.kill();
     node.start();
     cluster.runFor(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void lagContinuesThroughAChangeOfLeader() throws Exception {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.objectStores.setConditions(1, Scheduler.MILLISECOND);
+    cluster.runFor(Duration.ofSeconds(20));
+    ledger.stop();
+    ClusterFixture.getVoter(cluster, 1, 0).kill();
+    cluster.runFor(Duration.ofSeconds(3));
+    Duration lag = getMaxLag();
+
+    KnownIssues.expectFailure(
+        "The backup's lag starts again at a change of leader",
+        "to be greater than",
+        () -> assertThat(lag).isGreaterThan(Duration.ofSeconds(20)));
   }
 
   @Test
