@@ -210,5 +210,13 @@ function hasAppliedResults(update: CheckpointTuple, parent: CheckpointTuple): bo
   const channels = (parent.pendingWrites ?? [])
     .map(([, channel]) => channel)
     .filter((channel) => !channel.startsWith("__"));
-  return !isDeepStrictEqual(seen, seenBefore) || (hasChanged("__pregel_tasks") && channels.every(hasChanged));
+  // In 1.4.0, an update leaves the versions as they are. It adds only its own node, unless it applies results.
+  const newNodes = Object.keys(update.checkpoint.versions_seen).filter(
+    (node) => !(node in parent.checkpoint.versions_seen),
+  );
+  return (
+    !isDeepStrictEqual(seen, seenBefore) ||
+    newNodes.length > 1 ||
+    (hasChanged("__pregel_tasks") && channels.every(hasChanged))
+  );
 }
