@@ -8,6 +8,6 @@ An independent model-run test found it on real processes.
 
 **Fix.** If a generation of the chain was trimmed or deleted, `ExecutionRecords` reads them from the conversation's segment rows and earlier notices. No listing shows trimmed commits, so they survive exactly if the first range includes the trim point. The first version missed a delete between its walk of the chain and its listing, which the random test found; the planner now walks again and restarts.
 
-**Cost.** Such a fork reads the conversation's rows twice. A fork of a wholly trimmed source has no range, and discards the execution's records in the conversation.
+**Cost.** Such a fork reads the conversation's rows twice. A caller must [send an empty range](reset-discards-trimmed-survivors.md) to keep trimmed survivors.
 
 **Tests.** `RandomizedExecutionTest` and `GenerationWorkload`.

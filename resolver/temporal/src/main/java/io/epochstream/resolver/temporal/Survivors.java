@@ -214,6 +214,9 @@ final class Survivors {
             }
           });
     }
+    if (!baseStreams.isEmpty()) {
+      addTrimmedRange(ranges, baseStreams.get(0));
+    }
     Set<String> prefixes = listProducerPrefixes(baseChildren);
     Set<String> survivingRunIds = new HashSet<>(childRunIds);
     Stream.concat(
@@ -237,6 +240,22 @@ final class Survivors {
           });
     }
     return new Selection(ranges, List.copyOf(prefixes));
+  }
+
+  /**
+   * No listing shows trimmed commits, and a conversation keeps or discards all of them. An empty
+   * first range at the trim point keeps them, unless the fork's history rules out every survivor.
+   */
+  private void addTrimmedRange(List<SeedRange> ranges, StreamInfo stream) {
+    Ancestor first = ancestors.get(0);
+    boolean mayHaveSurvivors =
+        base.getRunOffset() + baseRun > 0
+            || (!first.isRetried()
+                && first.resetPoints().stream().allMatch(ResetPoint::hasCompletedWork));
+    long offset = stream.firstOffset();
+    if (offset > 0 && mayHaveSurvivors) {
+      ranges.add(0, new SeedRange(stream.name(), stream.incarnation(), offset, offset));
+    }
   }
 
   /** {@code baseChildren} have surviving commits, and are in the order of their last ones. */

@@ -566,6 +566,42 @@ class ForkTest extends ResolverTestBase {
   }
 
   @Test
+  void resetKeepsTrimmedSurvivorsInTheConversation() {
+    assertThat(readConversationAfterTrimAndReset(2)).containsExactly("a", "b", "new");
+  }
+
+  @Test
+  void resetToTheStartDiscardsTrimmedRecordsInTheConversation() {
+    assertThat(readConversationAfterTrimAndReset(0)).containsExactly("new");
+  }
+
+  @Test
+  void resetIntoTheTrimmedRecordsDiscardsThoseAfterItsPoint() throws Exception {
+    List<String> texts = readConversationAfterTrimAndReset(1);
+
+    KnownIssues.expectFailure(
+        "A conversation keeps discarded records that were trimmed together with survivors",
+        "not expected: [\"b\"]",
+        () -> assertThat(texts).containsExactly("a", "new"));
+  }
+
+  /** Trims a fork's copies of a and b, and resets that fork to after {@code keptCount} records. */
+  private List<String> readConversationAfterTrimAndReset(int keptCount) {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow workflow = system.startWorkflow();
+    Point beforeA = workflow.write("a");
+    Point beforeB = workflow.write("b");
+    String fork = workflow.reset(workflow.write("discarded"));
+    List<Point> points = List.of(beforeA, beforeB, workflow.write("discarded again"));
+    system.trimStream(workflow.getStreamName(), 2);
+
+    workflow.reset(new Point(fork, points.get(keptCount).eventId()));
+    workflow.write("new");
+
+    return system.readConversation(workflow.getPlainName());
+  }
+
+  @Test
   void cronRunsContinueOneStreamAfterARedirectIsDeleted() {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow workflow =

@@ -142,6 +142,10 @@ final class TestSystem implements AutoCloseable {
     return client.getAdmin().describeStream(stream).join();
   }
 
+  void trimStream(String stream, long offset) {
+    client.getAdmin().trimStream(stream, StreamAdmin.ANY_INCARNATION, offset).join();
+  }
+
   void deleteStream(String stream) {
     client.getAdmin().deleteStream(stream, StreamAdmin.ANY_INCARNATION).join();
   }

@@ -131,6 +131,11 @@ public final class ResetPoint {
             });
   }
 
+  /** Returns whether a workflow task had completed, without which a run has no output. */
+  public boolean hasCompletedWork() {
+    return lastWorkflowTaskStartedId > 0;
+  }
+
   public Collection<Child> getChildren() {
     return childrenByInitiatedId.values();
   }
