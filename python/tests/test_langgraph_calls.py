@@ -215,3 +215,29 @@ async def test_node_that_leaves_its_loop_over_events_keeps_what_it_has_written(k
         await write("end")
 
     assert await run_node(answer) == ["Canberra", "end"]
+
+
+async def test_subgraph_that_outlives_its_failed_caller_streams_its_message_once():
+    has_failed, calls = asyncio.Event(), []
+
+    async def call_model(_state):
+        await has_failed.wait()
+        await MODEL.ainvoke("Canberra")
+
+    async def answer(_state):
+        calls.append(asyncio.create_task(build_graph({"call": call_model}).ainvoke({})))
+        if activity.info().attempt == 1:
+            raise ConnectionError
+        await calls[-1]
+
+    graph = build_graph({"answer": answer}, checkpointer=InMemorySaver())
+
+    async def stream_tokens():
+        items = graph.astream(get_input(graph), CONFIG, stream_mode="messages", subgraphs=True)
+        try:
+            await write_tokens(chunk async for _, (chunk, _) in items)
+        finally:
+            has_failed.set()
+            await calls[-1]
+
+    assert await run_attempts(stream_tokens) == ["Canberra"]

@@ -15,6 +15,8 @@ import { isRootCheckpoint, RecordingSaver } from "./support/recording-saver.js";
 
 const [FIRST_SEED, END_SEED] = (process.env.EPOCHSTREAM_DIFFERENTIAL_SEEDS ?? "0-15").split("-").map(Number);
 const SEEDS = Array.from({ length: END_SEED - FIRST_SEED }, (_, index) => FIRST_SEED + index);
+/** At some timings, these leave or abort a loop over events while tasks or a replay still send some. */
+const REGRESSION_SEEDS = [194, 2053, 2426];
 const SILENT_LOGGER = new DefaultLogger("ERROR");
 
 /** Injects a fault at every point of one program. */
@@ -194,7 +196,7 @@ async function runExperiment(seed, createStorage) {
   expect(differences.length, [program, ...differences.slice(0, 3)].join("\n")).toBe(0);
 }
 
-test.for(SEEDS)(
+test.for([...SEEDS, ...REGRESSION_SEEDS])(
   "the records of program %d equal those of a run without faults",
   { timeout: 600_000 },
   (seed) => runExperiment(seed, () => new MemorySaver()),

@@ -344,8 +344,12 @@ function watchTracer(
   const queue = knownQueue ?? newQueue ?? new ItemQueue(graphs, "events");
   if (knownQueue === undefined) {
     graphs.eventQueues.set(handler, queue);
+    // The tracer would drop the events after an abort, although LangGraph may still save their task's result.
+    Object.defineProperty(handler, "readableStreamClosed", { get: () => false, set: () => {} });
     wrapMethod(handler.writer!, "write", (write) => {
-      queue.sendValue = (event: StreamEvent) => void write(event).catch(() => {});
+      // Node.js 20 throws at a write to a closed stream, instead of rejecting.
+      queue.sendValue = (event: StreamEvent) =>
+        void new Promise((resolve) => resolve(write(event))).catch(() => {});
       // Once the loop is left, nothing reads the events, and a task that waited for one would block the loop's end.
       return (event) => Promise.resolve(void (queue.captureItem(event) && queue.sendValue(event as never)));
     });

@@ -109,11 +109,12 @@ export class ItemQueue {
 
   /** LangGraph omits the messages that it has `seen` from a node's result. Those of a replay count, and failed ones do not. */
   watchSeenMessages(seen: object): object {
+    // A task that has outlived its failed caller is rolled back, but its result is saved.
+    const isSeen = ({ isRolledBack }: Emission) =>
+      !isRolledBack || this.#graphs.output.findSavepoint()?.isRolledBack;
     return new Proxy(seen, {
       get: (target, id): unknown =>
-        this.#messages.has(id)
-          ? this.#messages.get(id)!.findLast(({ isRolledBack }) => !isRolledBack)?.payload
-          : Reflect.get(target, id),
+        this.#messages.has(id) ? this.#messages.get(id)!.findLast(isSeen)?.payload : Reflect.get(target, id),
     });
   }
 

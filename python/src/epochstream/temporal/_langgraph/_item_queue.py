@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from langchain_core.messages import BaseMessage
 
-from ..._savepoint_tree import SavepointNode
+from ..._savepoint_tree import SavepointNode, skip_expired
 from .._activity_output import current_savepoint
 from ._delivered_items import copy_payload
 from ._entries import INTERRUPT_MODE, ITEMS, Entry, encode_item
@@ -34,6 +34,9 @@ class MessageIds(set[object]):
     def __contains__(self, message_id: object) -> bool:
         if (emissions := self._emissions.get(message_id)) is None:
             return super().__contains__(message_id)
+        # A task that has outlived its failed caller is rolled back, but its result is saved.
+        if (savepoint := skip_expired(current_savepoint.get())) and savepoint.is_rolled_back:
+            return True
         return not all(emission.is_rolled_back for emission in reversed(emissions))
 
 
