@@ -18,6 +18,7 @@ that a later one has replaced in whole or in part.
 | [abandoned-requests](abandoned-requests.md) | Bind an HTTP request to an incarnation, and drop it if its client has left or the node has paused |
 | [shard-time](shard-time.md) | Count deadlines in measured time, and log the wall clock separately. **Partly replaced** by [fixed-expiry](fixed-expiry.md), in which no stable hour lets a date pass |
 | [fixed-expiry](fixed-expiry.md) | Compare a fixed expiry with the earliest wall clock that was ever stable |
+| [commit-ages](commit-ages.md) | Measure a commit's age by the clock offsets that dated it |
 | [deadline-index](deadline-index.md) | Key the deadline index by shard and time, and divide it in the background after a split |
 | [json-record-check](json-record-check.md) | Validate JSON records at the leader, with a recognizer that does not allocate |
 
@@ -125,8 +126,9 @@ that a later one has replaced in whole or in part.
 | [stream-name-claims](stream-name-claims.md) | Claim a name tentatively, and confirm it after a second search. **Partly replaced** by [stream-ownership](bugs/stream-ownership.md), which caches no name, and by [thin-java-plugin](thin-java-plugin.md), which deletes the claims |
 | [typescript-temporal](typescript-temporal.md) | Put the writer id in the result's metadata, and poll the history for it. **Replaced** by [typescript-thin-adapter](typescript-thin-adapter.md) |
 | [typescript-thin-adapter](typescript-thin-adapter.md) | Send each completion from the TypeScript plugin, commit on its reply, and read no history |
-| [langgraph](langgraph.md) | Give each try of a node a savepoint, and keep its records in the graph's checkpointer |
-| [langgraph-typescript](langgraph-typescript.md) | Wrap the loop of LangGraph for JavaScript, and save a task's records before its result |
+| [langgraph](langgraph.md) | Give each try of a node a savepoint, and keep its records in the graph's checkpointer. **Replaced** by [langgraph-journal](langgraph-journal.md) |
+| [langgraph-typescript](langgraph-typescript.md) | Wrap the loop of LangGraph for JavaScript, and save a task's records before its result. **Replaced** by [langgraph-journal](langgraph-journal.md) |
+| [langgraph-journal](langgraph-journal.md) | Store each item before LangGraph's save, and replay what a resume loads |
 | [python-package](python-package.md) | Run the asyncio client on a thread for blocking callers, and wrap the SDK's workflow runner |
 | [lost-outcomes](lost-outcomes.md) | Let a resolver's pass move on after 1 s, and log each missing delivery in benchmarks |
 | [resolver-groups](resolver-groups.md) | Divide the work among four leased resolvers, and follow the engine's list of ended workflows. **Partly replaced** by [mass-terminations](mass-terminations.md), which raises the bound |

@@ -283,9 +283,9 @@ class SessionGuardTest implements Connection {
   }
 
   @Test
-  void leaseIsRenewedEveryHalfTtlAndReleasedByItsReader() {
+  void leaseIsRenewedAtHalfItsLengthAndReleasedByItsReader() {
     subscribeReaders(1);
-    cluster.runForMillis(TTL_MS * 3 / 4);
+    cluster.runForMillis(Command.RenewTtl.MAX_LEASE_MS * 3 / 4);
     receiveFrame("060001");
     cluster.runForMillis(TTL_MS);
 
