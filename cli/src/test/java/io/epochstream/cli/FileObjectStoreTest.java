@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
+import io.epochstream.testsupport.KnownIssues;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -52,6 +53,24 @@ class FileObjectStoreTest extends ObjectStoreContract {
 
       await().atMost(Duration.ofMinutes(2)).until(() -> Files.notExists(file));
     }
+  }
+
+  /** A node with a replaced disk lacks the file that names its store. */
+  @Test
+  void newNodeWritesNoBackupInPlaceOfAnUnmountedVolume() throws Exception {
+    Path root = directory.resolve("stores/unseen");
+    Path nodeDirectory = directory.resolve("unseen/node-1");
+    String option = "--object-store=" + root.toUri();
+    EmbeddedCluster.start(nodeDirectory.getParent(), 1, option).close();
+    Files.move(root, root.resolveSibling("unmounted-unseen"));
+    Files.deleteIfExists(nodeDirectory.resolve("object-store"));
+
+    EmbeddedCluster.startNodes(List.of(nodeDirectory), option).close();
+
+    KnownIssues.expectFailure(
+        "A new node without its store's volume backs up to its own disk",
+        "not to exist",
+        () -> assertThat(root).doesNotExist());
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package io.epochstream.server.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -7,8 +8,10 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.server.node.EmbeddedCluster;
 import io.epochstream.server.node.ReleasedData;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -128,7 +131,7 @@ class ReleasedDataTest {
 
   @Test
   void undecidedAttemptsAreListedAndCanCommit() {
-    assertThat(client.get("/v1/attempts").expectStatus(200).getJson().get("attempts"))
+    assertThat(listAttempts())
         .filteredOn(attempt -> attempt.get("stream").asText().equals(prefix + "/undecided"))
         .extracting(attempt -> attempt.get("state").asText())
         .containsExactlyInAnyOrder("prepared", "open");
@@ -140,6 +143,19 @@ class ReleasedDataTest {
     client.commitAttempt(prefix + "/undecided", openEpoch, 2, false);
 
     assertThat(readStream("undecided")).isEqualTo("[\"prepared\",\"open\",\"new\"]");
+  }
+
+  /** On a busy machine, a page ends at its time limit before the last shard. */
+  private static List<JsonNode> listAttempts() {
+    List<JsonNode> attempts = new ArrayList<>();
+    for (String query = ""; ; ) {
+      JsonNode page = client.get("/v1/attempts" + query).expectStatus(200).getJson();
+      page.get("attempts").forEach(attempts::add);
+      if (page.get("nextCursor").isNull()) {
+        return attempts;
+      }
+      query = "?cursor=" + URLEncoder.encode(page.get("nextCursor").asText(), UTF_8);
+    }
   }
 
   @Test
