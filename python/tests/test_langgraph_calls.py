@@ -241,3 +241,32 @@ async def test_subgraph_that_outlives_its_failed_caller_streams_its_message_once
             await calls[-1]
 
     assert await run_attempts(stream_tokens) == ["Canberra"]
+
+
+async def test_subgraph_that_outlives_a_resume_in_the_same_attempt_keeps_its_records():
+    has_written, has_resumed, calls = asyncio.Event(), asyncio.Event(), []
+
+    async def search(_state):
+        await write("Found")
+        has_written.set()
+        await has_resumed.wait()
+
+    subgraph = build_graph({"search": search})
+
+    async def answer(_state):
+        if not calls:
+            calls.append(asyncio.create_task(subgraph.ainvoke({})))
+            await has_written.wait()
+            raise ConnectionError
+        has_resumed.set()
+        await calls[0]
+        await subgraph.ainvoke({})
+
+    graph = build_graph({"answer": answer}, checkpointer=InMemorySaver())
+
+    async def resume_at_once():
+        with contextlib.suppress(ConnectionError):
+            await graph.ainvoke({}, CONFIG)
+        await graph.ainvoke(None, CONFIG)
+
+    assert await run_attempts(resume_at_once) == ["Found"]

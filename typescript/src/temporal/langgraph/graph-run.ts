@@ -178,6 +178,7 @@ export class GraphRun {
         if (emission.entry.mode === INTERRUPT_MODE) {
           this.scope.addEmission(emission, emission.entry.depth);
         } else {
+          emission.discardDepth = this.depth;
           this.graphs.output.rollBackSavepoint(emission);
         }
       }

@@ -16,6 +16,8 @@ export class Emission extends Savepoint {
   taskId: string | undefined;
   /** Replace an item that cannot be delivered again. */
   storedRecords: string[] | undefined;
+  /** The depth of a resumed graph that has discarded it. A task that still runs within that graph keeps it. */
+  discardDepth: number | undefined;
   isDelivered = false;
   isHandled = false;
 
@@ -103,6 +105,9 @@ export class Scope extends Operation {
   }
 
   #containsKept(savepoint: Savepoint | undefined): boolean {
+    if (savepoint instanceof Emission && savepoint.discardDepth !== undefined) {
+      return savepoint.discardDepth <= this.run.depth && this.#containsKept(savepoint.parent);
+    }
     return (
       savepoint === undefined ||
       savepoint === this ||

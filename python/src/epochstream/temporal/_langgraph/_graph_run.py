@@ -155,6 +155,7 @@ class GraphRun:
                     if emission.entry.mode == INTERRUPT_MODE:
                         self.scope.add_emission(emission, emission.entry.depth)
                     else:
+                        emission.discard_depth = self.depth
                         self._roll_back(emission)
 
     def end_step(self, checkpoint_id: str, source: str) -> None:

@@ -35,6 +35,8 @@ class Emission(SavepointNode):
         self.task_id = ""
         self.stored_records: list[bytes] | None = None
         """Replace an item that cannot be delivered again."""
+        self.discard_depth: int | None = None
+        """The depth of a resumed graph that has discarded it. Its running tasks still keep it."""
         self.is_delivered = self.is_handled = False
         if entry is not None:
             entry.emissions.append(self)
@@ -114,7 +116,8 @@ class Scope(Operation):
     def _contains_kept(self, emission: Emission) -> bool:
         node: SavepointNode | None = emission
         while node is not None and node is not self:
-            if node.has_own_rollback:
+            discard_depth = node.discard_depth if isinstance(node, Emission) else None
+            if node.has_own_rollback and (discard_depth is None or discard_depth > self.run.depth):
                 return False
             node = node.parent
         return True
