@@ -8,4 +8,6 @@ An independent model-run test found it on real processes.
 
 **Fix.** It resolves after the read's last change. It therefore also waits for a workflow tool that ignores its cancellation. Waiting in `sendMessages` instead is too late, because the SDK has already changed the list of messages.
 
+**Regressions.** A test of the fix found that a stop in `onToolCall` waited for the read that this callback blocks, so it does not wait there. It also resolved early while the start had no reply; the reply to the stop's own start request now starts the read.
+
 **Tests.** `chat-stops.test.js`: a question, and a regeneration, right after a stop.

@@ -14,6 +14,7 @@ import {
   waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts, getToolParts, getToolStates } from "./support/chat.js";
+import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
@@ -211,6 +212,25 @@ test.for([true, false])(
     expect(fixture.toolRuns).toEqual(["pay"]);
   },
 );
+
+test("a reloaded page approves a call that a continuation has added to an earlier answer", async (context) => {
+  const fixture = await createFixture(context, { responses: [createText("First"), [createCall("pay")]] });
+  const page = fixture.askQuestion();
+  await fixture.expectAgreement(page);
+  void page.sendMessage();
+  await page.waitForStates("approval-requested");
+  const reloaded = fixture.openPage({}, { messages: JSON.parse(JSON.stringify(page.messages)) });
+
+  expect(await reloaded.respond("pay")).toEqual(ACCEPTED);
+  await reloaded.waitForStates("output-available");
+  expect(describeParts(reloaded)).toContain("First");
+
+  await page.respond("pay");
+  await page.waitForStates("output-available");
+  await expectFailure("An approval in a continued message can run its tool twice", /pay/, () =>
+    expect(fixture.toolRuns).toEqual(["pay"]),
+  );
+});
 
 test("an answer ends after userTimeoutMs", async (context) => {
   const responses = [[createCall("pay"), createCall("ask")]];

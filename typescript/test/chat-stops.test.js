@@ -12,6 +12,7 @@ import {
   waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts, getToolParts, getToolStates } from "./support/chat.js";
+import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
@@ -107,6 +108,52 @@ test("a question right after a stop has the stopped message", async (context) =>
   await page.stopAnswer();
   await page.sendMessage({ text: "next" });
   expect(requests[1][1].parts.at(-1)).toMatchObject(STOPPED_REQUEST);
+});
+
+test("onToolCall can await a stop", async (context) => {
+  const fixture = await createFixture(context, { responses: [[createCall("ask")]] });
+  const page = fixture.askQuestion({}, { onToolCall: () => page.stopAnswer() });
+  expect(await fixture.expectAgreement(page)).toMatchObject({ status: "stopped" });
+});
+
+test("a question after a stop follows the stopped answer, although its start had no reply", async (context) => {
+  const fixture = await createFixture(context, { responses: [[...createText("Half", false), waitForAbort]] });
+  const latch = createLatch();
+  const startAnswer = vi
+    .fn(fixture.startAnswer)
+    .mockImplementationOnce((request) =>
+      fixture.startAnswer(request).then((answer) => latch.then(() => answer)),
+    );
+  const page = fixture.askQuestion({ startAnswer });
+  await expect.poll(() => fixture.prompts).toHaveLength(1);
+  await page.stopAnswer();
+  expect(page.status).toBe("ready");
+  await page.sendMessage({ text: "next" });
+  latch.release();
+  await fixture.expectAgreement(page);
+  expect(page.messages.map(({ role }) => role)).toEqual(["user", "assistant", "user", "assistant"]);
+});
+
+test("a tool that completes in a scope of its own keeps its result at a stop", async (context) => {
+  const latch = createLatch();
+  const fixture = await createFixture(context, {
+    responses: [[createCall("archive"), createCall("ask")]],
+    tools: { archive: () => latch.then(() => "archived") },
+    startOptions: { workflowType: "answerWithDefaultActivities" },
+    workflowOptions: { hasTimeout: true },
+  });
+  const page = fixture.askQuestion();
+  await expect.poll(() => fixture.toolRuns).toEqual(["archive"]);
+  await fixture.startStop(page);
+  await expect.poll(() => getToolStates(page)[1]).toBe("output-error");
+  latch.release();
+  const { calls } = await fixture.expectAgreement(page);
+
+  await expectFailure(
+    "A Stop hides the result of a tool with a cancellation scope of its own",
+    /archived/,
+    () => expect(calls[0].output).toBe("archived"),
+  );
 });
 
 test("a regeneration right after a stop replaces the stopped answer", async (context) => {

@@ -39,6 +39,7 @@ export class AnswerRead {
   readonly #cancellation = new AbortController();
   /** The state in which this read last claimed each call. An approval can follow a refused claim. */
   readonly #claimedStates = new Map<Call, Call["state"]>();
+  #isInToolCallback = false;
   #outcomeType: ReadOutcome["type"] | undefined;
   #resolveOutcome!: (outcome: ReadOutcome) => void;
 
@@ -53,10 +54,12 @@ export class AnswerRead {
     this.chunks = new ReadableStream(
       {
         pull: async (controller) => {
+          this.#isInToolCallback = false;
           const result = await chunks.next().catch((error: unknown) => {
             this.#interruptRead(error);
             throw error;
           });
+          this.#isInToolCallback = result.value?.type === "tool-input-available";
           return result.done ? controller.close() : controller.enqueue(result.value);
         },
         cancel: () => this.#interruptRead(),
@@ -68,6 +71,11 @@ export class AnswerRead {
 
   get isInterrupted(): boolean {
     return this.#outcomeType === "interrupted";
+  }
+
+  /** Whether the SDK awaits `onToolCall`, before which it takes no further chunk. */
+  get isInToolCallback(): boolean {
+    return this.#isInToolCallback;
   }
 
   #setOutcome(outcome: ReadOutcome): void {

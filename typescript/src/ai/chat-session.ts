@@ -58,6 +58,13 @@ interface KnownAnswer {
   read?: AnswerRead;
 }
 
+interface PendingStart<Message extends UIMessage> {
+  request: StartRequest<Message>;
+  state: "in-flight" | "failed";
+  /** Completes the start with the reply to another copy of its request. */
+  complete?: (known: KnownAnswer) => void;
+}
+
 /** Connects one chat to its answers: it starts their reads, and routes each action to the answer that owns it. */
 export class ChatSession<Message extends UIMessage> {
   readonly #chatId: string;
@@ -67,7 +74,7 @@ export class ChatSession<Message extends UIMessage> {
   /** The answer that the page has started or looked up last. It never rejects. */
   #latestAnswer: Promise<KnownAnswer | null> = Promise.resolve(null);
   /** The latest start, until the backend has acknowledged it. */
-  #start: { request: StartRequest<Message>; state: "in-flight" | "failed" } | undefined;
+  #start: PendingStart<Message> | undefined;
   /** The answer that the next `reconnectToStream` reads, without `findAnswer`. */
   #nextReplay: Promise<KnownAnswer> | undefined;
   #lastReplay: Promise<KnownAnswer> | undefined;
@@ -105,6 +112,9 @@ export class ChatSession<Message extends UIMessage> {
     // The workflow may not exist yet. Whichever request arrives first starts it.
     start.request.isStopped = true;
     const known = await this.#sendStartRequest({ ...start.request, abortSignal: undefined });
+    start.complete?.(known);
+    // The timer lets the SDK start that read.
+    await waitForDelay(0);
     if (this.#start === start && start.state === "failed") {
       this.#start = undefined;
       this.#replayAnswer(this.#setLatestAnswer(Promise.resolve(known)));
@@ -119,7 +129,8 @@ export class ChatSession<Message extends UIMessage> {
     let read: AnswerRead | undefined;
     do {
       read = known.read;
-      await read?.outcome;
+      // A stop in `onToolCall` would wait for itself.
+      await (read?.isInToolCallback || read?.outcome);
       await this.#lastReplay?.catch(() => {});
       // The timer lets the SDK finish that read, or start the next.
       await waitForDelay(0);
@@ -188,10 +199,11 @@ export class ChatSession<Message extends UIMessage> {
   }
 
   async #startAnswer(request: StartRequest<Message>): Promise<KnownAnswer> {
-    const start = { request, state: "in-flight" as "in-flight" | "failed" };
+    const start: PendingStart<Message> = { request, state: "in-flight" };
     this.#start = start;
+    const otherReply = new Promise<KnownAnswer>((resolve) => (start.complete = resolve));
     try {
-      const known = await this.#setLatestAnswer(this.#sendStartRequest(request));
+      const known = await this.#setLatestAnswer(Promise.race([this.#sendStartRequest(request), otherReply]));
       this.#start = this.#start === start ? undefined : this.#start;
       return known;
     } catch (error) {

@@ -1,7 +1,7 @@
 import { CancellationScope, patched, type WorkflowOutboundCallsInterceptor } from "@temporalio/workflow";
 
 /** The scopes whose own activities, unless they have a `cancellationType`, end only once they have stopped. */
-export const awaitedScopes = new WeakSet<CancellationScope>();
+export const awaitedScopes: WeakSet<CancellationScope> = new WeakSet();
 
 function setCancellationType<Input extends { options: { cancellationType?: unknown } }>(input: Input): Input {
   const isAwaited =

@@ -19,7 +19,11 @@ const defaultActivities = proxyActivities({ startToCloseTimeout: "1 minute" });
 
 /** Like the manual's workflow, it sets no `cancellationType`. */
 export function answerWithDefaultActivities(input) {
-  const archive = (_, call) => defaultActivities.runTool(input.chatId, "archive", call.toolCallId);
+  const runActivity = (call) => defaultActivities.runTool(input.chatId, "archive", call.toolCallId);
+  const archive = (_, call) =>
+    input.context?.hasTimeout
+      ? CancellationScope.withTimeout("50 seconds", () => runActivity(call))
+      : runActivity(call);
   return runAnswer(input, { tools: { archive }, pageTools: ["ask"] });
 }
 

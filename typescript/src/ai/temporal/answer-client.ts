@@ -22,6 +22,9 @@ import {
   isNestedTooDeeply,
   type RefusalReason,
 } from "../actions.js";
+import { CallTable } from "../call-table.js";
+import type { Chunk } from "../chunks.js";
+import { getToolParts } from "../tool-parts.js";
 import { ACTION_UPDATE, type AnswerInput, REFUSAL_FAILURE_TYPE } from "../workflow/protocol.js";
 
 export interface AnswerClientOptions extends Omit<
@@ -29,7 +32,7 @@ export interface AnswerClientOptions extends Omit<
   "workflowId" | "workflowIdReusePolicy" | "workflowIdConflictPolicy"
 > {
   temporalClient: Client;
-  plugin: Pick<EpochStreamPlugin, "getStreamName">;
+  plugin: Pick<EpochStreamPlugin, "getStreamName" | "client">;
   /** The name of the workflow that calls `runAnswer`. */
   workflowType: string;
   /** A workflow id is this prefix, the URL-encoded chat id, `/` and the answer id. Default: `chat/`. */
@@ -105,10 +108,10 @@ export class AnswerClient {
       }
       throw error;
     }
-    return {
-      stream: await plugin.getStreamName(temporalClient, { workflowId }),
-      answerId: continuedMessage.id,
-    };
+    const stream = await plugin.getStreamName(temporalClient, { workflowId });
+    // A later workflow may have continued the message with further calls.
+    const hasAllCalls = (await countCalls(plugin.client, stream)) >= getToolParts(continuedMessage).length;
+    return hasAllCalls ? { stream, answerId: continuedMessage.id } : undefined;
   }
 
   /** Returns the workflow's decision. It waits for a worker. */
@@ -131,6 +134,22 @@ export class AnswerClient {
     // that result runs its updates first. A second update reaches a later task.
     return !result.isAccepted && result.reason === "unknown-call" ? sendUpdate() : result;
   }
+}
+
+/** Returns the number of committed tool calls in `stream`, or -1 if that is deleted or trimmed. */
+async function countCalls(client: EpochStreamPlugin["client"], stream: string): Promise<number> {
+  if ((await client.admin.describeStream(stream))?.firstOffset !== 0) {
+    return -1;
+  }
+  const table = new CallTable();
+  for await (const event of client.readEvents<Chunk>(stream, { caughtUp: true })) {
+    if (event.type === "records") {
+      event.records.forEach((chunk) => table.addChunk(chunk));
+    } else if (event.type === "caught-up") {
+      break;
+    }
+  }
+  return table.calls.length;
 }
 
 function getWorkflowId(prefix = "chat/", chatId: string, answerId: string): string {
