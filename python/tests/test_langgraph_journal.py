@@ -400,3 +400,19 @@ async def test_retry_that_reads_the_checkpointer_directly_commits_no_empty_answe
 
     with contextlib.suppress(ApplicationError):
         assert await run_attempts(answer_once) == ["C", "anberra"]
+
+
+async def test_node_that_runs_again_after_an_interrupt_gets_the_items_of_its_subgraph():
+    subgraph = build_graph({"plan": Scenario("astream").create_node("Plan. ")})
+
+    async def book(_state):
+        await write_items(subgraph.astream({}, stream_mode="custom"))
+        interrupt("approve?")
+
+    graph = build_graph({"book": book}, checkpointer=InMemorySaver())
+
+    async def approve_automatically():
+        for graph_input in ({}, Command(resume="yes")):
+            await graph.ainvoke(graph_input, CONFIG)
+
+    assert await run_attempts(approve_automatically) == ["P", "lan. "]

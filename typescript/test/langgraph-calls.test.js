@@ -7,6 +7,7 @@ import { expect, test } from "vitest";
 import { z } from "zod";
 import { write } from "../dist/temporal/index.js";
 import { WordModel } from "./support/graph-program.js";
+import { expectFailure } from "./support/known-issues.js";
 import { buildGraph, ModelError, RETRY, runAttempts, Scenario } from "./support/langgraph-scenario.js";
 
 const model = new WordModel();
@@ -171,4 +172,32 @@ test("a node's loop over the events of a failed model leaves no token", async ()
   expect(await runNode(() => writeEvents("It is Sydney fail").catch(() => writeEvents("Canberra")))).toEqual([
     "Canberra",
   ]);
+});
+
+test("a node that reads a failed model through a pipe leaves no token", async () => {
+  const writePipedTokens = async (prompt) =>
+    writeTokens((await model.stream(prompt)).pipeThrough(new TransformStream()));
+  const records = await runNode(() =>
+    writePipedTokens("Sydney is not fail").catch(() => writePipedTokens("Canberra")),
+  );
+  await expectFailure(
+    "A failed model call's tokens stay if a TypeScript node reads them indirectly",
+    /Sydney/,
+    () => expect(records).toEqual(["Canberra"]),
+  );
+});
+
+test("the caller of a generator that formats a graph's items writes none of a failed try", async () => {
+  const graph = buildGraph([{ answer: new Scenario("stream").createNode("Canberra", 1) }], RETRY);
+  async function* formatItems() {
+    for await (const text of await graph.stream({}, { streamMode: "custom" })) yield `data: ${text}`;
+  }
+  const records = await runAttempts(async () => {
+    for await (const line of formatItems()) await write(line);
+  });
+  await expectFailure(
+    "A generator around a TypeScript graph's loop keeps a failed try's first item",
+    /Sydney/,
+    () => expect(records).toEqual(["data: C", "data: anberra"]),
+  );
 });

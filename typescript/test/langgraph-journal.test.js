@@ -2,7 +2,15 @@
 import { setTimeout } from "node:timers/promises";
 import { AIMessage } from "@langchain/core/messages";
 import { Context } from "@temporalio/activity";
-import { Command, interrupt, MemorySaver, Send, START, StateGraph } from "@langchain/langgraph";
+import {
+  Command,
+  interrupt,
+  MemorySaver,
+  MessagesAnnotation,
+  Send,
+  START,
+  StateGraph,
+} from "@langchain/langgraph";
 import { expect, test, vi } from "vitest";
 import { findOutput } from "../dist/temporal/activity-output.js";
 import { write } from "../dist/temporal/index.js";
@@ -276,5 +284,81 @@ test("a count of items omits those of a failed try", async () => {
   });
   await expectFailure("A count or an excerpt of LangGraph items includes failed tries", /\[ 4 \]/, () =>
     expect(records).toEqual([2]),
+  );
+});
+
+test("a node that runs again after an interrupt gets the items of its subgraph", async () => {
+  const subgraph = buildGraph([{ plan: () => ({ text: "Plan. " }) }]);
+  const book = async () => {
+    await writeItems(subgraph.stream({}, { streamMode: "updates" }), ({ plan }) => plan.text);
+    interrupt("?");
+  };
+  const graph = buildStoredGraph({ book });
+  const records = await runAttempts(() =>
+    graph.invoke({}, CONFIG).then(() => graph.invoke(new Command({ resume: "yes" }), CONFIG)),
+  );
+  expect(records).toEqual(["Plan. "]);
+});
+
+test("a node gets the replayed events of its subgraph while the activity's loop is behind", async () => {
+  const subgraph = buildGraph([
+    { search: () => ({ text: "Found. " }) },
+    { plan: () => ({ text: "Plan. " }) },
+  ]);
+  const research = async () => {
+    for await (const { event, name } of subgraph.streamEvents({}, { version: "v2" })) {
+      if (event === "on_chain_end" && name === "plan") await write(name);
+    }
+    failFirstAttempt();
+  };
+  const graph = buildStoredGraph({ research });
+  const records = await runAttempts(async (attempt) => {
+    const items = await graph.stream(getInput(attempt), {
+      ...CONFIG,
+      streamMode: "updates",
+      subgraphs: true,
+    });
+    while (!(await items.next()).done) await setTimeout(100);
+  });
+  expect(records).toEqual(["plan"]);
+});
+
+test.each([true, false])(
+  "a graph that is aborted and called again withdraws the first run (same input %s)",
+  async (isSameInput) => {
+    const [controller, input] = [new AbortController(), {}];
+    const answer = () =>
+      controller.signal.aborted
+        ? write("Canberra")
+        : write("Sydney").then(() => (controller.abort(), new Promise(() => {})));
+    const graph = buildGraph([{ answer }]);
+    const records = await runAttempts(() =>
+      graph.invoke(input, { signal: controller.signal }).catch(() => graph.invoke(isSameInput ? input : {})),
+    );
+    const checkRecords = () => expect(records).toEqual(["Canberra"]);
+    await (isSameInput
+      ? checkRecords()
+      : expectFailure(
+          "A TypeScript graph that times out and is called again keeps its tokens",
+          /Sydney/,
+          checkRecords,
+        ));
+  },
+);
+
+test("a resume does not emit the input message of a finished subgraph", async () => {
+  const prompt = new AIMessage({ content: "prompt", id: "1" });
+  const subgraph = new StateGraph(MessagesAnnotation)
+    .addNode("read", () => {})
+    .addEdge(START, "read")
+    .compile();
+  const delegate = () => subgraph.invoke({ messages: [prompt] }).then((state) => (failFirstAttempt(), state));
+  const graph = buildStoredGraph({ delegate });
+  const config = { ...CONFIG, streamMode: "messages", subgraphs: true };
+  const records = await runAttempts((attempt) =>
+    writeItems(graph.stream(getInput(attempt), config), ([, [{ text }]]) => text),
+  );
+  await expectFailure("A resumed LangGraph graph emits a subgraph's input message", /prompt/, () =>
+    expect(records).toEqual([]),
   );
 });

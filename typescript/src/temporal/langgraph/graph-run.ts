@@ -237,6 +237,13 @@ export class GraphRun {
       const queue = this.queues.find(
         ({ kind, depth, modes }) => kind === entry.kind && depth === entry.depth && modes.has(entry.mode),
       );
+      // The loop of a node's earlier try does not count, because this try replaces its records.
+      for (const emission of queue?.scope ? listVisibleEmissions(entry) : []) {
+        if (emission.queue?.scope !== queue!.scope) {
+          emission.discardDepth = this.depth;
+          graphs.output.rollBackSavepoint(emission);
+        }
+      }
       const [visible] = listVisibleEmissions(entry);
       // To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
       if (visible && (!replayedChannels.has(entry.kind + entry.depth) || visible.parent === undefined)) {
@@ -357,7 +364,7 @@ export class GraphRun {
   endGraph(error: unknown): void {
     this.scope.hasEnded = true;
     this.scope.isAwaited = false;
-    this.scope.hasFailed = error !== undefined && !isControlFlow(error) && !this.isStopped();
+    this.scope.hasFailed = error !== undefined && !isControlFlow(error) && !this.scope.isLeft();
     this.#hasSucceeded = error === undefined;
     for (const lastTry of this.tries.values()) {
       if (!lastTry.hasEnded) {

@@ -15,7 +15,9 @@ export class ReplaySchedule {
     const queue = item.queue!;
     if (queue.kind === "events") {
       this.#actions.events.push([
-        [...this.#lastItems.values()].filter((last) => last.queue!.kind !== "events"),
+        [...this.#lastItems.values()].filter(
+          (last) => last.queue!.kind !== "events" && last.queue!.depth >= queue.depth,
+        ),
         deliver,
       ]);
     } else {

@@ -202,6 +202,11 @@ class GraphRun:
         for entry in entries:
             channel = (entry.kind, entry.depth)
             queue = queues.get(channel)
+            # The loop of a node's earlier try does not count, because this try replaces its records.
+            for stale in entry.list_visible_emissions():
+                if queue and queue.scope and not (stale.queue and stale.queue.scope is queue.scope):
+                    stale.discard_depth = self.depth
+                    self._roll_back(stale)
             if visible := next(iter(entry.list_visible_emissions()), None):
                 # To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
                 if channel not in replayed_channels or visible.parent is None:

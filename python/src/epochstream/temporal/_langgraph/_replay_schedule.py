@@ -26,7 +26,7 @@ class ReplaySchedule:
             items = [
                 last
                 for last in self._last_items.values()
-                if last.queue and last.queue.kind != EVENTS
+                if last.queue and last.queue.kind != EVENTS and last.queue.depth >= item.queue.depth
             ]
             self._event_actions.append((items, deliver))
         else:
