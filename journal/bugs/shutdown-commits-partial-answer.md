@@ -13,4 +13,6 @@ An independent model-run test found it.
 **Limit.** Before a type's first write on a worker, the plugin cannot tell it from one that never writes, and an empty answer can complete. Failing every activity would repeat
 the side effects of those that have no output. Python exempts a thread with `no_thread_cancel_exception` that has sent no heartbeat.
 
+**Second review.** Python and TypeScript noted a type only when its writing attempt had ended, so a concurrent silent attempt still completed. They now note it at the first write. A shielded Python thread that polls `is_cancelled()` without heartbeats remains affected.
+
 **Tests.** `temporal-activities.test.js`, `test_worker_shutdown_commits_only_whole_answers` and `InterruptedActivityTest`.

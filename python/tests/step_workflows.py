@@ -147,6 +147,12 @@ async def keep_partial_answer(mode: str) -> None:
     attempt = activity.info().attempt
     if mode != "silent" or attempt > 1:
         await write([mode, attempt])
+    if mode == "slow" and attempt == 1:
+        waiting_for_shutdown.set()
+        with contextlib.suppress(asyncio.CancelledError):
+            await asyncio.Event().wait()
+        await asyncio.sleep(1)
+        return
     with contextlib.suppress(asyncio.CancelledError):
         while attempt == 1 and mode != "whole":
             waiting_for_shutdown.set()

@@ -169,6 +169,17 @@ async def test_worker_shutdown_commits_only_whole_answers(run_system, steps, exp
     assert await run_through_shutdown(run_system, *steps) == expected_records
 
 
+async def test_shutdown_retries_silent_attempt_beside_a_running_one_that_has_written(run_system):
+    options = {"max_cached_workflows": 0}
+    async with run_system(options) as system:
+        for mode in ("slow", "silent"):
+            waiting_for_shutdown.clear()
+            handle = await system.start_steps(["keep_partial_answer", mode])
+            assert await asyncio.to_thread(waiting_for_shutdown.wait, 60)
+    async with run_system(options, system.task_queue) as system:
+        assert await system.read_output(handle) == ([["silent", 2]], "completed")
+
+
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
 async def test_shutdown_before_first_write_of_activity_type_is_retried(run_system):
     records = await run_through_shutdown(run_system, ["keep_partial_answer", "silent"])

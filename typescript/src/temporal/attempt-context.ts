@@ -7,24 +7,16 @@ import { type ActivityOutput, findOutput } from "./activity-output.js";
 const CANCELLATION_PROPERTIES = ["cancelled", "cancellationSignal", "cancellationDetails", "client"] as const;
 
 /** Returns one worker's interceptor. It must run within the one that creates the activity's output. */
-export function createContextInterceptor(): ActivityInterceptorsFactory {
-  // An attempt that is interrupted before its first write would complete with an empty answer.
-  const writingActivityTypes = new Set<string>();
+export function createContextInterceptor(
+  writingActivityTypes: ReadonlySet<string>,
+): ActivityInterceptorsFactory {
   return (context) => ({
     inbound: {
       async execute(input, next) {
-        const { activityType } = context.info;
-        const output = findOutput()!;
-        const attemptContext = new AttemptContext(context, output);
-        let result: unknown;
-        try {
-          result = await next(input);
-        } finally {
-          if (output.nextSequence > 0) {
-            writingActivityTypes.add(activityType);
-          }
-        }
-        if (writingActivityTypes.has(activityType)) {
+        const attemptContext = new AttemptContext(context, findOutput()!);
+        const result = await next(input);
+        // An attempt that is interrupted before its first write would complete with an empty answer.
+        if (writingActivityTypes.has(context.info.activityType)) {
           attemptContext.checkNotInterrupted();
         }
         return result;

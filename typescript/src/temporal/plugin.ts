@@ -119,13 +119,14 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
     this.#sessions.set(worker.options.sinks?.epochstream ?? session, session);
     // An outage of Temporal must not fail the worker's first write. That write repeats a failed call.
     session.calls.describeNamespace().catch(() => {});
+    const writingActivityTypes = new Set<string>();
     // Added last, it is outside every other plugin's interceptor, so that it completes with their final result.
     worker.options.interceptors.activity.unshift(
-      createOutputInterceptor(
-        this.#hooksInstalled,
-        ({ info }, headers) => new ClusterAttempt(session, info, headers),
-      ),
-      createContextInterceptor(),
+      createOutputInterceptor(this.#hooksInstalled, ({ info }, headers) => {
+        writingActivityTypes.add(info.activityType);
+        return new ClusterAttempt(session, info, headers);
+      }),
+      createContextInterceptor(writingActivityTypes),
     );
     try {
       await next(worker);

@@ -47,6 +47,7 @@ class ClusterAttempt:
     def __init__(
         self, session: WorkerSession, info: activity.Info, headers: Mapping[str, Payload]
     ) -> None:
+        session.writing_activity_types.add(info.activity_type)
         self._session = session
         self._info = info
         self._headers = headers

@@ -34,11 +34,7 @@ class InterruptionInterceptor(ActivityInboundInterceptor):
     async def execute_activity(self, input: ExecuteActivityInput) -> Any:
         self._output = find_output()
         activity_type = activity.info().activity_type
-        try:
-            result = await super().execute_activity(input)
-        finally:
-            if self._has_written():
-                self._writing_activity_types.add(activity_type)
+        result = await super().execute_activity(input)
         if activity_type in self._writing_activity_types and self._handles_cancellation(input):
             _check_not_interrupted()
         return result

@@ -7,9 +7,15 @@ import io.epochstream.controller.ControllerSettings;
 import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.metadata.FeatureLevelRecord;
 import io.epochstream.controller.network.ControlMessage;
+import io.epochstream.protocol.AttemptId;
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Feature;
+import io.epochstream.protocol.Response;
+import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.group.ReplicationSettings;
+import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.store.ShardRow;
@@ -54,6 +60,22 @@ class FinalizationTest {
       assertThat(finalizeUpgrade(cluster)).isInstanceOf(ControlMessage.Accepted.class);
 
       assertThat(readShardLevels(cluster)).isNotEmpty().containsOnly(NEW_LEVEL);
+    }
+  }
+
+  @Test
+  void leaderRefusesACommandAboveTheClustersLevel() {
+    try (TieringFixture fixture =
+        new TieringFixture(BackupSettings.DEFAULTS, null, new VersionRange(1, 1))) {
+      AttemptId id =
+          new AttemptId("stream", AttemptId.DEFAULT_PRODUCER, new Epoch(0, 1, 1), "writer");
+
+      assertThat(
+              fixture
+                  .sendRequest(
+                      new Command.Rollback(id, 1, SequenceRanges.of(0, 1)), Response.Refused.class)
+                  .detail())
+          .contains("SAVEPOINTS requires feature level 2, but the cluster is at level 1");
     }
   }
 
