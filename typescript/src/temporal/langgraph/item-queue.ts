@@ -8,7 +8,7 @@ import { Emission, findScope, type Scope } from "./scopes.js";
 /** The stream that `stream` and `streamEvents` return. */
 export type ItemStream = ReadableStream & AsyncIterator<unknown>;
 
-/** The queue of the innermost `streamEvents` that the caller runs for. */
+/** @internal The queue of the innermost `streamEvents` that the caller runs for. */
 export const eventQueueStorage = new AsyncLocalStorage<ItemQueue>();
 
 /** Mirrors one of LangGraph's streams, and attributes the writes of the loop over it to its items. */
