@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -197,6 +198,18 @@ public final class ClusterMap {
   /** Returns null unless a rebuild created {@code groupId}. */
   public Rebuild.@Nullable Group findRebuiltGroup(int groupId) {
     return rebuiltGroups.get(groupId);
+  }
+
+  /**
+   * Returns the latest rebuilt group with {@code hash} whose id is above {@code earlierId} and at
+   * most {@code laterId}. Without one, only splits lie between two shards that have had the hash.
+   */
+  public Rebuild.@Nullable Group findRebuiltGroupBetween(long hash, int earlierId, int laterId) {
+    return rebuiltGroups.values().stream()
+        .filter(group -> earlierId < group.id() && group.id() <= laterId)
+        .filter(group -> group.startHash() <= hash && hash < group.endHash())
+        .max(Comparator.comparingInt(Rebuild.Group::id))
+        .orElse(null);
   }
 
   private void addToDigest(MetadataRecord record, int sign) {

@@ -237,7 +237,7 @@ public sealed interface ControlMessage {
    * records of a damaged row. It answers {@link Refused} if it has no state.
    *
    * @param salvagedHistory null unless the row is from a salvage. A replica whose commits fit this
-   *     history then answers in any term and role
+   *     history then answers in any term and role, and so does one from before the group's split
    */
   record RepairRow(
       int nodeId,

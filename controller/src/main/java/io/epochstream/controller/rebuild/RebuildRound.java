@@ -257,7 +257,7 @@ public final class RebuildRound {
     int firstNewGroupId = map.getHighestGroupId() + 1;
     int rebuildCount = map.getRebuilds().size();
     List<Set<Integer>> hostSets =
-        groups.stream().map(group -> listHostIds(survey, group.id())).toList();
+        groups.stream().map(group -> listSourceHostIds(survey, group)).toList();
     surveyNodes(
         nodeId ->
             new NodeSurvey.Task(
@@ -279,6 +279,16 @@ public final class RebuildRound {
             next.accept(prepared);
           }
         });
+  }
+
+  /** Returns the hosts of {@code group}, and those of the replicas from before its split. */
+  private Set<Integer> listSourceHostIds(ClusterSurvey survey, ShardRoute group) {
+    Set<Integer> nodeIds = listHostIds(survey, group.id());
+    survey.listReplicas().stream()
+        .filter(host -> host.replica().hasState())
+        .filter(host -> host.replica().route().containsHash(group.startHash()))
+        .forEach(host -> nodeIds.add(host.nodeId()));
+    return nodeIds;
   }
 
   private Set<Integer> listHostIds(ClusterSurvey survey, int groupId) {

@@ -51,9 +51,13 @@ final class SourceSelector {
       int ancestorId = route.id();
       long entryCount = stateIndex;
       while (ancestorId != groupId) {
-        Rebuild.Group rebuilt = map.findRebuiltGroup(ancestorId);
+        Rebuild.Group rebuilt = map.findRebuiltGroupBetween(route.startHash(), groupId, ancestorId);
+        if (rebuilt == null && groupId < ancestorId && index <= entryCount) {
+          // A split's child continues the indexes of its parent.
+          break;
+        }
         // The source of a restored group is from another cluster, and may have any id.
-        if (rebuilt == null || rebuilt.source().groupId() >= ancestorId) {
+        if (rebuilt == null || rebuilt.source().groupId() >= rebuilt.id()) {
           return false;
         }
         entryCount += rebuilt.source().last().index() - Rebuild.STATE_INDEX;

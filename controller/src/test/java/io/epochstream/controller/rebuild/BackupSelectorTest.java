@@ -24,6 +24,8 @@ class BackupSelectorTest {
     "5, 99, 1, false, SALVAGE",
     "5, 90, 500, false, BACKUP",
     "5, 90, 500, true, SALVAGE",
+    "4, 90, 500, false, BACKUP",
+    "4, 90, 10, false, SALVAGE",
     "4, 900, 500, false, SALVAGE"
   })
   void backupReplacesADamagedStateOnlyIfItLosesLess(

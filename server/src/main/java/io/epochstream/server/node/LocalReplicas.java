@@ -217,6 +217,13 @@ final class LocalReplicas {
     return shards.get(shardId);
   }
 
+  @Nullable ShardReplica findShardWithHash(long hash) {
+    return shards.values().stream()
+        .filter(shard -> shard.getRoute().containsHash(hash))
+        .findFirst()
+        .orElse(null);
+  }
+
   @Nullable ReplicaGroup findGroup(int groupId) {
     return groups.get(groupId);
   }

@@ -140,38 +140,57 @@ final class RowRepairer {
   }
 
   void answerRequest(ControlMessage.RepairRow message, Consumer<ControlMessage> callback) {
-    ShardReplica shard = replicas.findShard(message.groupId());
-    GroupStatus status = context.replication().getGroupStatus(message.groupId());
+    RowRepair.Request request =
+        MetadataCodec.decodeValue(message.encodedRequest(), RowRepair.Request.class);
+    int groupId = selectGroupId(message, RowRepair.getHash(request.key()));
+    ShardReplica shard = replicas.findShard(groupId);
+    GroupStatus status = context.replication().getGroupStatus(groupId);
     GroupReplacer replacer = context.replication().getReplacer();
     if (shard == null
         || status == null
-        || (replacer.isStarted(message.groupId()) && !replacer.hasState(message.groupId()))) {
+        || (replacer.isStarted(groupId) && !replacer.hasState(groupId))) {
       callback.accept(new ControlMessage.Refused("the node has no state of the shard"));
     } else if (!hasSameHistory(status, message)) {
       callback.accept(new ControlMessage.Unavailable("the replica may have another history"));
     } else {
       ShardRoute route = shard.getRoute();
-      RowRepair.Request request =
-          MetadataCodec.decodeValue(message.encodedRequest(), RowRepair.Request.class);
       executor.submit(
           () -> RowRepair.answerRequest(store, route, request),
           reply -> {
             if (reply.status() == RowRepair.Status.BEHIND) {
-              requestWrite(message.groupId());
+              requestWrite(groupId);
             }
             callback.accept(new ControlMessage.RepairedRow(MetadataCodec.encodeValue(reply)));
           });
     }
   }
 
-  /** Replicas that take part in the same term have one history. */
+  /** A salvage may also read the replica of a parent that has missed the split. */
+  private int selectGroupId(ControlMessage.RepairRow message, long hash) {
+    int groupId = message.groupId();
+    ShardReplica owner =
+        message.salvagedHistory() == null ? null : replicas.findShardWithHash(hash);
+    int ownerId = owner == null ? groupId : owner.getRoute().id();
+    return ownerId < groupId
+            && context.map().findRebuiltGroupBetween(hash, ownerId, groupId) == null
+        ? ownerId
+        : groupId;
+  }
+
+  /**
+   * Replicas that take part in the same term have one history. A child's terms start anew, so only
+   * its indexes are comparable with those of its parent.
+   */
   private boolean hasSameHistory(GroupStatus status, ControlMessage.RepairRow message) {
     CommitHistory salvaged = message.salvagedHistory();
-    int groupId = message.groupId();
-    return salvaged == null
-        ? status.takesPartInRaft() && status.term() == message.term()
-        : !context.replication().getReplacer().hasDiverged(groupId)
-            && !context.replication().getLogs().getCommitHistory(groupId).contradicts(salvaged);
+    if (salvaged == null) {
+      return status.takesPartInRaft() && status.term() == message.term();
+    }
+    int groupId = status.shardId();
+    return !context.replication().getReplacer().hasDiverged(groupId)
+        && (groupId == message.groupId()
+            ? !context.replication().getLogs().getCommitHistory(groupId).contradicts(salvaged)
+            : status.appliedIndex() <= salvaged.findLastPosition().index());
   }
 
   private void requestWrite(int shardId) {

@@ -456,6 +456,32 @@ class SalvageTest {
     }
   }
 
+  /** Node 3 has the early records in the parents of the shards that have lost them. */
+  @Test
+  void childGetsItsLostRecordsFromAReplicaFromBeforeItsSplit() throws IOException {
+    List<Path> nodes = copyCluster(threeNodes);
+    startNodes(nodes).close();
+    Path earlier = copyDirectories(nodes, directory.resolve("earlier")).get(2);
+    try (EmbeddedCluster cluster = startNodes(nodes, "--shards-per-node=6")) {
+      waitForShards(cluster.getUrls().get(0), 18);
+      createLateStreams(cluster.getUrls().get(0));
+    }
+    replacePath(earlier, nodes.get(2));
+    for (Path node : nodes.subList(0, 2)) {
+      for (int i = 0; i < DirectoryFixtures.STREAM_COUNT; i++) {
+        flipBit(node.resolve(RECORD_FILE), formatRecord("own", i));
+      }
+      deleteLog(node);
+    }
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      cluster.rebuild("");
+
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
+      assertLateStreamsAreServed(cluster.getUrl(), -1);
+    }
+  }
+
   @Test
   void lostRecordIsRefusedAndCopiedWithoutStoppingANode() throws IOException {
     List<Path> nodes = copyCluster(threeNodes);
