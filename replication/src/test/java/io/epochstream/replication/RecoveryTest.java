@@ -265,6 +265,35 @@ class RecoveryTest {
         .isEqualTo(majority.stream().map(node -> node.id).toList());
   }
 
+  @Test
+  void bestLogWithoutAUsableStateWaitsForAnOperator() throws Exception {
+    TestCluster cluster = new TestCluster(5, 3, 1).start();
+    List<TestNode> staleNodes = cluster.nodes.subList(1, 3);
+    List<TestNode.DiskImage> images = staleNodes.stream().map(TestNode::copyDisk).toList();
+    TestNode current = cluster.getNode(1);
+    long staleIndex = current.getStatus(0).lastIndex();
+    cluster.waitUntil("the log is released", () -> current.wal.getFirstIndex(0) > staleIndex + 100);
+    cluster.proposing = false;
+    cluster.runMillis(500);
+    cluster.nodes.forEach(TestNode::crash);
+    current.durableStates.clear();
+    for (int index = 0; index < staleNodes.size(); index++) {
+      staleNodes.get(index).restoreDisk(images.get(index));
+    }
+    cluster.nodes.forEach(node -> cluster.restartNode(node.id));
+    cluster.runMillis(30_000);
+
+    assertThat(cluster.findLeader(0)).isEmpty();
+    KnownIssues.expectFailure(
+        "A rebuild waits indefinitely for a shard whose best log has no usable state",
+        "not to be empty",
+        () ->
+            assertThat(
+                    cluster.nodes.stream()
+                        .flatMap(node -> node.getStatus(0).lostNodeIds().stream()))
+                .isNotEmpty());
+  }
+
   /** With a replication factor of 3, the two nodes could have removed a third voter. */
   @ParameterizedTest
   @CsvSource({"3, true", "5, false"})

@@ -338,6 +338,30 @@ class GenerationTest {
         () -> assertThat(endReason).isEqualTo(StreamInfo.REASON_DATA_LOST));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkDiscardsTheRecordsOfADeletedIncarnation(boolean isPurged) throws Exception {
+    writeMessage("m1", "question");
+    write(FIRST, "workflow", 1, START_MS, "deleted");
+    shard.execute(new Command.Delete(FIRST, 0));
+    long delayMs = isPurged ? 2 * ShardSettings.DEFAULT.tombstoneGraceMs() : 1;
+    shard.runFor(delayMs);
+    write(FIRST, "workflow", 2, START_MS + delayMs, "discarded");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + delayMs + 1));
+
+    var page = (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 3, 1024));
+    var expected = new ConversationEntry.Fork(3, "run-1", "run-2", List.of(new OffsetRange(1, 3)));
+    if (isPurged) {
+      KnownIssues.expectFailure(
+          "A fork notice omits the records of a purged incarnation",
+          "fromOffset=2, toOffset=3",
+          () -> assertThat(page.entries()).containsExactly(expected));
+    } else {
+      assertThat(page.entries()).containsExactly(expected);
+    }
+  }
+
   @Test
   void conversationReadsADeletedGenerationFromItsFork() throws Exception {
     write(FIRST, "workflow", 1, START_MS, "kept");
