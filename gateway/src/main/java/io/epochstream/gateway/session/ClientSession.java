@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.TailReader;
 import io.epochstream.gateway.flush.FlushPriority;
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -282,8 +283,16 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
             : new Response.Refused(
                 ErrorCode.OVERLOADED,
                 "the connection already has " + MAX_SUBSCRIPTIONS + " subscriptions");
+    Request read = new Query.Describe(stream);
     if (refusal == null) {
-      refusal = requests.getPermissions().findRefusal(new Query.Describe(stream));
+      refusal = requests.getPermissions().findRefusal(read);
+    }
+    ForkRead forkRead =
+        refusal != null && refusal.code() == ErrorCode.FORBIDDEN
+            ? requests.getPermissions().findForkRead(read)
+            : null;
+    if (forkRead != null) {
+      refusal = null;
     }
     if (refusal == null && group.budget.isSubscriptionQueueFull()) {
       refusal = SUBSCRIPTION_QUEUE_FULL;
@@ -325,7 +334,25 @@ final class ClientSession implements ConnectionHandler, ClientMessageDecoder.Han
           }
         };
     subscriptions.put(subscriptionId, new ChargedSubscription(subscription, lease, sizeBytes));
-    subscription.start(stream, provisional, reader);
+    if (forkRead == null) {
+      subscription.start(stream, provisional, reader);
+      return;
+    }
+    // An UNSUBSCRIBE does not end the lookup, so the account does not bound it.
+    group.budget.addQueuedSubscriptionBytes(forkRead.estimateBytes());
+    group.authorizeForkRead(
+        forkRead,
+        failure -> {
+          group.budget.addQueuedSubscriptionBytes(-forkRead.estimateBytes());
+          if (subscription.isCancelled()) {
+            return;
+          }
+          if (failure == null) {
+            subscription.start(stream, provisional, reader);
+          } else {
+            endSubscription(subscriptionId, failure);
+          }
+        });
   }
 
   private long measureSilenceNanos() {

@@ -1,5 +1,6 @@
 package io.epochstream.gateway.session;
 
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,11 @@ public interface Permissions {
 
   /** Returns why {@code request} is refused, or null to allow it. */
   Response.@Nullable Refused findRefusal(Request request);
+
+  /** For a refused {@code request}, returns the condition that would still allow it, or null. */
+  default @Nullable ForkRead findForkRead(Request request) {
+    return null;
+  }
 
   /** Returns why the credential is invalid at {@code nowMs}, or null if it is valid. */
   default Response.@Nullable Refused findAuthenticationFailure(long nowMs) {

@@ -65,6 +65,11 @@ abstract class ReplicaSubscription implements Cancellable, ShardService.Subscrib
   }
 
   /** Must be called on the I/O loop. */
+  final boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Must be called on the I/O loop. */
   @Override
   public void cancel() {
     cancelled = true;

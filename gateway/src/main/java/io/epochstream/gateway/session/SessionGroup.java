@@ -6,7 +6,9 @@ import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.client.cluster.RoutingChannel;
 import io.epochstream.core.RequestValidator;
 import io.epochstream.gateway.flush.FlushScheduler;
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.Limits;
+import io.epochstream.protocol.Response;
 import io.epochstream.protocol.RoutingTable;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.wire.BatchingAdvice;
@@ -66,6 +68,7 @@ public final class SessionGroup {
   @Nullable ClusterChannel relayChannel;
   private final Set<ClientSession> sessions = new LinkedHashSet<>();
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  private final ForkAuthorizer forkAuthorizer = new ForkAuthorizer();
   private @Nullable RoutingTable table;
 
   /** May be called on any thread. The group lives as long as its loops. */
@@ -135,6 +138,15 @@ public final class SessionGroup {
     sessions.add(session);
     if (table != null) {
       session.pushRoutes(table, leaders.values());
+    }
+  }
+
+  /** See {@link ForkAuthorizer#authorizeRead}. */
+  void authorizeForkRead(ForkRead read, Consumer<Response.@Nullable Refused> callback) {
+    if (relayChannel == null) {
+      callback.accept(read.refusal());
+    } else {
+      forkAuthorizer.authorizeRead(read, relayChannel::send, callback);
     }
   }
 

@@ -48,6 +48,7 @@ class GenerationAccessTest {
             List.of(
                 new Query.Describe(SECOND),
                 new Query.Describe("chat"),
+                new Command.Supersede(FIRST, SECOND),
                 SEED,
                 LIST_GENERATIONS,
                 READ_CONVERSATION))

@@ -6,6 +6,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.IncomingRequest;
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -84,6 +85,12 @@ final class HttpAccessPolicy implements Access.Policy {
       exchange.setDeadline(permissions.getExpiresAtMs(), permissions.getExpiryRefusal());
     }
     return permissions.findRefusal(access);
+  }
+
+  @Override
+  public @Nullable ForkRead findForkRead(HttpExchange exchange, Access access) {
+    return verifyRequest(exchange.getRequest(), exchange.getLoop().currentTimeMillis())
+        .findForkRead(access);
   }
 
   @Override

@@ -2,10 +2,12 @@ package io.epochstream.server.security;
 
 import io.epochstream.client.token.Grant;
 import io.epochstream.gateway.http.connection.Access;
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.gateway.session.Permissions;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamNames;
 import java.security.Key;
 import java.time.Instant;
 import java.util.List;
@@ -87,6 +89,30 @@ final class TokenPermissions implements Permissions {
   @Override
   public Response.@Nullable Refused findRefusal(Request request) {
     return findRefusal(Access.of(request));
+  }
+
+  @Override
+  public @Nullable ForkRead findForkRead(Request request) {
+    return findForkRead(Access.of(request));
+  }
+
+  @Nullable ForkRead findForkRead(Access access) {
+    if (access.action() != Access.Action.READ
+        || access.isPrefix()
+        || !StreamNames.isGeneration(access.stream())) {
+      return null;
+    }
+    String generationPrefix = StreamNames.getConversation(access.stream());
+    List<String> origins =
+        grants.stream()
+            .filter(grant -> !grant.isPrefix())
+            .map(Grant::name)
+            .filter(name -> StreamNames.isGeneration(name) && name.startsWith(generationPrefix))
+            .toList();
+    Response.Refused refusal = findRefusal(access);
+    return origins.isEmpty() || refusal == null
+        ? null
+        : new ForkRead(access.stream(), origins, refusal);
   }
 
   Response.@Nullable Refused findRefusal(Access access) {

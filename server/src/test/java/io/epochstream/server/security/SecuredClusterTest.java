@@ -23,13 +23,18 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import io.epochstream.client.AttemptWriter;
 import io.epochstream.client.EpochStreamClient;
+import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.UnavailableException;
 import io.epochstream.client.feed.FeedPage;
 import io.epochstream.client.feed.FeedRequest;
+import io.epochstream.client.tail.TailEvent;
+import io.epochstream.client.tail.TailPosition;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.StreamNames;
@@ -50,6 +55,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -291,6 +297,77 @@ class SecuredClusterTest {
       assertThat(reader.openReader("binary").hasNext()).isTrue();
       assertThatThrownBy(() -> reader.openReader("binary2").hasNext())
           .hasMessageContaining("no read grant");
+    }
+  }
+
+  @Test
+  void grantOnAGenerationAllowsReadsOfItsForksAndOfNoOtherStream() throws Exception {
+    List<String> chain =
+        Stream.of("a", "b", "c", "d").map(id -> StreamNames.pinGeneration("fork", id)).toList();
+    String other = StreamNames.pinGeneration("fork", "other");
+    String redirected = StreamNames.pinGeneration("fork", "redirected");
+    try (EpochStreamClient admin =
+        createClient(() -> createToken(600, Grant.forStream(ADMIN, "fork")))) {
+      writeAttempt(admin, other, 1);
+      admin.getAdmin().redirectStream(redirected, other, new Redirection("workflow", "", 0)).get();
+      writeAttempt(admin, chain.get(0), 1);
+      for (int index = 1; index < chain.size(); index++) {
+        admin.getAdmin().supersedeStream(chain.get(index - 1), chain.get(index)).get();
+        admin
+            .getAdmin()
+            .seedStream(
+                new Command.Seed(
+                    chain.get(index),
+                    chain.get(index - 1),
+                    List.of(),
+                    List.of(),
+                    "application/json",
+                    "",
+                    System.currentTimeMillis()))
+            .get();
+        writeAttempt(admin, chain.get(index), 1);
+      }
+      admin.getAdmin().closeStream(chain.get(3), StreamAdmin.ANY_INCARNATION, "completed").get();
+      admin.getAdmin().deleteStream(chain.get(2), StreamAdmin.ANY_INCARNATION).get();
+    }
+
+    String token = createToken(600, Grant.forStream(ADMIN, chain.get(1)));
+    for (String path :
+        List.of(
+            "/v1/stream/%s",
+            "/v1/stream/%s?offset=-1&live=sse",
+            "/v1/stream/%s?offset=-1&live=long-poll",
+            "/v1/events?stream=%s",
+            "/v1/events?stream=fork%%1Fb&stream=%s",
+            "/v1/streams/describe?stream=%s",
+            "/v1/streams/history?stream=%s")) {
+      assertThat(getStatus("GET", path.formatted("fork%1Fd"), token)).as(path).isEqualTo(200);
+      for (String name : List.of("fork%1Fa", "fork%1Fother", "fork%1Fabsent", "fork")) {
+        assertThat(getStatus("GET", path.formatted(name), token)).as(path, name).isEqualTo(403);
+      }
+    }
+    assertThat(getStatus("GET", "/v1/events?stream=fork%1Fd&stream=fork%1Fother", token))
+        .isEqualTo(403);
+    assertThat(getStatus("DELETE", "/v1/stream/fork%1Fd", token)).isEqualTo(403);
+    assertThat(
+            getStatus(
+                "GET",
+                "/v1/stream/fork%1Fother",
+                createToken(600, Grant.forStream(READ, redirected))))
+        .isEqualTo(403);
+
+    try (EpochStreamClient reader = createClient(() -> token)) {
+      assertThat(reader.openReader(chain.get(3)))
+          .toIterable()
+          .filteredOn(TailEvent.Records.class::isInstance)
+          .hasSize(1);
+      assertThatThrownBy(() -> reader.openReader(other).hasNext())
+          .hasMessageContaining("no read grant");
+      assertThatThrownBy(() -> reader.readRecords(other, TailPosition.START, 1))
+          .hasMessageContaining("no read grant");
+      // A successor of the holder's choice would give it any execution.
+      assertThatThrownBy(() -> reader.getAdmin().supersedeStream(chain.get(1), other).get())
+          .hasMessageContaining("no admin grant");
     }
   }
 

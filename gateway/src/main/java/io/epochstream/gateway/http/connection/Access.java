@@ -1,6 +1,7 @@
 package io.epochstream.gateway.http.connection;
 
 import io.epochstream.gateway.http.request.IncomingRequest;
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
@@ -34,6 +35,11 @@ public record Access(Action action, String stream, boolean isPrefix) {
     /** Returns why {@code access} is refused, or null to allow it. */
     Response.@Nullable Refused findRefusal(HttpExchange exchange, Access access);
 
+    /** For a refused {@code access}, returns the condition that would still allow it, or null. */
+    default @Nullable ForkRead findForkRead(HttpExchange exchange, Access access) {
+      return null;
+    }
+
     /** Returns why the token of {@code request} is not valid, or null. Needs only the headers. */
     default Response.@Nullable Refused findAuthenticationFailure(
         IncomingRequest request, long nowMs) {
@@ -60,6 +66,10 @@ public record Access(Action action, String stream, boolean isPrefix) {
       // It copies records of the name's other streams.
       return new Access(Action.ADMIN, StreamNames.getPlainName(seed.stream()));
     }
+    if (request instanceof Command.Supersede supersede) {
+      // It makes readers drop records, and lets the stream's readers read the successor.
+      return new Access(Action.ADMIN, StreamNames.getPlainName(supersede.stream()));
+    }
     if (request instanceof Command.RenewTtl renewal) {
       return new Access(Action.READ, renewal.stream());
     }
@@ -74,10 +84,9 @@ public record Access(Action action, String stream, boolean isPrefix) {
     }
     if (request instanceof Command command) {
       boolean dropsRecords = command instanceof Command.Delete || command instanceof Command.Trim;
-      // A fork makes readers drop records, and a redirect sends writers to another name.
-      boolean forks = command instanceof Command.Supersede || command instanceof Command.Redirect;
-
-      return new Access(dropsRecords || forks ? Action.ADMIN : Action.WRITE, command.stream());
+      // A redirect sends writers to another name.
+      boolean redirects = command instanceof Command.Redirect;
+      return new Access(dropsRecords || redirects ? Action.ADMIN : Action.WRITE, command.stream());
     }
     return new Access(Action.ADMIN, null);
   }

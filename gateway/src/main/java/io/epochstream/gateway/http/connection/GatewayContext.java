@@ -3,6 +3,7 @@ package io.epochstream.gateway.http.connection;
 import io.epochstream.client.cluster.ClusterChannel;
 import io.epochstream.gateway.http.output.OutputBudget;
 import io.epochstream.gateway.http.request.IncomingRequest;
+import io.epochstream.gateway.session.ForkAuthorizer;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.netty.ReceiveBudget;
 import io.netty.handler.codec.http.HttpMethod;
@@ -28,6 +29,7 @@ public final class GatewayContext {
   private final AbandonedRequests abandonedReads;
   private final Set<HttpConnection> connections = new LinkedHashSet<>();
   private final Set<Http2Session> sessions = new LinkedHashSet<>();
+  private final ForkAuthorizer forkAuthorizer = new ForkAuthorizer();
   private Access.Policy accessPolicy = (exchange, access) -> null;
   private ReceiveBudget receiveBudget = new ReceiveBudget(Long.MAX_VALUE);
   private LongPredicate pauseCheck = receivedNanos -> false;
@@ -111,6 +113,10 @@ public final class GatewayContext {
 
   Access.Policy getAccessPolicy() {
     return accessPolicy;
+  }
+
+  ForkAuthorizer getForkAuthorizer() {
+    return forkAuthorizer;
   }
 
   void addConnection(HttpConnection connection) {

@@ -1,6 +1,7 @@
 package io.epochstream.gateway.http.connection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.base.Splitter;
 import io.epochstream.client.cluster.Caller;
@@ -13,6 +14,7 @@ import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.JsonBody;
 import io.epochstream.gateway.http.request.JsonFields;
 import io.epochstream.gateway.http.request.RefusalException;
+import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
@@ -43,6 +45,7 @@ import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -91,6 +94,10 @@ public final class HttpExchange {
   private @Nullable HttpHeaders responseHeaders;
 
   private Consumer<Response.Refused> abortHandler = this::abortBeforeResponse;
+
+  /** The streams that this exchange may read as forks of a granted generation. */
+  private Set<String> readableForks = Set.of();
+
   private boolean finished;
   private boolean hasDeadline;
   private boolean isTail;
@@ -459,13 +466,85 @@ public final class HttpExchange {
     if (refusal != null) {
       abort(refusal);
     } else {
-      runHandler(() -> gateway.routeRequest(this));
+      runHandler(this::routeRequest);
     }
   }
 
-  /** The one point where the access policy sees a request's action and stream. */
+  /** A handler checks its access first, so it can start again once its forks are authorized. */
+  private void routeRequest() {
+    try {
+      gateway.routeRequest(this);
+    } catch (UnauthorizedForksException e) {
+      releaseParsedBytes();
+      reserveStateBytes(e.reads.stream().mapToLong(ForkRead::estimateBytes).sum());
+      authorizeForks(e.reads, 0);
+    }
+  }
+
+  private void authorizeForks(List<ForkRead> reads, int index) {
+    if (index == reads.size()) {
+      readableForks = reads.stream().map(ForkRead::stream).collect(toUnmodifiableSet());
+      gateway.routeRequest(this);
+      return;
+    }
+    gateway
+        .getForkAuthorizer()
+        .authorizeRead(
+            reads.get(index),
+            this::forwardAuthorizedQuery,
+            refusal -> {
+              if (refusal != null) {
+                throw new RefusalException(refusal);
+              }
+              getLoop().execute(() -> runHandler(() -> authorizeForks(reads, index + 1)));
+            });
+  }
+
+  /** Interrupts a handler whose reads are allowed only if their streams are forks. */
+  private static final class UnauthorizedForksException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient List<ForkRead> reads;
+
+    UnauthorizedForksException(List<ForkRead> reads) {
+      super(null, null, false, false);
+      this.reads = reads;
+    }
+  }
+
+  /** Throws unless the request may perform {@code access}. */
   public void checkAccess(Access access) {
+    ForkRead read = applyPolicy(access);
+    if (read != null) {
+      throw new UnauthorizedForksException(List.of(read));
+    }
+  }
+
+  /** Like {@link #checkAccess}, for reads of all {@code streams}. */
+  public void checkReadAccess(List<String> streams) {
+    List<ForkRead> reads =
+        streams.stream()
+            .map(stream -> applyPolicy(new Access(Access.Action.READ, stream)))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!reads.isEmpty()) {
+      throw new UnauthorizedForksException(reads);
+    }
+  }
+
+  /**
+   * The one point where the access policy sees a request's action and stream. Returns null if
+   * {@code access} is allowed, or the condition under which it is. Otherwise throws.
+   */
+  private @Nullable ForkRead applyPolicy(Access access) {
     Response.Refused refusal = gateway.getAccessPolicy().findRefusal(this, access);
+    ForkRead read =
+        refusal != null && refusal.code() == ErrorCode.FORBIDDEN
+            ? gateway.getAccessPolicy().findForkRead(this, access)
+            : null;
+    if (read != null) {
+      refusal = null;
+    }
     if (access.action() != Access.Action.NONE) {
       boolean authenticated = refusal == null || refusal.code() == ErrorCode.FORBIDDEN;
       if (authenticated && !hasCredentialHash) {
@@ -479,6 +558,7 @@ public final class HttpExchange {
     if (refusal != null) {
       throw new RefusalException(refusal);
     }
+    return readableForks.contains(access.stream()) ? null : read;
   }
 
   /** Marks this exchange as a tail, which an isolated node refuses or aborts. */
@@ -628,6 +708,8 @@ public final class HttpExchange {
       step.run();
     } catch (RefusalException e) {
       abort(e.getRefusal());
+    } catch (UnauthorizedForksException e) {
+      abort(e.reads.get(0).refusal());
     } catch (RuntimeException e) {
       LOG.error("An HTTP {} request failed", request.getMethod(), e);
       abort(

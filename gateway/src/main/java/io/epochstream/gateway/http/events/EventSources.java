@@ -7,7 +7,6 @@ import com.google.common.base.Strings;
 import io.epochstream.client.tail.AttemptKey;
 import io.epochstream.client.tail.HeldRecords;
 import io.epochstream.client.tail.TailPosition;
-import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.http.request.JsonFields;
@@ -179,10 +178,8 @@ record EventSources(List<Source> sources, boolean areIndependent, @Nullable Stri
       throw RefusalException.limitExceeded(
           "the request names %d streams, the limit is %d", names.size(), maxCount);
     }
-    for (String name : names) {
-      exchange.checkAccess(
-          new Access(Access.Action.READ, TextValues.checkStreamName(name, limits)));
-    }
+    names.forEach(name -> TextValues.checkStreamName(name, limits));
+    exchange.checkReadAccess(names);
     return followsConversations ? names.stream().map(TextValues::toConversation).toList() : names;
   }
 }
