@@ -7,6 +7,7 @@ import com.google.common.collect.ListMultimap;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.shard.query.QueryHandler;
@@ -218,6 +219,7 @@ final class FollowerReads {
             }
             queryHandler.answerQuery(
                 query,
+                WireProtocol.getCostBytes(query),
                 stream,
                 response -> {
                   finish();

@@ -224,7 +224,7 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     }
 
     if (request.sent) {
-      inFlightBytes -= request.getCostBytes();
+      inFlightBytes -= request.windowBytes;
       if (--inFlightCount == 0) {
         largestInFlightBytes = 0;
         largestPayloadBytes = 0;
@@ -358,7 +358,8 @@ final class NodeConnection implements ConnectionHandler, ServerMessageDecoder.Ha
     request.sent = true;
     inFlightCount++;
     inFlightRenewalCount += request.isTtlRenewal() ? 1 : 0;
-    inFlightBytes += request.getCostBytes();
+    request.windowBytes = request.isLookup() ? 0 : request.getCostBytes();
+    inFlightBytes += request.windowBytes;
     largestInFlightBytes = Math.max(largestInFlightBytes, request.getCostBytes());
     largestPayloadBytes = Math.max(largestPayloadBytes, request.getPayloadBytes());
   }

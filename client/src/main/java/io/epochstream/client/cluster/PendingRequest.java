@@ -50,6 +50,9 @@ final class PendingRequest {
   long id;
   boolean sent;
 
+  /** What the sent transmission occupies of the send window. A lookup carries no records. */
+  int windowBytes;
+
   /** The command that the leader must accept first. It has been enqueued on the same connection. */
   long predecessorId = WireProtocol.NO_PREDECESSOR;
 

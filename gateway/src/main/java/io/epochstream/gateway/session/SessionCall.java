@@ -112,6 +112,11 @@ final class SessionCall implements Consumer<Response>, RequestContext, Runnable 
     return issuedNanos == Caller.UNSET ? 0 : nowNanos - issuedNanos;
   }
 
+  @Override
+  public int getCostBytes(Request step) {
+    return costBytes - RequestBudget.REQUEST_OVERHEAD_BYTES;
+  }
+
   void addToPrefetcher(CachePrefetcher prefetcher) {
     ShardService replica = group.directory.findReplica(routingHash);
     if (replica != null) {

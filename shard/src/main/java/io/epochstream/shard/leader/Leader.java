@@ -242,8 +242,10 @@ public final class Leader {
   }
 
   private Response.@Nullable Refused checkAdmission(Request request) {
+    // A wait for the object store is no queueing delay, and BlockFetcher bounds those requests.
+    int coldCount = recaller.getWaitingRequestCount() + queryHandler.getWaitingReadCount();
     return admission.checkRequest(
-        request, pendingRequests.getBytes(), pendingRequests.getRequestCount());
+        request, pendingRequests.getBytes(), pendingRequests.getRequestCount() - coldCount);
   }
 
   private void countBackpressure() {
@@ -495,8 +497,9 @@ public final class Leader {
   /** Commits the TTL renewal that {@code query} needs first, so that no page waits in memory. */
   private void answerAfterRenewal(
       Query.StreamQuery query, RequestContext requestContext, CachedStream stream, Reply reply) {
+    int costBytes = requestContext.getCostBytes(query);
     if (!queryHandler.requiresTtlRenewal(query, stream.getState())) {
-      queryHandler.answerQuery(query, stream, reply::send);
+      queryHandler.answerQuery(query, costBytes, stream, reply::send);
       return;
     }
     submit(
@@ -510,7 +513,7 @@ public final class Leader {
             return;
           }
           if (renewal instanceof Response.Done) {
-            queryHandler.answerQuery(query, stream, reply::send);
+            queryHandler.answerQuery(query, costBytes, stream, reply::send);
           } else {
             reply.send(renewal);
           }
@@ -598,7 +601,7 @@ public final class Leader {
       RequestContext requestContext,
       Reply reply,
       Runnable action) {
-    Response refusal = recaller.reserveWaitingRead(stream, reply.getRequest());
+    Response refusal = recaller.reserveWaitingRequest(stream, reply.getRequest(), requestContext);
     if (refusal != null) {
       reply.send(refusal);
       return;

@@ -4,19 +4,22 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import io.epochstream.core.StreamUpdate;
 import io.epochstream.core.tier.NameStub;
-import io.epochstream.protocol.Query;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamNames;
-import io.epochstream.protocol.wire.WireProtocol;
+import io.epochstream.shard.request.RequestContext;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.BlockedRequest;
 import io.epochstream.shard.state.CachedStream;
 import io.epochstream.shard.state.PendingRequests;
 import io.epochstream.shard.state.ShardCounters;
+import io.epochstream.shard.tier.BlockFetcher;
 import io.epochstream.shard.tier.StateBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +27,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +46,11 @@ final class NameRecaller {
   /** The streams whose blocked requests wait for a recall. */
   private final Set<CachedStream> waitingStreams = new HashSet<>();
 
-  /** By waiting stream, the bytes that its blocked reads have reserved. */
-  private final Map<CachedStream, Long> reservedBytes = new HashMap<>();
+  /** By waiting stream, what its blocked requests have reserved. */
+  private final Map<CachedStream, BlockFetcher.Reservation> reservations = new HashMap<>();
+
+  /** Has each waiting stream once per blocked request. */
+  private final Multiset<CachedStream> waitingRequests = HashMultiset.create();
 
   private boolean closed;
 
@@ -78,15 +85,14 @@ final class NameRecaller {
     if (waitingStreams.add(stream)) {
       requestedNames.add(plainName);
       // The caller may be iterating over the blocked requests.
-      state.context.loop.execute(() -> refuseExcessReads(stream));
+      state.context.loop.execute(() -> refuseExcessRequests(stream));
       recallName(
           plainName,
           refusal -> {
             waitingStreams.remove(stream);
-            state
-                .context
-                .getBlockFetcher()
-                .releaseBytes(requireNonNullElse(reservedBytes.remove(stream), 0L));
+            waitingRequests.setCount(stream, 0);
+            Optional.ofNullable(reservations.remove(stream))
+                .ifPresent(BlockFetcher.Reservation::releaseBytes);
             if (refusal == null) {
               leader.resumeRequests(stream);
             } else {
@@ -98,31 +104,35 @@ final class NameRecaller {
   }
 
   /** Returns null, or the refusal of a {@code request} that must not wait for a recall. */
-  @Nullable Response reserveWaitingRead(CachedStream stream, Request request) {
-    if (!(request instanceof Query) || !reservedBytes.containsKey(stream)) {
+  @Nullable Response reserveWaitingRequest(
+      CachedStream stream, Request request, RequestContext requestContext) {
+    BlockFetcher.Reservation reservation = reservations.get(stream);
+    if (reservation == null) {
       return null;
     }
-    int costBytes = WireProtocol.getCostBytes(request);
-    Response refusal = state.context.getBlockFetcher().reserveBytes(costBytes);
+    Response refusal =
+        reservation.reserveBytes(requestContext.getCostBytes(request), request instanceof Command);
     if (refusal == null) {
-      reservedBytes.merge(stream, (long) costBytes, Long::sum);
+      waitingRequests.add(stream);
     }
     return refusal;
   }
 
-  /** Applies {@link #reserveWaitingRead} to the requests that were blocked before the recall. */
-  private void refuseExcessReads(CachedStream stream) {
+  /** Applies {@link #reserveWaitingRequest} to the requests that were blocked before the recall. */
+  private void refuseExcessRequests(CachedStream stream) {
     if (closed
         || !waitingStreams.contains(stream)
-        || reservedBytes.putIfAbsent(stream, 0L) != null
+        || reservations.putIfAbsent(stream, state.context.getBlockFetcher().new Reservation())
+            != null
         || stream.blockedRequests == null) {
       return;
     }
     List<Runnable> replies = new ArrayList<>();
     for (Iterator<BlockedRequest> requests = stream.blockedRequests.iterator();
         requests.hasNext(); ) {
-      PendingRequests.Reply reply = requests.next().reply();
-      Response refusal = reserveWaitingRead(stream, reply.getRequest());
+      BlockedRequest blocked = requests.next();
+      PendingRequests.Reply reply = blocked.reply();
+      Response refusal = reserveWaitingRequest(stream, reply.getRequest(), blocked.context());
       if (refusal != null) {
         requests.remove();
         replies.add(() -> reply.send(refusal));
@@ -131,10 +141,14 @@ final class NameRecaller {
     replies.forEach(Runnable::run);
   }
 
+  int getWaitingRequestCount() {
+    return waitingRequests.size();
+  }
+
   void close() {
     closed = true;
-    reservedBytes.values().forEach(bytes -> state.context.getBlockFetcher().releaseBytes(bytes));
-    reservedBytes.clear();
+    reservations.values().forEach(BlockFetcher.Reservation::releaseBytes);
+    reservations.clear();
   }
 
   Set<String> pollRequestedNames() {

@@ -1,5 +1,6 @@
 package io.epochstream.shard.leader;
 
+import com.google.common.collect.Sets;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.ErrorCode;
@@ -16,12 +17,15 @@ import io.epochstream.shard.retention.RetentionScan;
 import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.shard.store.NamePage;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,22 +42,21 @@ final class RetentionEnforcer {
   private static final int PAUSE_PER_READ_RATIO = 20;
 
   private static final int CONCURRENT_COMMANDS = 16;
+  private static final int CONCURRENT_FETCHES = 4;
   private static final long NOT_STARTED = -1;
 
   private final AppliedState state;
   private final BlockingExecutor readExecutor;
   private final Function<RequestContext, RequestSender> senderFactory;
   private final List<RetentionPolicy> policies;
-  private long nextPassMs;
-  private long sizesCheckedBeforeMs;
 
-  /** The pass starts once the store has the entry at {@link #passIndex}, the last at this time. */
-  private long passStartMs = NOT_STARTED;
+  /** Skips whatever needs a block, so that a slow object store delays no local stream. */
+  private final Pass localPass = new Pass(/* fetchesBlocks= */ false);
 
-  private long passIndex;
-  private long readMs;
-  private boolean isPassComplete;
-  private boolean running;
+  /** Runs only after the local pass has skipped a block, and until it has completed. */
+  private final Pass coldPass = new Pass(/* fetchesBlocks= */ true);
+
+  private boolean needsColdPass;
   private boolean closed;
 
   RetentionEnforcer(
@@ -80,17 +83,24 @@ final class RetentionEnforcer {
                 new NamePage.Position(
                     query.cursor().hash(), position.isEmpty() ? "" : position.substring(1)),
                 /* checkedBeforeMs= */ 0,
-                (page, end) -> {
-                  // As in a listing, only the cursor at the end of a shard has an empty position.
-                  ScanCursor next =
-                      new ScanCursor(
-                          end.hash(),
-                          end.hash() < state.route.endHash() ? "." + end.lastStream() : "");
-                  callback.accept(
-                      new Response.RetentionPage(
-                          page.listActions(), end.hash() == StreamHash.END ? null : next));
-                },
-                callback);
+                (page, end) ->
+                    fetchBlocks(
+                        page,
+                        refusal -> {
+                          if (refusal != null) {
+                            callback.accept(refusal);
+                            return;
+                          }
+                          // As in a listing, only the cursor at the end of a shard has an empty
+                          // position.
+                          ScanCursor next =
+                              new ScanCursor(
+                                  end.hash(),
+                                  end.hash() < state.route.endHash() ? "." + end.lastStream() : "");
+                          callback.accept(
+                              new Response.RetentionPage(
+                                  page.listActions(), end.hash() == StreamHash.END ? null : next));
+                        }));
     if (position.isEmpty()) {
       state.whenWritten(scan);
     } else {
@@ -99,36 +109,12 @@ final class RetentionEnforcer {
   }
 
   void runTick() {
-    if (policies.isEmpty() || running || state.clock.getTimeMs() < nextPassMs) {
-      return;
+    if (!policies.isEmpty()) {
+      localPass.startIfDue();
+      if (needsColdPass && coldPass.startIfDue()) {
+        needsColdPass = false;
+      }
     }
-    if (passStartMs == NOT_STARTED) {
-      passStartMs = state.shard.getTimeMs();
-      passIndex = state.writer.getAppliedIndex();
-    }
-    if (state.writer.hasWritten(passIndex)) {
-      running = true;
-      isPassComplete = true;
-      readMs = 0;
-      continuePass(NamePage.Position.ofHash(state.route.startHash()));
-    }
-  }
-
-  private void continuePass(NamePage.Position start) {
-    if (start.hash() < state.route.endHash()) {
-      scanPage(
-          policies,
-          start,
-          sizesCheckedBeforeMs,
-          (page, end) -> sendCommands(page, page.listActions(), () -> continuePass(end)),
-          null);
-      return;
-    }
-    sizesCheckedBeforeMs = isPassComplete ? passStartMs : sizesCheckedBeforeMs;
-    nextPassMs =
-        state.clock.getTimeMs() + Math.max(computeIntervalMs(), PAUSE_PER_READ_RATIO * readMs);
-    passStartMs = NOT_STARTED;
-    running = false;
   }
 
   private long computeIntervalMs() {
@@ -142,88 +128,178 @@ final class RetentionEnforcer {
     return Math.max(MIN_INTERVAL_MS, intervalMs);
   }
 
-  /** Without a {@code refusalHandler}, the page omits the streams whose blocks are unavailable. */
   private void scanPage(
       List<RetentionPolicy> scannedPolicies,
       NamePage.Position start,
       long checkedBeforeMs,
-      BiConsumer<RetentionScan, NamePage.Position> callback,
-      @Nullable Consumer<Response> refusalHandler) {
-    long startMs = state.clock.getTimeMs();
+      BiConsumer<RetentionScan, NamePage.Position> callback) {
     RetentionScan scan =
         new RetentionScan(
             state.context.store,
             state.route,
             scannedPolicies,
             state.shard,
-            startMs,
+            state.clock.getTimeMs(),
             checkedBeforeMs);
     readExecutor.submit(
-        () -> scan.readNames(start, state.route.endHash()),
-        end -> {
-          readMs += state.clock.getTimeMs() - startMs;
-          fetchBlocks(scan, () -> callback.accept(scan, end), refusalHandler);
-        });
+        () -> scan.readNames(start, state.route.endHash()), end -> callback.accept(scan, end));
   }
 
-  private void fetchBlocks(
-      RetentionScan scan, Runnable callback, @Nullable Consumer<Response> refusalHandler) {
-    RetentionScan.BlockRequest request = scan.pollBlockRequest();
+  /**
+   * Fetches the blocks that {@code scan} requests. {@code callback} gets null, or a refusal after
+   * which the remaining requests can be fetched with another call.
+   */
+  private void fetchBlocks(RetentionScan scan, Consumer<@Nullable Response> callback) {
     if (closed) {
       return;
     }
-    if (request == null) {
-      callback.run();
+    List<RetentionScan.BlockRequest> batch =
+        Stream.generate(scan::pollBlockRequest)
+            .limit(CONCURRENT_FETCHES)
+            .filter(Objects::nonNull)
+            .toList();
+    if (batch.isEmpty()) {
+      callback.accept(null);
       return;
     }
-    state.context.fetchBlock(
-        request.location(),
-        block -> {
-          request.callback().accept(block);
-          fetchBlocks(scan, callback, refusalHandler);
-        },
-        refusal -> {
-          if (refusalHandler == null) {
-            isPassComplete = false;
-            fetchBlocks(scan, callback, null);
-          } else if (!closed) {
-            refusalHandler.accept(refusal);
-          }
-        });
+    Set<RetentionScan.BlockRequest> pending = Sets.newIdentityHashSet();
+    pending.addAll(batch);
+    List<Response> refusals = new ArrayList<>();
+    for (RetentionScan.BlockRequest request : batch) {
+      Runnable finish =
+          () -> {
+            if (pending.remove(request) && pending.isEmpty() && !closed) {
+              if (refusals.isEmpty()) {
+                fetchBlocks(scan, callback);
+              } else {
+                callback.accept(refusals.get(0));
+              }
+            }
+          };
+      state.context.fetchBlock(
+          request.location(),
+          request.callback().andThen(block -> finish.run()),
+          refusal -> {
+            refusals.add(refusal);
+            finish.run();
+          });
+    }
   }
 
-  /** The next pass repeats a command that is refused. */
-  private void sendCommands(RetentionScan scan, List<RetentionAction> actions, Runnable callback) {
-    if (closed) {
-      return;
+  /** Applies the node's policies to all names of the shard, repeatedly. */
+  private final class Pass {
+    private final boolean fetchesBlocks;
+    private long nextPassMs;
+    private long sizesCheckedBeforeMs;
+
+    /**
+     * The pass starts once the store has the entry at {@link #passIndex}, the last at this time.
+     */
+    private long passStartMs = NOT_STARTED;
+
+    private long passIndex;
+    private long readMs;
+    private boolean isPassComplete;
+    private boolean running;
+
+    Pass(boolean fetchesBlocks) {
+      this.fetchesBlocks = fetchesBlocks;
     }
-    if (actions.isEmpty()) {
-      callback.run();
-      return;
+
+    boolean startIfDue() {
+      if (running || state.clock.getTimeMs() < nextPassMs) {
+        return false;
+      }
+      if (passStartMs == NOT_STARTED) {
+        passStartMs = state.shard.getTimeMs();
+        passIndex = state.writer.getAppliedIndex();
+      }
+      if (!state.writer.hasWritten(passIndex)) {
+        return false;
+      }
+      running = true;
+      isPassComplete = true;
+      readMs = 0;
+      continuePass(NamePage.Position.ofHash(state.route.startHash()));
+      return true;
     }
-    List<RetentionAction> batch = actions.subList(0, Math.min(actions.size(), CONCURRENT_COMMANDS));
-    Set<RetentionAction> pending = new HashSet<>(batch);
-    for (RetentionAction action : batch) {
-      senderFactory
-          .apply(action.deletesStream() ? new DeleteContext(scan) : RequestContext.NON_OBSERVING)
-          .send(
-              action.toCommand(),
-              response -> {
-                boolean isDone =
-                    response instanceof Response.Done || response instanceof Response.Described;
-                isPassComplete &= isDone;
-                state.context.counters.addCount(
-                    action.deletesStream()
-                        ? ShardCounters.Counter.RETENTION_DELETES
-                        : ShardCounters.Counter.RETENTION_TRIMS,
-                    isDone ? 1 : 0);
-                if (pending.remove(action) && pending.isEmpty()) {
-                  state.context.loop.execute(
-                      () ->
-                          sendCommands(
-                              scan, actions.subList(batch.size(), actions.size()), callback));
-                }
-              });
+
+    private void continuePass(NamePage.Position start) {
+      if (start.hash() < state.route.endHash()) {
+        long startMs = state.clock.getTimeMs();
+        scanPage(
+            policies,
+            start,
+            sizesCheckedBeforeMs,
+            (page, end) -> {
+              readMs += state.clock.getTimeMs() - startMs;
+              completePage(
+                  page, () -> sendCommands(page, page.listActions(), () -> continuePass(end)));
+            });
+        return;
+      }
+      sizesCheckedBeforeMs = isPassComplete ? passStartMs : sizesCheckedBeforeMs;
+      needsColdPass |= fetchesBlocks && !isPassComplete;
+      nextPassMs =
+          state.clock.getTimeMs() + Math.max(computeIntervalMs(), PAUSE_PER_READ_RATIO * readMs);
+      passStartMs = NOT_STARTED;
+      running = false;
+    }
+
+    /** The page omits the streams whose blocks are skipped or unavailable. */
+    private void completePage(RetentionScan page, Runnable callback) {
+      if (!fetchesBlocks) {
+        needsColdPass |= page.pollBlockRequest() != null;
+        callback.run();
+        return;
+      }
+      fetchBlocks(
+          page,
+          refusal -> {
+            if (refusal == null) {
+              callback.run();
+            } else {
+              isPassComplete = false;
+              completePage(page, callback);
+            }
+          });
+    }
+
+    /** The next pass repeats a command that is refused. */
+    private void sendCommands(
+        RetentionScan scan, List<RetentionAction> actions, Runnable callback) {
+      if (closed) {
+        return;
+      }
+      if (actions.isEmpty()) {
+        callback.run();
+        return;
+      }
+      List<RetentionAction> batch =
+          actions.subList(0, Math.min(actions.size(), CONCURRENT_COMMANDS));
+      Set<RetentionAction> pending = new HashSet<>(batch);
+      for (RetentionAction action : batch) {
+        senderFactory
+            .apply(action.deletesStream() ? new DeleteContext(scan) : RequestContext.NON_OBSERVING)
+            .send(
+                action.toCommand(),
+                response -> {
+                  boolean isDone =
+                      response instanceof Response.Done || response instanceof Response.Described;
+                  isPassComplete &= isDone;
+                  state.context.counters.addCount(
+                      action.deletesStream()
+                          ? ShardCounters.Counter.RETENTION_DELETES
+                          : ShardCounters.Counter.RETENTION_TRIMS,
+                      isDone ? 1 : 0);
+                  if (pending.remove(action) && pending.isEmpty()) {
+                    state.context.loop.execute(
+                        () ->
+                            sendCommands(
+                                scan, actions.subList(batch.size(), actions.size()), callback));
+                  }
+                });
+      }
     }
   }
 

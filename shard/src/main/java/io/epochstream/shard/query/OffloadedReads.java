@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class OffloadedReads {
   private final ShardContext context;
   private final BlockingExecutor readExecutor;
+  private int waitingReadCount;
   private boolean closed;
 
   /** Extracts the items of one read from the block of {@code extent}. */
@@ -41,6 +42,10 @@ final class OffloadedReads {
   OffloadedReads(ShardContext context, BlockingExecutor readExecutor) {
     this.context = context;
     this.readExecutor = readExecutor;
+  }
+
+  int getWaitingReadCount() {
+    return waitingReadCount;
   }
 
   /** Drops the callbacks of all running reads. */
@@ -100,18 +105,24 @@ final class OffloadedReads {
         Consumer<List<T>> callback,
         Consumer<Response> refusalHandler) {
       Extent found = requireNonNull(extent);
+      waitingReadCount++;
       fetchBlock(
           found.block(),
           costBytes,
-          block ->
-              scheduler.queueRead(
-                  () -> {
-                    scheduler.acquireSlot();
-                    readExecutor.submit(
-                        () -> blockRead.readItems((RecordBlock) block, id.incarnation(), found),
-                        items -> scheduler.releaseSlot(() -> callback.accept(items)));
-                  }),
-          refusalHandler);
+          block -> {
+            waitingReadCount--;
+            scheduler.queueRead(
+                () -> {
+                  scheduler.acquireSlot();
+                  readExecutor.submit(
+                      () -> blockRead.readItems((RecordBlock) block, id.incarnation(), found),
+                      items -> scheduler.releaseSlot(() -> callback.accept(items)));
+                });
+          },
+          refusal -> {
+            waitingReadCount--;
+            refusalHandler.accept(refusal);
+          });
     }
   }
 
@@ -156,8 +167,10 @@ final class OffloadedReads {
       Consumer<Block> callback,
       Consumer<Response> refusalHandler) {
     BlockFetcher fetcher = context.getBlockFetcher();
-    int reservedBytes = fetcher.isCached(location) ? 0 : costBytes;
-    Response overload = fetcher.reserveBytes(reservedBytes);
+    BlockFetcher.Reservation reservation = fetcher.new Reservation();
+    Response overload =
+        reservation.reserveBytes(
+            fetcher.isCached(location) ? 0 : costBytes, /* isCommand= */ false);
     if (overload != null) {
       refusalHandler.accept(overload);
       return;
@@ -165,13 +178,13 @@ final class OffloadedReads {
     context.fetchBlock(
         location,
         block -> {
-          fetcher.releaseBytes(reservedBytes);
+          reservation.releaseBytes();
           if (!closed) {
             callback.accept(block);
           }
         },
         refusal -> {
-          fetcher.releaseBytes(reservedBytes);
+          reservation.releaseBytes();
           if (!closed) {
             refusalHandler.accept(refusal);
           }

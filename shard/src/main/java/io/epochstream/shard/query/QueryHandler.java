@@ -16,7 +16,6 @@ import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
-import io.epochstream.protocol.wire.WireProtocol;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.shard.schedule.ReadScheduler;
@@ -196,9 +195,12 @@ public final class QueryHandler {
     return query.sequence() > 0 ? liveReads : historyReads;
   }
 
-  /** {@code stream} must stay pinned until {@code callback} has run. */
+  /**
+   * {@code stream} must stay pinned until {@code callback} has run. The query reserves {@code
+   * costBytes} while it waits for the object store.
+   */
   public void answerQuery(
-      Query.StreamQuery query, CachedStream stream, Consumer<Response> callback) {
+      Query.StreamQuery query, int costBytes, CachedStream stream, Consumer<Response> callback) {
     if (query instanceof Query.Read read && precedesSeededRecords(read, stream.getState())) {
       callback.accept(new Response.Records(getInfo(stream.getState()), List.of()));
     } else if (query instanceof Query.Read read) {
@@ -210,7 +212,7 @@ public final class QueryHandler {
             selectScheduler(read),
             stream,
             callback,
-            reply -> readAfterRepair(read, stream, MAX_REPAIR_POLLS, reply));
+            reply -> readAfterRepair(read, costBytes, stream, MAX_REPAIR_POLLS, reply));
       }
     } else if (query instanceof Query.ReadStaged read) {
       Response response = readStagedInline(read, stream);
@@ -221,7 +223,8 @@ public final class QueryHandler {
             selectScheduler(read), stream, callback, reply -> readStaged(read, stream, reply));
       }
     } else if (query instanceof Query.ListCommits list) {
-      queueRead(historyReads, stream, callback, reply -> listCommits(list, stream, reply));
+      queueRead(
+          historyReads, stream, callback, reply -> listCommits(list, costBytes, stream, reply));
     } else if (query instanceof Query.DescribeAwaited awaited) {
       callback.accept(describeAwaited(awaited, stream.getState()));
     } else {
@@ -293,6 +296,11 @@ public final class QueryHandler {
       return;
     }
     scans.queueRead(() -> scanPage(query, callback));
+  }
+
+  /** Returns the number of reads that wait for the object store. */
+  public int getWaitingReadCount() {
+    return offloadedReads.getWaitingReadCount();
   }
 
   public void close() {
@@ -458,10 +466,15 @@ public final class QueryHandler {
   }
 
   private void readAfterRepair(
-      Query.Read query, CachedStream stream, int remainingPolls, Consumer<Response> callback) {
-    Runnable retry = () -> readAfterRepair(query, stream, remainingPolls - 1, callback);
+      Query.Read query,
+      int costBytes,
+      CachedStream stream,
+      int remainingPolls,
+      Consumer<Response> callback) {
+    Runnable retry = () -> readAfterRepair(query, costBytes, stream, remainingPolls - 1, callback);
     readCommitted(
         query,
+        costBytes,
         stream,
         response -> {
           if (remainingPolls > 0
@@ -480,7 +493,8 @@ public final class QueryHandler {
         REPAIR_POLL_NANOS, () -> readExecutor.submit(() -> true, unused -> task.run()));
   }
 
-  private void readCommitted(Query.Read query, CachedStream stream, Consumer<Response> callback) {
+  private void readCommitted(
+      Query.Read query, int costBytes, CachedStream stream, Consumer<Response> callback) {
     Response refusal = checkOffset(stream.getState(), query.incarnation(), query.offset());
     if (refusal != null) {
       callback.accept(refusal);
@@ -499,7 +513,7 @@ public final class QueryHandler {
         selectScheduler(query),
         stream,
         query.offset(),
-        WireProtocol.getCostBytes(query),
+        costBytes,
         () -> reader.readCommitted(query.offset(), storedEndOffset, commits),
         (block, incarnation, extent) ->
             block.readCommitted(incarnation, extent, query.offset(), maxBytes),
@@ -526,7 +540,7 @@ public final class QueryHandler {
   }
 
   private void listCommits(
-      Query.ListCommits query, CachedStream stream, Consumer<Response> callback) {
+      Query.ListCommits query, int costBytes, CachedStream stream, Consumer<Response> callback) {
     long offset = Math.max(query.offset(), stream.getState().getFirstOffset());
     if (StreamNames.isConversation(stream.name)
         && offset > stream.getState().getNextOffset()
@@ -548,7 +562,7 @@ public final class QueryHandler {
         historyReads,
         stream,
         offset,
-        /* costBytes= */ 0,
+        costBytes,
         () -> reader.listCommits(offset, storedEndOffset, rows),
         (block, incarnation, extent) ->
             block.listCommits(incarnation, extent, offset, MAX_COMMIT_PAGE_BYTES),
@@ -573,7 +587,7 @@ public final class QueryHandler {
                 "the store lacks offset %s of stream %s",
                 offset,
                 stream.name);
-            answerQuery(query, stream, callback);
+            answerQuery(query, costBytes, stream, callback);
           }
         });
   }

@@ -2,7 +2,9 @@ package io.epochstream.shard.request;
 
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
+import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.wire.WireProtocol;
 import org.jspecify.annotations.Nullable;
 
 /** What a replica asks the submitter of a request. All calls are on the shard loop. */
@@ -43,6 +45,14 @@ public interface RequestContext {
    */
   default boolean tryDeferSuccessors() {
     return false;
+  }
+
+  /**
+   * Returns the bytes of a send window that the caller occupies until {@code request} is answered,
+   * which may be one step of the caller's own request.
+   */
+  default int getCostBytes(Request request) {
+    return WireProtocol.getCostBytes(request);
   }
 
   /** Reports a command's response before the next command runs, although it is sent later. */

@@ -51,12 +51,17 @@ public final class BlockFetcher {
   private final EventLoop loop;
   private final ObjectTier tier;
   private final Runnable fetchListener;
+
+  /** Bounds the records of waiting commands, which also count against the node's memory budget. */
+  private final long maxCommandBytes;
+
   private final Cache<BlockLocation, Block> blocks;
   private final Map<BlockLocation, Wait> waits = new HashMap<>();
   private final Set<BlockLocation> queuedFetches = new LinkedHashSet<>();
   private final Set<BlockLocation> runningFetches = new HashSet<>();
   private int waitingCount;
-  private long reservedBytes;
+  private long reservedReadBytes;
+  private long reservedCommandBytes;
   private long lastProgressNanos;
   private long nextWarningNanos;
 
@@ -70,6 +75,7 @@ public final class BlockFetcher {
     this.fetchListener = fetchListener;
     this.loop = loop;
     this.tier = tier;
+    maxCommandBytes = Math.min(cacheBytes, MAX_RESERVED_BYTES / 2);
     blocks =
         CacheBuilder.newBuilder()
             .concurrencyLevel(1)
@@ -100,22 +106,34 @@ public final class BlockFetcher {
     }
   }
 
-  /**
-   * Reserves {@code costBytes} for a read that is about to wait for a block, until {@link
-   * #releaseBytes}. Returns null, or the read's refusal if nothing was reserved.
-   */
-  public @Nullable Response reserveBytes(int costBytes) {
-    if (costBytes == 0 || reservedBytes == 0 || reservedBytes + costBytes <= MAX_RESERVED_BYTES) {
-      reservedBytes += costBytes;
+  /** The bytes of some requests that wait for one block. */
+  public final class Reservation {
+    private long readBytes;
+    private long commandBytes;
+
+    /** Returns null, or the request's refusal if {@code costBytes} were not reserved. */
+    public @Nullable Response reserveBytes(int costBytes, boolean isCommand) {
+      long usedBytes = isCommand ? reservedCommandBytes : reservedReadBytes;
+      long limitBytes = isCommand ? maxCommandBytes : MAX_RESERVED_BYTES;
+      if (costBytes > 0 && usedBytes > 0 && usedBytes + costBytes > limitBytes) {
+        return !runningFetches.isEmpty() && loop.nanoTime() - lastProgressNanos >= STALL_NANOS
+            ? createRefusal("earlier reads are still waiting for it")
+            : ResponseSize.BUFFERS_FULL;
+      }
+      addBytes(isCommand ? 0 : costBytes, isCommand ? costBytes : 0);
       return null;
     }
-    return !runningFetches.isEmpty() && loop.nanoTime() - lastProgressNanos >= STALL_NANOS
-        ? createRefusal("earlier reads are still waiting for it")
-        : ResponseSize.BUFFERS_FULL;
-  }
 
-  public void releaseBytes(long costBytes) {
-    reservedBytes -= costBytes;
+    public void releaseBytes() {
+      addBytes(-readBytes, -commandBytes);
+    }
+
+    private void addBytes(long readDelta, long commandDelta) {
+      readBytes += readDelta;
+      reservedReadBytes += readDelta;
+      commandBytes += commandDelta;
+      reservedCommandBytes += commandDelta;
+    }
   }
 
   public boolean isCached(BlockLocation location) {

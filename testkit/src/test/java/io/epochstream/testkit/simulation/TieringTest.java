@@ -14,8 +14,10 @@ import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
@@ -23,6 +25,7 @@ import io.epochstream.protocol.StreamNames;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.backup.RestorePlanner;
+import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardCounters.Counter;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
@@ -184,6 +187,79 @@ class TieringTest {
     assertThat(responses)
         .hasSize(92)
         .allMatch(response -> ((Response.Refused) response).isObjectStoreFailure());
+  }
+
+  /** A conversation's first segment is one record, and the appends wait for recalls. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingConversationReadsAndAppendsLeaveTheSendWindowToOtherStreams(boolean appends) {
+    startCluster(BackupSettings.DEFAULTS);
+    fixture.createStream(StreamNames.pinGeneration("chat", "question"), 1, /* close= */ true);
+    fixture.createStream(StreamNames.pinGeneration("chat", "answer"), 100, /* close= */ false);
+    List<String> archived = createArchivedStreams("ended", 40);
+    cluster.objectStores.setConditions(1, Duration.ofDays(1).toNanos());
+
+    RecordBatch records = RecordBatch.ofStrings("x".repeat(1 << 20));
+    for (String name : archived) {
+      fixture.startRequest(
+          appends
+              ? new Command.Create(
+                  StreamNames.pinGeneration(name, "next"),
+                  TieringFixture.CONTENT_TYPE,
+                  Expiry.NEVER,
+                  records,
+                  /* close= */ true)
+              : new Query.Read(StreamNames.getConversation("chat"), 0, 0, 1 << 20),
+          response -> {});
+    }
+    cluster.runFor(Duration.ofMillis(2500));
+
+    long startMs = cluster.getWallClockMs();
+    fixture.createStream("live", 10, /* close= */ false);
+    fixture.assertRecords("live", 0);
+    assertThat(cluster.getWallClockMs() - startMs).isLessThan(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitingReadsLimitNoNewStreams(boolean isArchived) {
+    startCluster(BackupSettings.DEFAULTS);
+    fixture.createStream("cold", 100, /* close= */ isArchived);
+    cluster.runFor(OFFLOAD_TIME);
+    cluster.objectStores.setConditions(1, Duration.ofDays(1).toNanos());
+    for (int index = 0; index < 4000; index++) {
+      fixture.startRequest(new Query.Read("cold", 0, 0, 1), response -> {});
+    }
+
+    for (int index = 0; index < 300; index++) {
+      fixture.createStream("live" + index, 1, /* close= */ false);
+    }
+
+    assertThat(fixture.sumCounter(Counter.BACKPRESSURE_REFUSALS)).isZero();
+  }
+
+  @Test
+  void silentStoreDelaysNoRetentionOfLocalStreams() {
+    startCluster(BackupSettings.DEFAULTS);
+    createArchivedStreams("ended", 100);
+    cluster.objectStores.setConditions(1, Duration.ofSeconds(20).toNanos());
+    ReplicaSettings settings =
+        cluster
+            .settings
+            .node()
+            .replica()
+            .withRetentionPolicies(RetentionPolicy.parsePolicies(List.of("age=8s:prefix=")));
+    cluster.nodes.forEach(node -> node.setReplicaSettings(settings));
+    fixture.restartNodes();
+    List<String> names = IntStream.range(0, 20).mapToObj(index -> "local" + index).toList();
+    names.forEach(name -> fixture.createStream(name, 1, /* close= */ true));
+
+    cluster.runFor(Duration.ofSeconds(11));
+
+    assertThat(fixture.listStreams("local", 100)).isEmpty();
+    cluster.objectStores.healStores();
+    cluster.runFor(Duration.ofSeconds(60));
+    assertThat(fixture.listStreams("", 1000)).isEmpty();
   }
 
   @ParameterizedTest
