@@ -8,6 +8,7 @@ import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.replication.load.CpuTimes;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,29 @@ class MembershipChangeTest {
     cluster.awaitProgress();
     cluster.getNode(1).crash();
     cluster.awaitProgress();
+  }
+
+  /** Contended nodes report their delays to all peers, and their timers run at different rates. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sessionsWithAFormerVoterClose(boolean isContended) {
+    cluster.runMillis(500);
+    moveGroup(List.of(1, 2));
+    cluster.getNode(3).deleteReplica(0);
+    if (isContended) {
+      for (TestNode node : cluster.nodes) {
+        node.service.setCpuTimesSource(
+            () ->
+                new CpuTimes(
+                    node.loop.nanoTime(), node.loop.nanoTime() / 5, node.loop.nanoTime() / 4 * 3));
+      }
+    }
+    for (int second = 0; second < 100; second++) {
+      cluster.getNode(3).loop.pause(isContended ? 0 : 150 * Scheduler.MILLISECOND);
+      cluster.runMillis(1000);
+    }
+
+    assertThat(cluster.network.countOpenSockets()).isEqualTo(2);
   }
 
   @Test

@@ -341,7 +341,10 @@ public final class PeerTransport {
         peers.remove(peer.id);
         clocks.remove(peer.id);
       } else if (peer.link == null) {
-        peer.dialIfDue();
+        // The peer's timeout for an unused session can expire first, and a dial would renew both.
+        if (peer.unusedNanos < UNUSED_PEER_TIMEOUT_NANOS / 2) {
+          peer.dialIfDue();
+        }
       } else if (peer.detector.isTimedOut()
           && peer.detector.getSilenceNanos() > SILENT_SESSION_TIMEOUT_NANOS) {
         peer.replaceLink(null);
@@ -602,9 +605,11 @@ public final class PeerTransport {
         Envelope envelope = new Envelope(Fields.readVarInt(frame), MessageCodec.read(frame));
         tickInterval.recordMessage(envelope.message());
         envelopes.add(envelope);
+        if (!(envelope.message() instanceof PeerMessage.DelayReport)) {
+          usePeer(peerId);
+        }
       }
       if (!envelopes.isEmpty()) {
-        usePeer(peerId);
         loop.execute(() -> envelopes.forEach(envelope -> deliverMessage(peerId, envelope)));
       }
     }
