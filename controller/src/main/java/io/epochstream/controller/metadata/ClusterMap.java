@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -51,6 +53,9 @@ public final class ClusterMap {
           FeatureLevelRecord.class,
           NameLimitRecord.class);
 
+  /** The maps of one process share equal records. A simulation has thousands of maps. */
+  private static final Interner<MetadataRecord> INTERNER = Interners.newWeakInterner();
+
   private final RecordTable<NodeRecord> nodes = new RecordTable<>();
   private final RecordTable<ShardDescriptor> shards = new RecordTable<>();
   private final RecordTable<ShardPlan> plans = new RecordTable<>();
@@ -77,7 +82,7 @@ public final class ClusterMap {
    */
   public boolean mergeRecord(MetadataRecord record) {
     List<MetadataRecord> stored = new ArrayList<>();
-    if (storeRecord(record)) {
+    if (storeRecord(INTERNER.intern(record))) {
       stored.add(record);
       if (record instanceof Rebuild rebuild) {
         replaceGroups(rebuild).stream().filter(this::storeRecord).forEach(stored::add);
