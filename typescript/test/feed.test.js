@@ -142,6 +142,14 @@ test("live=sse resumes from Last-Event-ID", async () => {
   expect(second.page.commits).toMatchObject([{ stream: `${prefix}b`, records: [2] }]);
 });
 
+test("a Last-Event-ID as long as the cursor of 8,000 restored shards reaches the cursor's decoder", async () => {
+  const headers = { "Last-Event-ID": "1".repeat(13 * 8000) };
+
+  const response = await fetch(`${urls[0]}/v1/commits?live=sse`, { headers });
+
+  expect((await response.json()).detail).toMatch(/^the cursor is neither/);
+});
+
 test("followFeed yields new commits until its signal aborts", async () => {
   const prefix = createPrefix();
   const controller = new AbortController();

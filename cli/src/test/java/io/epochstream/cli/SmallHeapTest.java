@@ -144,7 +144,7 @@ class SmallHeapTest {
             "nesting",
             createRequest("PUT /v1/stream/s", "[".repeat(1 << 20) + "]".repeat(1 << 20))),
         arguments(
-            "header is larger", "GET / HTTP/1.1\r\nCookie: " + "x".repeat(20_000) + "\r\n\r\n"),
+            "header is larger", "GET / HTTP/1.1\r\nCookie: " + "x".repeat(128 << 10) + "\r\n\r\n"),
         arguments("line is larger", "GET /" + "x".repeat(316_190)));
   }
 

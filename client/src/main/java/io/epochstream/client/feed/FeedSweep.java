@@ -14,6 +14,7 @@ import io.epochstream.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -27,13 +28,16 @@ final class FeedSweep {
   private static final int MAX_RUNNING_QUERIES = 32;
 
   /**
-   * After its first entries, a page waits this much longer for the other shards than it has waited
-   * for those. An unavailable shard then blocks no page, and a slow cluster starves no shard.
+   * A page with entries waits for its next new range this much longer than it has waited for its
+   * first entries. An unavailable shard then blocks no page, and a slow cluster starves no shard.
    */
   private static final long PARTIAL_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** After this time, a page starts no query even if its prefix has matched nothing. */
+  /** This long after its latest new range, a page starts no query even if it is empty. */
   private static final long EMPTY_PAGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** After this time, further new ranges do not extend a page. */
+  private static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /**
    * While a page is empty, a query gives up its slot and its share of the limit after this time, so
@@ -63,10 +67,12 @@ final class FeedSweep {
 
   /** One range's running query. Compared by identity. */
   private final class Slot {
+    final long startHash;
     final int limit;
     final long acquiredNanos = loop.nanoTime();
 
-    Slot(int limit) {
+    Slot(long startHash, int limit) {
+      this.startHash = startHash;
       this.limit = limit;
     }
   }
@@ -83,6 +89,10 @@ final class FeedSweep {
   /** The running queries that are younger than {@link #SLOT_TIMEOUT_NANOS}, oldest first. */
   private final Set<Slot> slots = new LinkedHashSet<>();
 
+  /** Also has the older queries. */
+  private final Set<Slot> runningSlots = new LinkedHashSet<>();
+
+  private final Set<Long> answeredStartHashes = new HashSet<>();
   private final long startNanos;
   private final long firstHash;
   private final int queryLimit;
@@ -96,7 +106,13 @@ final class FeedSweep {
   private long resumeHash;
   private int entryCount;
   private int reservedCount;
-  private int runningCount;
+
+  /** When a range last answered for the first time. */
+  private long progressNanos;
+
+  /** How long a page with entries waits after {@link #progressNanos}. */
+  private long partialWaitNanos;
+
   private boolean finished;
 
   FeedSweep(
@@ -117,6 +133,7 @@ final class FeedSweep {
     queryLimit = Math.max(1, request.limit() / Math.min(MAX_RUNNING_QUERIES, positions.size()));
     firstHash = positions.get(0).startHash();
     startNanos = loop.nanoTime();
+    progressNanos = startNanos;
   }
 
   /** Starts the sweep, and continues it after each response. */
@@ -126,16 +143,16 @@ final class FeedSweep {
         && truncatedHash == null
         && slots.size() < MAX_RUNNING_QUERIES
         && countUnreservedEntries() > 0
-        && loop.nanoTime() - startNanos < EMPTY_PAGE_NANOS) {
-      Slot slot = new Slot(Math.min(queryLimit, countUnreservedEntries()));
-      slots.add(slot);
-      runningCount++;
-      reservedCount += slot.limit;
+        && loop.nanoTime() - progressNanos < EMPTY_PAGE_NANOS) {
       FeedPosition position = queuedPositions.remove();
+      Slot slot = new Slot(position.startHash(), Math.min(queryLimit, countUnreservedEntries()));
+      slots.add(slot);
+      runningSlots.add(slot);
+      reservedCount += slot.limit;
       resumeHash = position.endHash();
       readOwner(position, slot);
     }
-    if (runningCount == 0) {
+    if (runningSlots.isEmpty()) {
       finishPage();
     } else if (!finished
         && slotTimer == null
@@ -215,8 +232,13 @@ final class FeedSweep {
       step = step.truncateEntries(0);
     }
     steps.add(step);
+    long elapsedNanos = loop.nanoTime() - startNanos;
+    if (answeredStartHashes.add(next.startHash()) && elapsedNanos < MAX_EXTENSION_NANOS) {
+      progressNanos = loop.nanoTime();
+    }
     if (entryCount == 0 && !step.entries().isEmpty()) {
-      timer = loop.schedule(loop.nanoTime() - startNanos + PARTIAL_PAGE_NANOS, this::finishPage);
+      partialWaitNanos = elapsedNanos + PARTIAL_PAGE_NANOS;
+      timer = loop.schedule(partialWaitNanos, this::finishPageIfStalled);
     }
     entryCount += step.entries().size();
     if (step.entries().size() < entries.size()) {
@@ -249,7 +271,7 @@ final class FeedSweep {
 
   private void finishQuery(Slot slot) {
     slots.remove(slot);
-    runningCount--;
+    runningSlots.remove(slot);
     reservedCount -= slot.limit;
     startQueries();
   }
@@ -260,6 +282,25 @@ final class FeedSweep {
     if (slotTimer != null) {
       slotTimer.cancel();
     }
+  }
+
+  private void finishPageIfStalled() {
+    long remainingNanos = progressNanos + partialWaitNanos - loop.nanoTime();
+    if (remainingNanos > 0) {
+      timer = loop.schedule(remainingNanos, this::finishPageIfStalled);
+    } else {
+      finishPage();
+    }
+  }
+
+  /** A range that was too slow for this page comes first, unless another was not asked at all. */
+  private long selectResumeHash() {
+    if (truncatedHash != null) {
+      return truncatedHash;
+    }
+    return queuedPositions.isEmpty() && !runningSlots.isEmpty()
+        ? runningSlots.iterator().next().startHash
+        : resumeHash;
   }
 
   private void finishPage() {
@@ -278,10 +319,10 @@ final class FeedSweep {
       callback.accept(
           new Result(
               steps,
-              Objects.requireNonNullElse(truncatedHash, resumeHash),
+              selectResumeHash(),
               outage == null
                   && truncatedHash == null
-                  && runningCount == 0
+                  && runningSlots.isEmpty()
                   && queuedPositions.isEmpty()));
     }
   }

@@ -70,6 +70,36 @@ class FeedReaderTest {
     assertThat(queryCount).isBetween(shardCount, shardCount + 32);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void onePageVisitsThousandsOfDistantShards(int entryCount) {
+    shardCount = 8192;
+    FeedRequest request = createInitialRequest();
+    latencyNanos = shard -> 8 * MILLISECOND;
+    entriesPerShard = entryCount;
+    hasEntries = shard -> shard % 64 == 0;
+
+    FeedPage page = requireNonNull(readPage(request));
+
+    assertThat(page.items()).hasSize(128 * entryCount);
+    assertThat(page.upToDate()).isTrue();
+  }
+
+  @Test
+  void rangeThatWasTooSlowForOnePageStartsTheNext() {
+    shardCount = 4096;
+    FeedRequest request = createInitialRequest();
+    latencyNanos = shard -> (shard == 4095 ? 600 : 5) * MILLISECOND;
+    hasEntries = shard -> shard % 64 == 0 || shard == 4095;
+    entriesPerShard = 1;
+    request = request.withCursor(requireNonNull(readPage(request)).nextCursor());
+    entriesPerShard = 2;
+
+    assertThat(requireNonNull(readPage(request)).items())
+        .extracting(item -> item.entry().stream())
+        .contains("4095");
+  }
+
   @Test
   void unavailableShardDelaysOnlyItsOwnEntries() {
     entriesPerShard = 0;

@@ -58,8 +58,12 @@ public record HttpSettings(
     return Ints.saturatedCast(1024L + limits.maxStreamsPerEventsConnection());
   }
 
-  /** Returns a size that fits ordinary headers and the longest event id. */
+  /**
+   * Returns a size that fits ordinary headers and the longest event id, which may be the feed
+   * cursor of 8,000 restored shards.
+   */
   int getMaxHeaderBytes() {
-    return Ints.saturatedCast(16_384 + limits.maxStreamsPerEventsConnection() * 32L);
+    return Ints.saturatedCast(
+        16_384 + Math.max(112 << 10, limits.maxStreamsPerEventsConnection() * 32L));
   }
 }
