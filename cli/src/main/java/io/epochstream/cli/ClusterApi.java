@@ -38,6 +38,7 @@ final class ClusterApi {
   private static final Duration RESEND_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration CLUSTER_CHANGE_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration CHANGE_TIMEOUT_PER_NODE = Duration.ofMillis(100);
   private static final int MAX_RESEND_COUNT = 4;
   private static final long RESEND_DELAY_MS = 400;
 
@@ -60,6 +61,7 @@ final class ClusterApi {
   private final ClientOptions options;
   private final Credentials credentials;
   private final HttpClient client;
+  private Duration changeTimeout = CLUSTER_CHANGE_TIMEOUT;
   private int urlIndex;
 
   ClusterApi(ClientOptions options) {
@@ -79,6 +81,13 @@ final class ClusterApi {
 
   ClusterStatus fetchStatus() throws IOException, InterruptedException {
     return OutputOptions.MAPPER.treeToValue(sendRequest("GET", "/v1/cluster"), ClusterStatus.class);
+  }
+
+  /** Gives later changes the time that the answering node needs to ask every member. */
+  void scaleChangeTimeout() throws IOException, InterruptedException {
+    changeTimeout =
+        CLUSTER_CHANGE_TIMEOUT.plus(
+            CHANGE_TIMEOUT_PER_NODE.multipliedBy(fetchStatus().nodes().size()));
   }
 
   /** Sends a request without a body. Only a GET is resent after a transient failure. */
@@ -168,7 +177,7 @@ final class ClusterApi {
       HttpRequest.Builder request =
           credentials
               .createHttpRequest(baseUri.resolve(path))
-              .timeout(isIdempotent ? RESEND_TIMEOUT : CLUSTER_CHANGE_TIMEOUT);
+              .timeout(isIdempotent ? RESEND_TIMEOUT : changeTimeout);
       customizer.accept(request);
       boolean isCommand = !request.build().method().equals("GET");
       try {

@@ -81,6 +81,7 @@ final class ClusterRebuildCommand implements Callable<Integer> {
         acceptsDataLoss || discardingNodeIds.isEmpty(),
         "--discard-stopped-replicas needs --accept-data-loss");
     ClusterApi api = new ClusterApi(options);
+    api.scaleChangeTimeout();
     String path =
         "/v1/cluster/rebuild?lostNodes=%s&acceptDataLoss=%b&withoutMajority=%b&keepDamagedShards=%b&acceptUnstampedSegments=%b&withoutBackup=%b&discardStoppedReplicas=%s"
             .formatted(

@@ -13,11 +13,11 @@ final class ClusterUpgradeCommand {
       description =
           "Enable the new release's formats and features once all nodes run it. The previous release can then no longer start.")
   void finalizeUpgrade(@Mixin ClientOptions options) throws IOException, InterruptedException {
+    ClusterApi api = new ClusterApi(options);
+    api.scaleChangeTimeout();
     JsonNode result =
         ClusterCommand.sendChange(
-            new ClusterApi(options),
-            "/v1/cluster/upgrade/finalize",
-            ClusterCommand.CHANGE_RESEND_TIMEOUT);
+            api, "/v1/cluster/upgrade/finalize", ClusterCommand.CHANGE_RESEND_TIMEOUT);
     options.printResult(
         result,
         "The cluster is at feature level %s, the highest that its nodes support"

@@ -8,6 +8,7 @@ import io.epochstream.controller.network.ControlMessage.Pong;
 import io.epochstream.protocol.NodeInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,6 +23,9 @@ import java.util.stream.Collectors;
  */
 public final class UpgradeFinalizer {
   private static final int MAX_LISTED_NODES = 10;
+
+  /** One late member fails the whole request, so the timeout allows for a slow machine. */
+  private static final long MEMBER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ControlContext context;
   private final List<NodeInfo> members;
@@ -41,7 +45,11 @@ public final class UpgradeFinalizer {
   public void start() {
     context
         .client()
-        .sendToAll(members, node -> new ControlMessage.Ping(node.id()), this::selectLevel);
+        .sendToAll(
+            members,
+            node -> new ControlMessage.Ping(node.id()),
+            MEMBER_TIMEOUT_NANOS,
+            this::selectLevel);
   }
 
   private void selectLevel(Map<Integer, ControlMessage> replies) {
@@ -107,6 +115,7 @@ public final class UpgradeFinalizer {
         .sendToAll(
             members,
             node -> new ControlMessage.StoreFeatureLevel(node.id(), level),
+            MEMBER_TIMEOUT_NANOS,
             replies -> {
               String failedNodes = describeNodes(replies, reply -> !(reply instanceof Accepted));
               if (failedNodes.isEmpty()) {

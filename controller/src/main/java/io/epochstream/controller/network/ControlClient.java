@@ -15,10 +15,10 @@ import io.epochstream.runtime.Network;
 import io.epochstream.runtime.Service;
 import io.netty.buffer.ByteBuf;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -33,6 +33,9 @@ public final class ControlClient {
   private static final long JOIN_TIMEOUT_NANOS = 10_000_000_000L;
 
   private static final long HEDGE_DELAY_NANOS = 500_000_000;
+
+  /** A request's timeout includes the time that this node spends on the others' handshakes. */
+  private static final int MAX_CONCURRENT_REQUESTS = 64;
 
   private final EventLoop loop;
   private final Network network;
@@ -68,21 +71,16 @@ public final class ControlClient {
       List<NodeInfo> nodes,
       Function<NodeInfo, ControlMessage> requestFactory,
       Consumer<Map<Integer, ControlMessage>> callback) {
-    Map<Integer, ControlMessage> replies = new HashMap<>();
-    if (nodes.isEmpty()) {
-      callback.accept(replies);
-    }
-    for (NodeInfo node : nodes) {
-      sendRequest(
-          node.address(),
-          requestFactory.apply(node),
-          reply -> {
-            replies.put(node.id(), reply);
-            if (replies.size() == nodes.size()) {
-              callback.accept(replies);
-            }
-          });
-    }
+    sendToAll(nodes, requestFactory, TIMEOUT_NANOS, callback);
+  }
+
+  /** {@code timeoutNanos} applies to each request from its own start. */
+  public void sendToAll(
+      List<NodeInfo> nodes,
+      Function<NodeInfo, ControlMessage> requestFactory,
+      long timeoutNanos,
+      Consumer<Map<Integer, ControlMessage>> callback) {
+    new Broadcast(nodes, requestFactory, timeoutNanos, callback).startRequests();
   }
 
   /**
@@ -143,6 +141,44 @@ public final class ControlClient {
             callback.accept(reply);
           }
         });
+  }
+
+  private final class Broadcast {
+    private final List<NodeInfo> nodes;
+    private final Function<NodeInfo, ControlMessage> requestFactory;
+    private final long timeoutNanos;
+    private final Consumer<Map<Integer, ControlMessage>> callback;
+    private final Map<Integer, ControlMessage> replies = new TreeMap<>();
+    private int sentCount;
+
+    Broadcast(
+        List<NodeInfo> nodes,
+        Function<NodeInfo, ControlMessage> requestFactory,
+        long timeoutNanos,
+        Consumer<Map<Integer, ControlMessage>> callback) {
+      this.nodes = nodes;
+      this.requestFactory = requestFactory;
+      this.timeoutNanos = timeoutNanos;
+      this.callback = callback;
+    }
+
+    /** Starts the broadcast, and continues it after each reply. */
+    void startRequests() {
+      if (replies.size() == nodes.size()) {
+        callback.accept(replies);
+      }
+      while (sentCount < nodes.size() && sentCount - replies.size() < MAX_CONCURRENT_REQUESTS) {
+        NodeInfo node = nodes.get(sentCount++);
+        sendRequest(
+            node.address(),
+            requestFactory.apply(node),
+            timeoutNanos,
+            reply -> {
+              replies.put(node.id(), reply);
+              startRequests();
+            });
+      }
+    }
   }
 
   private final class HedgedCall {

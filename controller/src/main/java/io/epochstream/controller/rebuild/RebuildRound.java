@@ -3,7 +3,6 @@ package io.epochstream.controller.rebuild;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.RangeSet;
 import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
@@ -19,7 +18,6 @@ import io.epochstream.protocol.ShardRoute;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.LogPosition;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +41,6 @@ import org.jspecify.annotations.Nullable;
  * salvages, and has the controller commit their successors. Owned by the shard loop.
  */
 public final class RebuildRound {
-  private static final int MAX_CONCURRENT_REQUESTS = 64;
 
   /** More ids than a replaced controller that still runs will assign, to nodes or to shards. */
   private static final int ID_BLOCK_SIZE = 10_000;
@@ -598,31 +595,7 @@ public final class RebuildRound {
       List<NodeInfo> nodes,
       Function<NodeInfo, ControlMessage> requests,
       Consumer<Map<Integer, ControlMessage>> next) {
-    sendBatches(
-        Iterators.partition(nodes.iterator(), MAX_CONCURRENT_REQUESTS),
-        requests,
-        new TreeMap<>(),
-        next);
-  }
-
-  private void sendBatches(
-      Iterator<List<NodeInfo>> batches,
-      Function<NodeInfo, ControlMessage> requests,
-      Map<Integer, ControlMessage> replies,
-      Consumer<Map<Integer, ControlMessage>> next) {
-    if (!batches.hasNext()) {
-      next.accept(replies);
-      return;
-    }
-    context
-        .client()
-        .sendToAll(
-            batches.next(),
-            requests,
-            batchReplies -> {
-              replies.putAll(batchReplies);
-              sendBatches(batches, requests, replies, next);
-            });
+    context.client().sendToAll(nodes, requests, next);
   }
 
   private static List<Integer> listNodeIds(
