@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the entries of one page from the ranges of a cursor, which it does not change. */
 final class FeedSweep {
-  private static final int MAX_RUNNING_QUERIES = 32;
+  private static final int MIN_SLOT_COUNT = 32;
+
+  /** A larger cursor gets more slots, so that a sweep takes at most this many round trips. */
+  private static final int MAX_RANGES_PER_SLOT = 32;
 
   /**
    * A page with entries waits for its next new range this much longer than it has waited for its
@@ -95,7 +98,12 @@ final class FeedSweep {
   private final Set<Long> answeredStartHashes = new HashSet<>();
   private final long startNanos;
   private final long firstHash;
-  private final int queryLimit;
+  private final int slotCount;
+  private final int firstQueryLimit;
+
+  /** The limit for a range that has answered with more entries to follow. */
+  private final int laterQueryLimit;
+
   private Cancellable timer = () -> {};
   private @Nullable Cancellable slotTimer;
 
@@ -130,7 +138,9 @@ final class FeedSweep {
     this.callback = callback;
     this.failureHandler = failureHandler;
     queuedPositions = new ArrayDeque<>(positions);
-    queryLimit = Math.max(1, request.limit() / Math.min(MAX_RUNNING_QUERIES, positions.size()));
+    slotCount = Math.max(MIN_SLOT_COUNT, positions.size() / MAX_RANGES_PER_SLOT);
+    firstQueryLimit = Math.max(1, request.limit() / Math.min(slotCount, positions.size()));
+    laterQueryLimit = Math.max(firstQueryLimit, request.limit() / MIN_SLOT_COUNT);
     firstHash = positions.get(0).startHash();
     startNanos = loop.nanoTime();
     progressNanos = startNanos;
@@ -141,10 +151,12 @@ final class FeedSweep {
     while (!finished
         && !queuedPositions.isEmpty()
         && truncatedHash == null
-        && slots.size() < MAX_RUNNING_QUERIES
+        && slots.size() < slotCount
         && countUnreservedEntries() > 0
         && loop.nanoTime() - progressNanos < EMPTY_PAGE_NANOS) {
       FeedPosition position = queuedPositions.remove();
+      int queryLimit =
+          answeredStartHashes.contains(position.startHash()) ? laterQueryLimit : firstQueryLimit;
       Slot slot = new Slot(position.startHash(), Math.min(queryLimit, countUnreservedEntries()));
       slots.add(slot);
       runningSlots.add(slot);

@@ -75,7 +75,7 @@ class FeedReaderTest {
   void onePageVisitsThousandsOfDistantShards(int entryCount) {
     shardCount = 8192;
     FeedRequest request = createInitialRequest();
-    latencyNanos = shard -> 8 * MILLISECOND;
+    latencyNanos = shard -> 30 * MILLISECOND;
     entriesPerShard = entryCount;
     hasEntries = shard -> shard % 64 == 0;
 
@@ -89,7 +89,7 @@ class FeedReaderTest {
   void rangeThatWasTooSlowForOnePageStartsTheNext() {
     shardCount = 4096;
     FeedRequest request = createInitialRequest();
-    latencyNanos = shard -> (shard == 4095 ? 600 : 5) * MILLISECOND;
+    latencyNanos = shard -> (shard == 4095 ? 600 : 20) * MILLISECOND;
     hasEntries = shard -> shard % 64 == 0 || shard == 4095;
     entriesPerShard = 1;
     request = request.withCursor(requireNonNull(readPage(request)).nextCursor());

@@ -174,7 +174,7 @@ class Http2SessionTest {
     Call tail = openTail();
     Call largeHead =
         client.startCall(
-            Http2TestClient.createHeaders("GET", "/").set("cookie", "x".repeat(30_000)),
+            Http2TestClient.createHeaders("GET", "/").set("cookie", "x".repeat(128 << 10)),
             /* isComplete= */ true);
     Call largeBody =
         client.startCall(
