@@ -72,6 +72,6 @@ On 1,000 real machines, the one-core founder enlisted 2,985 nodes and started in
 
 ## Open
 
-- A new controller leader examines every node and shard once, and restarts the repair delays.
+- A new controller leader examines every node and shard once.
 - When 50 of 1,000 machines stopped with the controller's leader, their nodes were marked down after 7 to 21 s. Each
   report first waits 2 s for the old leader, and the controller's ping another 2 s. The rest is not explained.

@@ -65,6 +65,7 @@ final class ControllerLeader {
   private final long generation;
   private final long planningTerm;
 
+  private final Map<Integer, Long> nodeRecordNanos;
   private final Runnable restartCallback;
   private final PlacementLoader loader;
   private final Cancellable mapSubscription;
@@ -103,6 +104,7 @@ final class ControllerLeader {
   private Set<MetadataRecord> proposedRecords = Set.of();
 
   /**
+   * @param nodeRecordNanos by node id, when this node learned of the latest record
    * @param restartCallback must close this leader and create another, which loads the map again
    */
   ControllerLeader(
@@ -110,7 +112,9 @@ final class ControllerLeader {
       int groupId,
       ReplicaGroup group,
       long term,
+      Map<Integer, Long> nodeRecordNanos,
       Runnable restartCallback) {
+    this.nodeRecordNanos = nodeRecordNanos;
     this.groupId = groupId;
     this.restartCallback = restartCallback;
     this.context = context;
@@ -277,6 +281,7 @@ final class ControllerLeader {
       planner =
           new Planner(
               loader, context.settings().planner(), planningTerm, context.loop().nanoTime());
+      planner.resumeRepairDelays(nodeRecordNanos);
       timer = context.loop().schedule(TICK_NANOS, this::runPlanner);
     }
   }

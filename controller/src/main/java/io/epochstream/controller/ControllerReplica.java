@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
 import io.epochstream.controller.metadata.MetadataRecord;
+import io.epochstream.controller.metadata.NodeRecord;
 import io.epochstream.controller.network.ControlMessage;
 import io.epochstream.replication.group.ReplicaGroup;
 import io.epochstream.replication.group.ReplicatedStateMachine;
@@ -16,8 +17,10 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.storage.KeyValueStore;
 import io.epochstream.storage.Mutation;
 import io.epochstream.storage.Table;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -41,6 +44,13 @@ public final class ControllerReplica implements ReplicatedStateMachine {
 
   private final KeyValueStore store;
   private final BlockingExecutor writeExecutor;
+
+  /**
+   * When this replica applied each node's latest record, from which a leader measures a repair
+   * delay.
+   */
+  private final Map<Integer, Long> nodeRecordNanos = new HashMap<>();
+
   private ClusterMap state = new ClusterMap();
   private long appliedIndex;
   private long writtenIndex = -1;
@@ -120,7 +130,8 @@ public final class ControllerReplica implements ReplicatedStateMachine {
   public void onLeadershipGained() {
     long term = requireNonNull(context.replication().getGroupStatus(groupId)).term();
     leader =
-        new ControllerLeader(context, groupId, requireNonNull(group), term, this::restartLeader);
+        new ControllerLeader(
+            context, groupId, requireNonNull(group), term, nodeRecordNanos, this::restartLeader);
   }
 
   private void restartLeader() {
@@ -188,7 +199,9 @@ public final class ControllerReplica implements ReplicatedStateMachine {
 
   private void mergeRecords(List<MetadataRecord> records) {
     for (MetadataRecord record : records) {
-      state.mergeRecord(record);
+      if (state.mergeRecord(record) && record instanceof NodeRecord) {
+        nodeRecordNanos.put(record.id(), context.loop().nanoTime());
+      }
       context.map().mergeRecord(record);
     }
   }

@@ -13,6 +13,7 @@ import io.epochstream.controller.metadata.ShardPlan;
 import io.epochstream.controller.metadata.Version;
 import io.epochstream.protocol.NodeInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,7 +56,7 @@ public final class Planner {
   private final Set<PlacedNode> unplannedNodes = new LinkedHashSet<>();
   private final Set<PlacedNode> removingNodes = new LinkedHashSet<>();
 
-  /** The nodes that are down but not expired, oldest first. A new leader restarts their delays. */
+  /** The nodes that are down but not expired, oldest first. */
   private final Map<PlacedNode, Long> downSinceNanos = new LinkedHashMap<>();
 
   private int lastNodeId;
@@ -96,6 +97,21 @@ public final class Planner {
     unissuedNodes.removeIf(node -> !node.version.predatesGeneration(term));
 
     map.getShards().forEach(this::reissueIfOutdated);
+  }
+
+  /**
+   * Continues the delays that an earlier leader has started.
+   *
+   * @param recordNanos by node id, a time since which the node's record has not changed
+   */
+  public void resumeRepairDelays(Map<Integer, Long> recordNanos) {
+    List<Map.Entry<PlacedNode, Long>> delays =
+        downSinceNanos.keySet().stream()
+            .map(node -> Map.entry(node, recordNanos.getOrDefault(node.getId(), nowNanos)))
+            .sorted(Comparator.comparingLong(delay -> delay.getValue() - nowNanos))
+            .toList();
+    downSinceNanos.clear();
+    delays.forEach(delay -> downSinceNanos.put(delay.getKey(), delay.getValue()));
   }
 
   private void recordRemoval(NodeRecord record) {

@@ -3,6 +3,7 @@ package io.epochstream.testkit.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.ReplicationSettings;
@@ -84,6 +85,37 @@ class LostMachineTest {
                 cluster.placement.map.getShards().stream()
                     .noneMatch(shard -> shard.membership().contains(1)));
       }
+    }
+  }
+
+  @Test
+  void changesOfTheControllersLeaderDoNotPostponeTheRepair() {
+    try (SimulatedCluster cluster = ClusterFixture.startDefaultCluster(5)) {
+      List<Integer> controllerIds = cluster.fetchStatus().controllerNodeIds();
+      SimulatedNode lost =
+          cluster.nodes.stream()
+              .filter(node -> !controllerIds.contains(node.getId()))
+              .findFirst()
+              .orElseThrow();
+      lost.cutPower();
+
+      for (int round = 0; round < 4; round++) {
+        cluster.runFor(ControllerSettings.DEFAULTS.planner().repairDelay().dividedBy(3));
+        SimulatedNode leader =
+            cluster.nodes.stream()
+                .filter(node -> node != lost)
+                .filter(
+                    node ->
+                        listLedGroupIds(List.of(node)).contains(ClusterMap.FOUNDING_CONTROLLER_ID))
+                .findFirst()
+                .orElseThrow();
+        leader.getProcess().setPaused(true);
+        cluster.runFor(Duration.ofSeconds(1));
+        leader.getProcess().setPaused(false);
+      }
+
+      assertThat(cluster.placement.map.getShards())
+          .noneMatch(shard -> shard.membership().contains(lost.getId()));
     }
   }
 
