@@ -1,5 +1,8 @@
 import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { setTimeout } from "node:timers/promises";
 import { promisify } from "node:util";
 import { expect, inject, test, vi } from "vitest";
@@ -127,9 +130,9 @@ test("the command works through the shipped configuration, and its tail outlasts
 });
 
 test("the shipped configuration lets a wait outlast its default read timeout", async (context) => {
-  const shortenDefaultTimeout = (text) => {
-    expect(text).toContain("proxy_read_timeout 60s;");
-    return text.replace("proxy_read_timeout 60s;", "proxy_read_timeout 1s;");
+  const shortenDefaultTimeout = (configuration) => {
+    expect(configuration).toContain("proxy_read_timeout 60s;");
+    return configuration.replace("proxy_read_timeout 60s;", "proxy_read_timeout 1s;");
   };
   const proxyUrl = await startShippedNginx(context, inject("nodeUrls"), shortenDefaultTimeout);
   const stream = "nginx/long-poll";
@@ -175,4 +178,84 @@ test("the shipped configuration passes stream names with dot segments", async (c
     /expected '<html>/,
     () => expect(body).toBe("[1]"),
   );
+});
+
+test("the shipped configuration takes 3,000 addresses", async (context) => {
+  const repeatFirstServers = (configuration) =>
+    configuration.replaceAll(/^ *server 127\.0\.0\.1:4437 .*\n/gm, (line) => line.repeat(2998));
+  const proxyUrl = await startShippedNginx(context, inject("nodeUrls"), repeatFirstServers);
+  expect((await fetch(`${proxyUrl}/healthz`)).status).toBe(200);
+});
+
+/** Starts the shipped nginx in front of three mock nodes, each `healthy`, `isolated` or `crashing`. */
+async function startMockCluster(context, states) {
+  const executions = [];
+  const refusedIndexes = [];
+  const urls = [];
+  for (const [index, state] of states.entries()) {
+    const server = createServer(async (request, response) => {
+      const body = await text(request);
+      if (request.url === "/") {
+        response.end();
+      } else if (state === "isolated" && request.headers["proxy-failover"] === "true") {
+        refusedIndexes.push(index);
+        response.writeHead(502, { "Request-Executed": "false" }).end();
+      } else {
+        executions.push(`${request.method} ${body}`);
+        if (state === "crashing") {
+          request.socket.destroy();
+        } else {
+          response.writeHead(state === "isolated" ? 503 : 200).end(state);
+        }
+      }
+    });
+    await once(server.listen(0, "127.0.0.1"), "listening");
+    context.onTestFinished(() => server.close());
+    urls.push(`http://127.0.0.1:${server.address().port}`);
+  }
+  const keepFailures = (configuration) => configuration.replaceAll("fail_timeout=5s", "fail_timeout=600s");
+  return { url: await startShippedNginx(context, urls, keepFailures), executions, refusedIndexes };
+}
+
+const PLAIN_APPEND = ["/v1/stream/s", { method: "POST", body: "record" }];
+
+test.for([
+  ["a read", "/v1/stream/s", { method: "GET" }],
+  ["a long poll", "/v1/stream/s?timeoutMs=60000", { method: "GET" }],
+  ["an operation", "/v1/attempts/commit", { method: "POST", body: "record" }],
+  [
+    "a producer's append",
+    "/v1/stream/s",
+    { method: "POST", body: "record", headers: { "Producer-Seq": "0" } },
+  ],
+  ["a plain append", ...PLAIN_APPEND],
+])("the shipped configuration sends %s past an isolated node", async ([, path, request], context) => {
+  const execution = `${request.method} ${request.body ?? ""}`;
+  const cluster = await startMockCluster(context, ["healthy", "isolated", "isolated"]);
+  for (let index = 0; index < 12; index++) {
+    expect(await (await fetch(cluster.url + path, request)).text()).toBe("healthy");
+  }
+  expect(cluster.executions).toEqual(Array(12).fill(execution));
+  expect(cluster.refusedIndexes.length).toBeGreaterThan(0);
+
+  // Without any quorum, the answer is still a node's.
+  const stopped = await startMockCluster(context, ["isolated", "isolated", "isolated"]);
+  const response = await fetch(stopped.url + path, request);
+  expect([response.status, await response.text()]).toEqual([503, "isolated"]);
+});
+
+test("the shipped configuration never repeats a plain append that may have been executed", async (context) => {
+  for (const states of [
+    ["crashing", "crashing", "crashing"],
+    ["isolated", "crashing", "crashing"],
+    ["isolated", "isolated", "crashing"],
+  ]) {
+    const { url, executions } = await startMockCluster(context, states);
+    const [path, request] = PLAIN_APPEND;
+    for (let index = 0; index < 9; index++) {
+      expect((await fetch(url + path, { ...request, body: String(index) })).ok).toBe(false);
+    }
+    expect(executions.length).toBeGreaterThan(0);
+    expect(executions).toEqual([...new Set(executions)]);
+  }
 });

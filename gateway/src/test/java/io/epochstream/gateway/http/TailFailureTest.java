@@ -48,6 +48,16 @@ class TailFailureTest extends HttpConnectionFixture {
   }
 
   @Test
+  void isolatedNodeRefusesAnyRequestUnexecutedIfItsProxyFailsOver() {
+    String request = "DELETE /v1/stream/s HTTP/1.1\r\nProxy-Failover: true\r\n\r\n";
+    gateway.setIsolationCheck(() -> true);
+
+    assertThat(sendText(request)).startsWith("HTTP/1.1 502").contains("Request-Executed: false");
+    gateway.setIsolationCheck(() -> false);
+    assertThat(sendText(request)).isEmpty();
+  }
+
+  @Test
   void starvedNodeEndsItsTailsOnlyOnceItsLoopIsLate() {
     openTail();
     advancePolls(20);

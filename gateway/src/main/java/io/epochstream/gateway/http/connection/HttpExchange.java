@@ -465,6 +465,11 @@ public final class HttpExchange {
     Response.Refused refusal = originRefusal != null ? originRefusal : request.getRefusal();
     if (refusal != null) {
       abort(refusal);
+    } else if (gateway.getIsolationGuard().isIsolated()
+        && "true".equals(request.getHeader("Proxy-Failover"))) {
+      // A proxy can count 502 as a failure of this node, which the 503 of a shard is not.
+      getResponseHeaders().set("Request-Executed", "false");
+      sendRefusal(502, IsolationGuard.ISOLATED);
     } else {
       runHandler(this::routeRequest);
     }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * interruption ends none and the other nodes get no burst of connections.
  */
 public final class IsolationGuard {
-  private static final Response.Refused ISOLATED =
+  static final Response.Refused ISOLATED =
       new Response.Refused(ErrorCode.UNAVAILABLE, "this node cannot reach a majority of its peers");
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
