@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { once } from "node:events";
-import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { mkdtemp, readdir, rm } from "node:fs/promises";
 import { request } from "node:https";
 import { tmpdir } from "node:os";
@@ -20,6 +20,7 @@ import { PodRunner } from "./pod-runner.js";
 const ROOT = fileURLToPath(new URL("../..", import.meta.url));
 const CHART = join(ROOT, "packaging/helm");
 const DOMAIN = "epochstream-nodes.default.svc";
+const READY_SERVICE = "epochstream-ready.default.svc";
 const ORDINALS = [0, 1, 2];
 const VALUES = { image: "epochstream:test", secretName: "keys", tlsSecretName: "tls", tokenAudience: "test" };
 
@@ -163,7 +164,7 @@ test("the rendered pods found one cluster, and no second one over lost volumes",
       `node ${ordinal} returns the record`,
     );
 
-  const [firstNode] = ORDINALS.map(startNode);
+  const [firstNode, , lastNode] = ORDINALS.map(startNode);
   await waitForProbe(1, "startupProbe");
   assert.equal(await getProbeStatus(1, "livenessProbe"), 200);
   assert.equal(await getProbeStatus(1, "readinessProbe"), 503);
@@ -183,7 +184,20 @@ test("the rendered pods found one cluster, and no second one over lost volumes",
   assert.equal(await startPod(Job, { name: "init" }).exitCode, 0);
   await firstNode.stop();
   await rm(getVolume(0), { recursive: true });
+
+  // Another pod's stop waits for that node, unless all pods are stopping.
+  assert.equal(await lastNode.runPreStopHook(), 0);
+  appendFileSync(join(directory, "hosts"), `${getAddress(1)} ${READY_SERVICE}\n`);
+  let hasHookEnded = false;
+  const hook = lastNode.runPreStopHook().finally(() => (hasHookEnded = true));
+  // Each check prints the lookup, and three failed ones would end the hook.
+  await waitUntil(
+    () => hasHookEnded || lastNode.output.split(READY_SERVICE).length > 4,
+    "the hook has checked the cluster four times",
+  );
+  assert.equal(hasHookEnded, false);
   startNode(0);
+  assert.equal(await hook, 0);
   await waitForProbe(0, "readinessProbe");
   await waitForRecord(0);
 

@@ -34,6 +34,16 @@ export class PodRunner {
     await this.exitCode;
   }
 
+  /** Runs the main container's preStop hook, and resolves to its exit code. */
+  async runPreStopHook() {
+    const [container] = this.spec.containers;
+    const [shell, option, script] = container.lifecycle.preStop.exec.command;
+    // The hosts file replaces the DNS, also for this program.
+    const getent = `getent() { grep " $2$" ${this.hostsFile}; }`;
+    const hook = this.#spawnCommand(container, [shell, option, `${getent}\n${script}`]);
+    return (await once(hook, "close"))[0];
+  }
+
   async #runContainers() {
     for (const container of [...(this.spec.initContainers ?? []), ...this.spec.containers]) {
       const exitCode = await this.#runContainer(container);
@@ -45,6 +55,12 @@ export class PodRunner {
   }
 
   async #runContainer(container) {
+    const command = [...(container.command ?? [ENTRYPOINT]), ...(container.args ?? [])];
+    this.#child = this.#spawnCommand(container, command);
+    return (await once(this.#child, "close"))[0];
+  }
+
+  #spawnCommand(container, command) {
     const fields = { "metadata.name": this.pod.name };
     for (const [name, value] of Object.entries(this.pod.labels ?? {})) {
       fields[`metadata.labels['${name}']`] = value;
@@ -55,13 +71,12 @@ export class PodRunner {
         this.#mapPaths(container, value ?? fields[valueFrom.fieldRef.fieldPath] ?? ""),
       ]),
     );
-    const [program, ...args] = [...(container.command ?? [ENTRYPOINT]), ...(container.args ?? [])].map(
-      (word) =>
-        this.#mapPaths(container, word)
-          .replace(/\$\((\w+)\)/g, (reference, name) => variables[name] ?? reference)
-          .replace("--host=0.0.0.0", `--host=${this.pod.address}`),
+    const [program, ...args] = command.map((word) =>
+      this.#mapPaths(container, word)
+        .replace(/\$\((\w+)\)/g, (reference, name) => variables[name] ?? reference)
+        .replace("--host=0.0.0.0", `--host=${this.pod.address}`),
     );
-    this.#child = spawn(program, args, {
+    const child = spawn(program, args, {
       detached: true,
       env: {
         PATH: process.env.PATH,
@@ -69,10 +84,10 @@ export class PodRunner {
         ...variables,
       },
     });
-    for (const stream of [this.#child.stdout, this.#child.stderr]) {
+    for (const stream of [child.stdout, child.stderr]) {
       stream.setEncoding("utf8").on("data", (text) => (this.output += text));
     }
-    return (await once(this.#child, "close"))[0];
+    return child;
   }
 
   /** Replaces the paths of the image and of the container's mounts. */

@@ -8,6 +8,7 @@
 {{- fail "set tlsSecretName, or set trustedNetwork if the network protects the traffic" }}
 {{- end }}
 {{- $labels := include "epochstream.labels" (list . "node") }}
+{{- $caOption := .Values.tlsSecretName | empty | ternary "" " --tls-ca=/etc/epochstream/tls/ca.crt" }}
 {{- $scheme := include "epochstream.scheme" . | upper -}}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -17,7 +18,8 @@ metadata:
 spec:
   serviceName: {{ .Release.Name }}-nodes
   replicas: {{ .Values.nodeCount }}
-  # No node is ready before a majority runs. Updates still replace one pod at a time.
+  # No node is ready before a majority runs. With this policy an update waits only for the pods
+  # that it has replaced, so the preStop hook waits for the others.
   podManagementPolicy: Parallel
   selector:
     matchLabels: {{- $labels | nindent 6 }}
@@ -26,7 +28,8 @@ spec:
       labels: {{- $labels | nindent 8 }}
     spec:
       {{- include "epochstream.podSettings" . | nindent 6 }}
-      terminationGracePeriodSeconds: 60
+      # Bounds the preStop hook. The node itself stops within 60 s.
+      terminationGracePeriodSeconds: 86400
       affinity:
         # Each pod counts as a machine, so two must not share one.
         podAntiAffinity:
@@ -97,15 +100,45 @@ spec:
             {{- end }}
           ports:
             - { name: epochstream, containerPort: {{ .Values.port }} }
+          lifecycle:
+            preStop:
+              exec:
+                command:
+                  - bash
+                  - -c
+                  - |
+                    # Waits while this node is healthy, and another one with replicas is not.
+                    address=$POD_NAME.{{ include "epochstream.domain" . }}:{{ .Values.port }}
+                    export JAVA_OPTS="${JAVA_OPTS:-} -Xms32m -Xmx256m" EPOCHSTREAM_TOKEN
+                    failure_count=0
+                    while ((failure_count < 3)); do
+                      # The name does not resolve if all other pods are stopping too, as in an uninstall.
+                      if getent hosts {{ .Release.Name }}-ready.{{ .Release.Namespace }}.svc &&
+                        EPOCHSTREAM_TOKEN=$(/opt/epochstream/bin/epochstream token create --action=admin --prefix= \
+                          --token-secret-file=/etc/epochstream/secrets/token.secret \
+                          --url={{ include "epochstream.scheme" . }}://$address{{ $caOption }}) &&
+                        status=$(/opt/epochstream/bin/epochstream cluster status --json \
+                          --url={{ include "epochstream.scheme" . }}://$address{{ $caOption }}); then
+                        failure_count=0
+                        unhealthy_nodes=$(grep -o '"address":[^{]*"replicaCount":[1-9]' <<<"$status" |
+                          grep -vE '"health":"UP","diskState":"(OK|LOW)"')
+                        [[ -n $unhealthy_nodes && $unhealthy_nodes != *"\"$address\""* ]] || exit 0
+                      else
+                        failure_count=$((failure_count + 1))
+                      fi
+                      sleep 2
+                    done
           startupProbe:
             httpGet: { path: /healthz, port: epochstream, scheme: {{ $scheme }} }
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 150
+            terminationGracePeriodSeconds: 60
           livenessProbe:
             httpGet: { path: /healthz, port: epochstream, scheme: {{ $scheme }} }
             timeoutSeconds: 5
             failureThreshold: 6
+            terminationGracePeriodSeconds: 60
           readinessProbe:
             httpGet: { path: /readyz, port: epochstream, scheme: {{ $scheme }} }
             periodSeconds: 2

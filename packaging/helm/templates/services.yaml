@@ -21,3 +21,15 @@ spec:
   selector: {{- $labels | nindent 4 }}
   ports:
     - { name: epochstream, port: {{ .Values.port }} }
+---
+# Resolves only while a pod is ready and not terminating. The preStop hook reads it.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}-ready
+  labels: {{- $labels | nindent 4 }}
+spec:
+  clusterIP: None
+  selector: {{- $labels | nindent 4 }}
+  ports:
+    - { name: epochstream, port: {{ .Values.port }} }
