@@ -54,6 +54,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -80,6 +81,9 @@ public final class ReplicationService {
   private static final int IDLE_TICKS_PER_GROUP_TICK = 5;
 
   private static final long HANDOVER_TIMEOUT_NANOS = 2_000_000_000L;
+
+  /** A request has failed by then, whatever becomes of its entry. */
+  private static final long RESIGNATION_TIMEOUT_NANOS = 5_000_000_000L;
 
   private final NodeContext node;
   private final Consumer<ShardLeader> leaderListener;
@@ -554,6 +558,22 @@ public final class ReplicationService {
     node.slowNodes().setSlowdownListener(listener);
   }
 
+  /**
+   * Returns whether this node's disk is full, and one of its groups accepts records only through
+   * its other voters. That group may refuse them once another voter stops.
+   */
+  public boolean isExcludedForDiskSpace() {
+    IntPredicate hasSpace =
+        id ->
+            id != node.nodeId() && node.transport().isAlive(id) && !node.pressure().isDiskFull(id);
+    return node.pressure().getCatchUpQuota().isDiskFull()
+        && replicas.values().stream()
+            .map(replica -> replica.getLog().getMembership())
+            .anyMatch(
+                membership ->
+                    membership.voters().contains(node.nodeId()) && membership.hasQuorum(hasSpace));
+  }
+
   /** Returns whether this node gets too little CPU time, unlike its peers. Thread-safe. */
   public boolean isStarvedUnlikePeers() {
     return starvedUnlikePeers;
@@ -577,6 +597,25 @@ public final class ReplicationService {
                 replica -> replica.isHandoverPending() || replica.isSuspensionChangePending())) {
       node.loop()
           .schedule(FailureDetector.TICK_NANOS, () -> awaitHandover(deadlineNanos, callback));
+      return;
+    }
+    // A stop would leave the requests of a leader's uncommitted entries without a result.
+    for (Replica replica : replicas.values()) {
+      Leadership leadership = replica.getLeadership();
+      if (leadership != null) {
+        leadership.scheduleFinalResignation(replica.getDriver()::getAppliedIndex);
+      }
+    }
+    awaitResignations(node.loop().nanoTime() + RESIGNATION_TIMEOUT_NANOS, callback);
+  }
+
+  private void awaitResignations(long deadlineNanos, Runnable callback) {
+    if (node.loop().nanoTime() - deadlineNanos < 0
+        && replicas.values().stream()
+            .map(Replica::getLeadership)
+            .anyMatch(leadership -> leadership != null && leadership.isResigning())) {
+      node.loop()
+          .schedule(FailureDetector.TICK_NANOS, () -> awaitResignations(deadlineNanos, callback));
       return;
     }
     tickTimer.cancel();

@@ -52,6 +52,10 @@ final class DigestStateMachine implements ReplicatedStateMachine {
     }
   }
 
+  int getPendingProposalCount() {
+    return proposals.size();
+  }
+
   void proposeSplit() {
     propose(SPLIT_ENTRY);
   }

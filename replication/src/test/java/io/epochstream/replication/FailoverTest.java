@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All durations are simulated time. */
 class FailoverTest {
@@ -171,6 +172,27 @@ class FailoverTest {
     cluster.getNode(1).service.shutdown(() -> stopped[0] = true);
     assertThat(awaitSuccessor()).isLessThan(10);
     cluster.waitUntil("shutdown", () -> stopped[0]);
+  }
+
+  /** The followers' fsyncs outlast each transfer, and a single voter has no successor. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void shutdownWithoutAHandoverAbandonsNoProposal(int voterCount) {
+    TestCluster slow = new TestCluster(1, voterCount, 1);
+    slow.start().runMillis(500);
+    boolean[] stopped = {false};
+    for (int step = 0; step < 20 && !stopped[0]; step++) {
+      long resumeNanos = slow.scheduler.getNowNanos() + 699 * MILLISECOND;
+      slow.nodes.forEach(node -> node.diskResumeNanos = resumeNanos);
+      slow.runMillis(100);
+      if (step == 1) {
+        slow.getNode(1).service.shutdown(() -> stopped[0] = true);
+      }
+      slow.runMillis(599);
+    }
+    assertThat(stopped[0]).isTrue();
+    assertThat(slow.getNode(1).stateMachines.get(0).getPendingProposalCount()).isZero();
+    assertThat(slow.getChecker(0).abandonedProposalCount).isZero();
   }
 
   @Test

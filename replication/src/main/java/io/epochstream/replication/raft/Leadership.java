@@ -21,10 +21,12 @@ import io.epochstream.replication.peer.PeerMessage.TransferRequired;
 import io.epochstream.replication.peer.PeerMessage.VoteRequest;
 import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +74,7 @@ public final class Leadership {
   /** Sequences are send times since this instant, so an answer also dates the lease. */
   private final long sequenceOriginNanos;
 
+  private LongSupplier appliedIndexSource = () -> Long.MAX_VALUE;
   private long lastSequence;
   private long dueConfirmationSequence = -1;
   private long durableIndex;
@@ -304,7 +307,9 @@ public final class Leadership {
     if (noQuorumNanos > node.settings().failureTimeout().toNanos()) {
       listener.onResignation(isTransferUrgent ? transferTargetId : 0);
     } else if (transferTargetId != 0) {
-      if (!isTransferUrgent && node.loop().nanoTime() - transferDeadlineNanos > 0) {
+      if (isTransferUrgent) {
+        scheduleFlush();
+      } else if (node.loop().nanoTime() - transferDeadlineNanos > 0) {
         abortTransfer();
       }
     } else if (!eligible) {
@@ -329,6 +334,19 @@ public final class Leadership {
       transferTargetId = successorId;
       scheduleFlush();
     }
+  }
+
+  /**
+   * Like {@link #scheduleResignation}, for the voter with the longest log, if there is another. It
+   * also waits until {@code appliedIndexSource} has reached the end of the log.
+   */
+  public void scheduleFinalResignation(LongSupplier appliedIndexSource) {
+    this.appliedIndexSource = appliedIndexSource;
+    scheduleResignation(
+        log.getMembership().voters().stream()
+            .filter(id -> id != node.nodeId() && log.getQuorum().isActiveVoter(id))
+            .max(Comparator.comparingLong(this::getMatchIndex))
+            .orElse(node.nodeId()));
   }
 
   public boolean isResigning() {
@@ -553,6 +571,7 @@ public final class Leadership {
     if (!ended
         && transferTargetId != 0
         && log.getCommitIndex() == log.getLastIndex()
+        && appliedIndexSource.getAsLong() >= log.getLastIndex()
         && (isTransferUrgent || getMatchIndex(transferTargetId) == log.getLastIndex())) {
       listener.onResignation(transferTargetId);
     }

@@ -311,6 +311,9 @@ public final class Node {
     if (replication.isDiskStalled()) {
       return "an fsync of the log has stalled";
     }
+    if (replication.isExcludedForDiskSpace()) {
+      return "the node's disk is full, so writes may fail if another node stops";
+    }
     String clockProblem = clockMonitor.findProblem();
     if (clockProblem != null) {
       return clockProblem;

@@ -100,6 +100,18 @@ class FullDiskTest {
     commitRecords(1);
   }
 
+  /** If the full nodes were all unready, no load balancer would pass on a delete. */
+  @Test
+  void fullNodeIsUnreadyWhileWritesDependOnEachOtherNode() {
+    startCluster(3);
+    SimulatedNode full = cluster.getNode(leaderId);
+    setFreeBytes(leaderId, NEARLY_FULL_FREE_BYTES);
+    assertThat(cluster.nodes).filteredOn(node -> !node.isReady()).containsExactly(full);
+
+    setFreeBytes(leaderId % 3 + 1, NEARLY_FULL_FREE_BYTES);
+    assertThat(cluster.nodes).allMatch(SimulatedNode::isReady);
+  }
+
   @Test
   void exhaustedNodeHelpsToEndTheSuspensionOfAReturningVoter() {
     startCluster(3);
