@@ -10,9 +10,10 @@ An independent model-run test found it.
 
 **Cost.** An activity that ignores such a cancellation and finishes is repeated. TypeScript cancels at once by default, so it exempts an activity that cannot have noticed: otherwise every deployment would repeat the running activities.
 
-**Limit.** Before a type's first write on a worker, the plugin cannot tell it from one that never writes, and an empty answer can complete. Failing every activity would repeat
-the side effects of those that have no output. Python exempts a thread with `no_thread_cancel_exception` that has sent no heartbeat.
+**Before the first write.** The plugin cannot tell such an attempt from one of a type that never writes. It fails both if Temporal will retry them, which an activity with retries must tolerate
+anyway. That repeats an activity without output that notices the cancellation and finishes regardless. Its last attempt would fail for good, so that one **can still complete an empty answer** until its type has written on the worker.
+Guessing from the result or from heartbeats was rejected: a model call that waits for its first token has sent none.
 
-**Second review.** Python and TypeScript noted a type only when its writing attempt had ended, so a concurrent silent attempt still completed. They now note it at the first write. A shielded Python thread that polls `is_cancelled()` without heartbeats remains affected.
+**Shielded threads.** Python took a heartbeat for the sign that a thread with `no_thread_cancel_exception` can stop, and missed one that only polls `is_cancelled()`. It now observes the cancellation event and details themselves.
 
 **Tests.** `temporal-activities.test.js`, `test_worker_shutdown_commits_only_whole_answers` and `InterruptedActivityTest`.

@@ -142,6 +142,26 @@ def write_through_shutdown(_argument: None) -> None:
         time.sleep(1)
 
 
+@activity.defn(no_thread_cancel_exception=True)
+def return_at_cancellation(function_name: str) -> None:
+    write(["answer", activity.info().attempt])
+    if activity.info().attempt == 1:
+        waiting_for_shutdown.set()
+        # wait_for_cancelled_sync blocks, and the other functions return a false value until then.
+        while not getattr(activity, function_name)() and "wait" not in function_name:
+            time.sleep(0.01)
+
+
+@activity.defn
+async def answer_in_last_attempt(_argument: None) -> None:
+    if activity.info().attempt == 1:
+        raise RuntimeError("injected failure")
+    waiting_for_shutdown.set()
+    with contextlib.suppress(asyncio.CancelledError):
+        await asyncio.sleep(60)
+        await write("answer")
+
+
 @activity.defn
 async def keep_partial_answer(mode: str) -> None:
     attempt = activity.info().attempt
@@ -190,6 +210,8 @@ ACTIVITIES = [
     keep_partial_answer,
     reattach_to_job,
     write_through_shutdown,
+    return_at_cancellation,
+    answer_in_last_attempt,
     write_threaded_until_canceled,
     write_async,
     write_threaded,

@@ -162,7 +162,11 @@ async def run_through_shutdown(run_system, *steps):
             [["keep_partial_answer", "whole"], ["keep_partial_answer", "silent"]],
             [["whole", 1], ["silent", 2]],
         ),
+        ([["keep_partial_answer", "silent"]], [["silent", 2]]),
         ([["write_through_shutdown", None]], [["answer", 1]]),
+        ([["return_at_cancellation", "is_cancelled"]], [["answer", 2]]),
+        ([["return_at_cancellation", "cancellation_details"]], [["answer", 2]]),
+        ([["return_at_cancellation", "wait_for_cancelled_sync"]], [["answer", 2]]),
     ],
 )
 async def test_worker_shutdown_commits_only_whole_answers(run_system, steps, expected_records):
@@ -181,9 +185,15 @@ async def test_shutdown_retries_silent_attempt_beside_a_running_one_that_has_wri
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="see docs/known-issues.md")
-async def test_shutdown_before_first_write_of_activity_type_is_retried(run_system):
-    records = await run_through_shutdown(run_system, ["keep_partial_answer", "silent"])
-    assert records == [["silent", 2]]
+async def test_shutdown_before_first_write_of_activity_type_fails_last_attempt(run_system):
+    options = {"max_cached_workflows": 0}
+    waiting_for_shutdown.clear()
+    async with run_system(options) as system:
+        handle = await system.start_steps(["answer_in_last_attempt", None])
+        if not await asyncio.to_thread(waiting_for_shutdown.wait, 60):
+            raise TimeoutError("the activity has not started")
+    async with run_system(options, system.task_queue) as system:
+        assert await system.read_output(handle) == ([], "failed")
 
 
 async def test_thread_writes_while_event_loop_is_blocked(system):

@@ -118,13 +118,30 @@ test.concurrent("a shutdown before the first write does not complete an empty an
     return attempt === 1 ? sleep("1m").catch(() => {}) : write("answer");
   };
   const stopWorker = await startWorker();
-  const { reader } = await startWorkflow(
-    ["earlier", "model"].map((name) => ["activity", name, { taskQueue: testId }]),
-  );
+  const { reader } = await startWorkflow([["activity", "model", { taskQueue: testId }]]);
   await waiting;
   await stopWorker();
   await startWorker();
-  await reader.expectTranscript("earlier", "answer", "end:completed");
+  await reader.expectTranscript("answer", "end:completed");
+});
+
+test.concurrent.for([
+  ["completes if its type has not written", [], "COMPLETED"],
+  ["fails if its type has written", ["earlier"], "FAILED"],
+])("a last attempt that returns at a shutdown %s", async ([, earlierScripts, expectedStatus], context) => {
+  const { expect, testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);
+  const waiting = createLatch();
+  scripts.silent = () => {
+    waiting.release();
+    return sleep("1m").catch(() => {});
+  };
+  const stopWorker = await startWorker();
+  const { handle } = await startWorkflow(
+    [...earlierScripts, "silent"].map((name) => ["activity", name, { ...SINGLE_ATTEMPT, taskQueue: testId }]),
+  );
+  await waiting;
+  await stopWorker();
+  await expect.poll(async () => (await handle.describe()).status.name).toBe(expectedStatus);
 });
 
 test.concurrent("a retry that resumes a LangGraph graph commits each node once", async (context) => {

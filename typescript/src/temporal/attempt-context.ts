@@ -1,5 +1,5 @@
 // Keeps an attempt's heartbeats and cancellation from leading to incomplete output.
-import type { Context } from "@temporalio/activity";
+import type { Context, Info } from "@temporalio/activity";
 import type { ActivityInterceptorsFactory } from "@temporalio/worker";
 import { type ActivityOutput, findOutput } from "./activity-output.js";
 
@@ -15,14 +15,19 @@ export function createContextInterceptor(
       async execute(input, next) {
         const attemptContext = new AttemptContext(context, findOutput()!);
         const result = await next(input);
-        // An attempt that is interrupted before its first write would complete with an empty answer.
-        if (writingActivityTypes.has(context.info.activityType)) {
+        // An attempt that is interrupted before its first write would complete with an empty answer. Its type may
+        // also be one that never writes, which must not lose its last attempt.
+        if (writingActivityTypes.has(context.info.activityType) || canRetryAndWrite(context.info)) {
           attemptContext.checkNotInterrupted();
         }
         return result;
       },
     },
   });
+}
+
+function canRetryAndWrite({ attempt, retryPolicy, isLocal, workflowExecution }: Info): boolean {
+  return attempt < (retryPolicy?.maximumAttempts || Infinity) && !isLocal && workflowExecution !== undefined;
 }
 
 function isCheckpoint(details: unknown): boolean {

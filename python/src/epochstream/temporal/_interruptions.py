@@ -2,8 +2,10 @@
 
 import contextlib
 import copy
+import threading
 from collections.abc import Callable
-from typing import Any
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, cast
 
 from temporalio import activity
 from temporalio.exceptions import CancelledError
@@ -23,32 +25,74 @@ class InterruptionInterceptor(ActivityInboundInterceptor):
 
     def __init__(self, next: ActivityInboundInterceptor, writing_activity_types: set[str]) -> None:
         super().__init__(next)
-        # An attempt that is interrupted before its first write would complete with an empty answer.
         self._writing_activity_types = writing_activity_types
         self._output: ActivityOutput[Any] | None = None
 
     def init(self, outbound: ActivityOutboundInterceptor) -> None:
-        self._heartbeats = _HeartbeatFilter(outbound, self._has_written)
-        super().init(self._heartbeats)
+        super().init(_HeartbeatFilter(outbound, self._has_written))
 
     async def execute_activity(self, input: ExecuteActivityInput) -> Any:
         self._output = find_output()
-        activity_type = activity.info().activity_type
+        definition = activity._Definition.from_callable(input.fn)
+        is_async = definition is None or definition.is_async
+        if not is_async and not isinstance(input.executor, ThreadPoolExecutor):
+            # An activity in another process cannot write.
+            return await super().execute_activity(input)
+        is_shielded = definition and not is_async and definition.no_thread_cancel_exception
+        observer = _CancellationObserver() if is_shielded else None
         result = await super().execute_activity(input)
-        if activity_type in self._writing_activity_types and self._handles_cancellation(input):
+        if (observer is None or observer.is_observed) and self._may_lack_output():
             _check_not_interrupted()
         return result
 
-    def _handles_cancellation(self, input: ExecuteActivityInput) -> bool:
-        """A thread that gets no exception and sends no heartbeat cannot be stopped on request."""
-        definition = activity._Definition.from_callable(input.fn)
-        is_shielded = (
-            definition and not definition.is_async and definition.no_thread_cancel_exception
-        )
-        return not is_shielded or self._heartbeats.has_sent
+    def _may_lack_output(self) -> bool:
+        """An attempt that is interrupted before its first write would complete an empty answer.
+
+        Its type may also be one that never writes, which must not lose its last attempt.
+        """
+        info = activity.info()
+        if info.activity_type in self._writing_activity_types:
+            return True
+        max_attempts = info.retry_policy.maximum_attempts if info.retry_policy else 0
+        has_retry = max_attempts == 0 or info.attempt < max_attempts
+        return has_retry and bool(info.workflow_id) and not info.is_local
 
     def _has_written(self) -> bool:
         return self._output is not None and self._output.attempt is not None
+
+
+class _CancellationObserver(threading.Event):
+    """Notes whether a thread that gets no exception has learned of its cancellation.
+
+    It replaces the current activity's cancellation event, and the holder of the details.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.is_observed = False
+        context = activity._Context.current()
+        if context.cancelled_event.is_set():
+            self.set()
+        self._holder = context.cancellation_details
+        context.cancelled_event.thread_event = self
+        context.cancellation_details = cast(Any, self)
+
+    @property
+    def details(self) -> activity.ActivityCancellationDetails | None:
+        details = self._holder.details
+        self._note_result(details is not None)
+        return details
+
+    def is_set(self) -> bool:
+        return self._note_result(super().is_set())
+
+    def wait(self, timeout: float | None = None) -> bool:
+        return self._note_result(super().wait(timeout))
+
+    def _note_result(self, is_cancelled: bool) -> bool:
+        if is_cancelled:
+            self.is_observed = True
+        return is_cancelled
 
 
 class _HeartbeatFilter(ActivityOutboundInterceptor):
@@ -62,10 +106,8 @@ class _HeartbeatFilter(ActivityOutboundInterceptor):
         super().__init__(next)
         self._has_written = has_written
         self._details_before_write = _copy_details(tuple(next.info().heartbeat_details))
-        self.has_sent = False
 
     def heartbeat(self, *details: Any) -> None:
-        self.has_sent = True
         if not self._has_written():
             self._details_before_write = _copy_details(details)
         elif not _is_checkpoint(details):

@@ -177,7 +177,8 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       throw writeFailure;
     }
     // An attempt that was interrupted before its first write would complete with an empty answer.
-    if (streams.hasWritten(info.getActivityType())) {
+    // Its type may also be one that never writes, which must not lose its last attempt.
+    if (streams.hasWritten(info.getActivityType()) || (info.isInWorkflow() && hasRetry(info))) {
       requireNonNull(context).checkNotInterrupted();
     }
     if (writer == null) {
@@ -195,6 +196,11 @@ final class ActivityInterceptor extends ActivityInboundCallsInterceptorBase {
       writeFailure = e;
       throw e;
     }
+  }
+
+  private static boolean hasRetry(ActivityInfo info) {
+    int maxAttempts = info.getRetryOptions().getMaximumAttempts();
+    return maxAttempts == 0 || info.getAttempt() < maxAttempts;
   }
 
   private synchronized void abortOutput() {

@@ -97,7 +97,6 @@ class InterruptedActivityTest extends TemporalTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void activityThatReturnsAtItsWorkersShutdownIsRetried(boolean hasWritten) {
-    worker.addScript("earlier", () -> EpochStream.write("earlier"));
     CountDownLatch written = new CountDownLatch(1);
     worker.addScript(
         "model",
@@ -116,11 +115,7 @@ class InterruptedActivityTest extends TemporalTestBase {
             }
           }
         });
-    Runnable script =
-        () -> {
-          runActivity("earlier");
-          runActivity("model", Duration.ofSeconds(30));
-        };
+    Runnable script = () -> runActivity("model", Duration.ofSeconds(30));
     startWorkflow(script);
     awaitLatch(written);
 
@@ -131,7 +126,7 @@ class InterruptedActivityTest extends TemporalTestBase {
       next.addScript("model", () -> EpochStream.write("whole"));
       next.start();
 
-      assertThat(readStream()).containsExactly("earlier", "whole", "end:completed");
+      assertThat(readStream()).containsExactly("whole", "end:completed");
     }
   }
 }
