@@ -249,6 +249,7 @@ test.concurrent.for([
   ["0.2.0", "fail first claim", ["recovered 2"]],
   ["0.2.0", "end without a write", []],
   ["0.3.0", undefined, ["recovered 2"]],
+  ["0.3.0 with clock ahead", undefined, ["recovered 2"]],
 ])(
   "a recovery withdraws a nested step of %s, with fault %s",
   async ([release, fault, expectedRecords], context) => {
@@ -259,6 +260,54 @@ test.concurrent.for([
     await reader.expectTranscript(...expectedRecords, "end:completed");
   },
 );
+
+test.concurrent(
+  "a worker of 0.3.0 can write after a newer one has recovered its workflow",
+  async (context) => {
+    const { stream, startWorker } = await createFixture(context, "releasedNestedStep");
+    await startWorker("0.3.0").exited;
+    context.expect(await startWorker("killed", "kill before checkpoint").exited).toBe("SIGKILL");
+
+    const nowMs = Date.now();
+    const writer = await client.openAttempt({ stream, epoch: [nowMs + 3, 1, 1], startedAtMs: nowMs });
+
+    context.expect(writer.id.stream).toBe(stream);
+  },
+);
+
+/** Runs the scenario `serial` to its end, and forks it at its second step while no worker runs. */
+async function forkSerialWorkflow(context, beforeFork) {
+  const fixture = await createFixture(context, "serial");
+  const { dbos, stream } = fixture;
+  const worker = fixture.startWorker("original");
+  await fixture.reader.expectTranscript("original 1", "original 2", "end:completed");
+  await context.expect.poll(async () => (await dbos.getWorkflow(stream))?.status).toBe("SUCCESS");
+  worker.kill("SIGKILL");
+  await worker.exited;
+  await beforeFork?.(stream);
+  const forkId = await dbos.forkWorkflow(stream, 1, { newWorkflowID: `${stream}-fork` });
+  return { ...fixture, forkId, forkReader: followStream(context, client, forkId) };
+}
+
+test.concurrent.for([undefined, "kill before checkpoint", "kill after copy"])(
+  "a fork's stream has each inherited step once, with fault %s",
+  async (fault, context) => {
+    const { forkReader, startWorker } = await forkSerialWorkflow(context);
+    if (fault !== undefined) {
+      context.expect(await startWorker("killed", fault).exited).toBe("SIGKILL");
+    }
+    startWorker("fork");
+    await forkReader.expectTranscript("original 1", "fork 2", "end:completed");
+  },
+);
+
+test.concurrent("a fork fails if the records of an inherited step are deleted", async (context) => {
+  const deleteStream = async (stream) => client.admin.deleteStream(await client.admin.describeStream(stream));
+  const { forkReader, startWorker, startResolver } = await forkSerialWorkflow(context, deleteStream);
+  startWorker("fork");
+  startResolver({ sweepIdleThresholdMs: 100 });
+  await forkReader.expectTranscript("end:failed");
+});
 
 test.concurrent("a recovery writes after the Postgres clock has gone back", async (context) => {
   const { reader, startWorker } = await createFixture(context, "serial");

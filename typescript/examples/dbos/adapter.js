@@ -1,6 +1,6 @@
 // Connects DBOS to epochstream. docs/adapting-an-engine.md explains each choice.
 /** @import { DBOSClient, StepConfig } from "@dbos-inc/dbos-sdk" */
-/** @import { Epoch, EpochStreamClient, Outcome, PreparedAttempt, WriterId } from "epochstream" */
+/** @import { Epoch, EpochStreamClient, Outcome, PreparedAttempt, StreamEvent, WriterId } from "epochstream" */
 import { DBOS } from "@dbos-inc/dbos-sdk";
 import { assertStillOwnsWorkflow } from "@dbos-inc/dbos-sdk/datasource";
 import { EpochStreamError } from "epochstream";
@@ -83,8 +83,7 @@ export class DbosOutcomeSource {
 function parseReference(reference) {
   const [, run, databaseId, stepId, workflowId] =
     /^dbos(?:1|(?:2|3\/(\d+))\/([^/]*))\/(\d+)\/(.+)$/s.exec(reference) ?? [];
-  const maxRun = Number(run ?? (workflowId ? MAX_DBOS2_RUN : 0));
-  return { maxRun, databaseId, stepId: Number(stepId), workflowId };
+  return { run: run === undefined ? undefined : Number(run), databaseId, stepId: Number(stepId), workflowId };
 }
 
 /**
@@ -201,9 +200,16 @@ export async function openWorkflowStream(client, dbos, stream) {
    * @returns {Promise<number>}
    */
   const claimRun = async () => {
-    const readNextRun = async () =>
-      parseReference((await client.admin.describeStream(stream))?.reference ?? "").maxRun + 1;
-    for (let run = await readNextRun(); ;) {
+    /** @param {number} runAfterDbos2 */
+    const readNextRun = async (runAfterDbos2) => {
+      const { run, workflowId } = parseReference(
+        (await client.admin.describeStream(stream))?.reference ?? "",
+      );
+      return run === undefined && workflowId ? runAfterDbos2 : (run ?? 0) + 1;
+    };
+    // This is the run that an adapter with `dbos2` references would take, so such a worker can recover the workflow.
+    const dbos2Run = (workflow.dequeuedAt ?? 0) + (workflow.recoveryAttempts ?? 0);
+    for (let run = await readNextRun(dbos2Run); ;) {
       await assertStillOwnsWorkflow(workflowID);
       try {
         const writer = await openAttempt([run, 0, 1], UNUSED_STEP_ID, []);
@@ -213,7 +219,7 @@ export async function openWorkflowStream(client, dbos, stream) {
         );
         return run;
       } catch (error) {
-        const nextRun = isConcurrentOpenError(error) ? await readNextRun() : run;
+        const nextRun = isConcurrentOpenError(error) ? await readNextRun(MAX_DBOS2_RUN + 1) : run;
         if (nextRun === run) {
           throw error;
         }
@@ -231,6 +237,37 @@ export async function openWorkflowStream(client, dbos, stream) {
     }));
   // An error here would fail the workflow without a retry, so the first step repeats a failed claim.
   await getRun().catch(() => void createStreamWithRetries(client, dbos, stream, workflowID));
+
+  /** @type {Map<string, Commit[]>} */
+  const commitsByStream = new Map();
+
+  /**
+   * A fork inherits the checkpoints of earlier steps, whose records are in another workflow's stream.
+   *
+   * @param {WriterId} original
+   * @param {number} task
+   * @param {number[]} concurrentTasks
+   * @param {boolean} close
+   */
+  const copyInheritedStep = async (original, task, concurrentTasks, close) => {
+    if ((await client.admin.describeStream(stream))?.closed) {
+      return;
+    }
+    // The claim has decided the copies of all earlier executions.
+    const run = await getRun();
+    const ownCommits = commitsByStream.get(stream) ?? (await readCommits(client, stream));
+    commitsByStream.set(stream, ownCommits);
+    if (ownCommits.some(({ epoch }) => epoch[1] === task)) {
+      return;
+    }
+    const records = await readStepRecords(client, original, commitsByStream);
+    const writer = await openAttempt([run, task, 0], UNUSED_STEP_ID, concurrentTasks);
+    for (const record of records) {
+      await writer.append(record);
+    }
+    await writer.prepare({ close });
+    await writer.commit();
+  };
 
   return {
     /**
@@ -271,18 +308,68 @@ export async function openWorkflowStream(client, dbos, stream) {
 
       pendingTasks.add(task);
       try {
-        const { result, writerId } = await DBOS.runStep(runAttempt, config).finally(() =>
-          pendingTasks.delete(task),
-        );
+        const { result, writerId } = await DBOS.runStep(runAttempt, config);
+        if (workflow.forkedFrom && removeLossSuffix(writerId.stream) !== stream) {
+          await copyInheritedStep(writerId, task, concurrentTasks, close);
+          return result;
+        }
+        pendingTasks.delete(task);
         // Replay repeats the commit, which delivers one that a crash lost.
         await client.admin.deliverOutcome(writerId, "completed").catch(logLostOutcome);
         return result;
       } catch (error) {
         failedTasks.add(task);
         throw error;
+      } finally {
+        pendingTasks.delete(task);
       }
     },
   };
+}
+
+/** @typedef {Extract<StreamEvent, { type: "records" }>} Commit */
+
+/**
+ * @param {EpochStreamClient} client
+ * @param {string} stream
+ */
+async function readCommits(client, stream) {
+  const { events } = await client.readHistory(stream, { lastAttempts: Number.MAX_SAFE_INTEGER });
+  return events.filter((event) => event.type === "records");
+}
+
+/**
+ * Returns the records of a checkpointed step. Throws if its stream may have lost some.
+ *
+ * @param {EpochStreamClient} client
+ * @param {WriterId} writerId
+ * @param {Map<string, Commit[]>} commitsByStream A cache.
+ */
+async function readStepRecords(client, writerId, commitsByStream) {
+  const { stream, epoch } = writerId;
+  const findCommits = () =>
+    commitsByStream.get(stream)?.filter((item) => `${item.epoch}` === `${epoch}`) ?? [];
+  if (findCommits().length === 0) {
+    await client.admin.deliverOutcome(writerId, "completed");
+    commitsByStream.set(stream, await readCommits(client, stream));
+  }
+  const commits = findCommits();
+  const description = await client.admin.describeStream(stream);
+  const mayBeTrimmed =
+    !description || (description.firstOffset > 0 && (commits[0]?.offset ?? 0) <= description.firstOffset);
+  if (mayBeTrimmed || (commits.length === 0 && description.endReason?.endsWith("-lost"))) {
+    throw new Error(`the fork cannot copy task ${epoch[1]}, because stream ${stream} may lack its records`);
+  }
+  return commits.flatMap(({ records }) => records);
+}
+
+/**
+ * After a data loss, a workflow writes to a continuation of its stream.
+ *
+ * @param {string} stream
+ */
+function removeLossSuffix(stream) {
+  return stream.replace(/\p{Cc}?~after-\w+$/u, "");
 }
 
 /** @type {typeof createWorkflowStream} */

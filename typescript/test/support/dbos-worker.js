@@ -37,6 +37,9 @@ client.openAttempt = async (options) => {
     await prepare(options);
     if (["kill before checkpoint", "kill with clock ahead"].includes(fault)) {
       process.kill(process.pid, "SIGKILL");
+    } else if (fault === "kill after copy") {
+      await writer.commit();
+      process.kill(process.pid, "SIGKILL");
     } else if (fault === "pause before checkpoint") {
       await new Promise((resolve) => process.send("prepared", resolve));
       process.kill(process.pid, "SIGSTOP");
@@ -62,6 +65,10 @@ async function prepareReleasedAttempt() {
   const nowMs = Date.now();
   const fields = {
     "0.2.0": { epoch: [0, 1, nowMs * 1000], reference: `dbos1/0/${stream}` },
+    "0.3.0 with clock ahead": {
+      epoch: [nowMs + 600_000, 1, 1],
+      reference: `dbos2//${Number.MAX_SAFE_INTEGER}/${stream}`,
+    },
     "0.3.0": { epoch: [nowMs, 1, 1], reference: `dbos2//${Number.MAX_SAFE_INTEGER}/${stream}` },
   }[label];
   if (fields) {
@@ -189,7 +196,9 @@ const runScenario = DBOS.registerWorkflow(
   async function runScenario() {
     try {
       const isReleasedAdapter = /^\d/.test(label);
-      await scenarios[scenario](isReleasedAdapter || (await openWorkflowStream(client, dbos, stream)));
+      await scenarios[scenario](
+        isReleasedAdapter || (await openWorkflowStream(client, dbos, DBOS.workflowID)),
+      );
     } finally {
       process.send("returned");
     }
