@@ -223,7 +223,7 @@ export class ProgramRun {
       for await (const event of client.readEvents(stream, { view, signal: this.#readers.signal })) {
         state.applyEvent(event);
         Object.assign(read, {
-          stream: event.next ?? read.stream,
+          stream: event.type === "superseded" ? event.next : read.stream,
           records: state.committed,
           endReason: state.endReason,
         });

@@ -8,6 +8,10 @@ An independent model-run test found it on real processes.
 
 **Fix.** For such a continuation, `startAnswer` returns the workflow that wrote the message, as long as Temporal has it. We first thought of running workflows only, but a stale page would then repeat a call that the ended one had run.
 
-**Regression.** A test of the fix found that a workflow also counted as the owner of calls that a later continuation had added. It now must have as many calls in its stream as the message has. Those of a continuation **can still run twice,** because the message does not name their workflow.
+**Continuations.** A message's id names only its first workflow, so the calls that a continuation had added still ran twice. Each now names its answer, and the message's length before it, in
+`callProviderMetadata.epochstream`. Providers ignore that key, and `ai` 6 has no other field that survives a save. A listing of the chat's workflows was rejected, because it is only eventually consistent.
+A call that a worker of 0.4.0 has added to a continuation names nothing.
 
-**Tests.** `chat-actions.test.js`: the approval in an earlier answer, in both orders.
+**Regression.** A page of 0.4.0 applies the owner's replay on top of the message, and showed it twice. No stream has only the remainder, so `startAnswer` refuses a request without `acceptsOwner`, and asks for a reload.
+
+**Tests.** `chat-actions.test.js`: the approval in an earlier answer, in both orders and in both kinds of continuation.

@@ -14,7 +14,6 @@ import {
   waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts, getToolParts, getToolStates } from "./support/chat.js";
-import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
@@ -213,23 +212,49 @@ test.for([true, false])(
   },
 );
 
-test("a reloaded page approves a call that a continuation has added to an earlier answer", async (context) => {
-  const fixture = await createFixture(context, { responses: [createText("First"), [createCall("pay")]] });
-  const page = fixture.askQuestion();
-  await fixture.expectAgreement(page);
-  void page.sendMessage();
-  await page.waitForStates("approval-requested");
+test.for([
+  ["the user's continuation", false],
+  ["the continuation of a saved message", true],
+])("two pages run a call once that %s has added", async ([, isSaved], context) => {
+  const responses = [...(isSaved ? [] : [createText("First")]), [createCall("pay")]];
+  const fixture = await createFixture(context, { responses });
+  const savedParts = [
+    { type: "step-start" },
+    { type: "text", text: "First", state: "done" },
+    { type: "tool-pay", toolCallId: "old", input: {}, state: "approval-requested", approval: { id: "old" } },
+  ];
+  const savedMessages = [QUESTION, { id: "saved", role: "assistant", parts: savedParts }];
+  const page = isSaved ? fixture.openPage({}, { messages: savedMessages }) : fixture.askQuestion();
+  if (isSaved) {
+    await page.respond("old");
+  } else {
+    await fixture.expectAgreement(page);
+    void page.sendMessage();
+  }
+  const earlierStates = isSaved ? ["output-available"] : [];
+  await page.waitForStates(...earlierStates, "approval-requested");
+  const { answerId } = fixture.storedAnswer;
   const reloaded = fixture.openPage({}, { messages: JSON.parse(JSON.stringify(page.messages)) });
 
   expect(await reloaded.respond("pay")).toEqual(ACCEPTED);
-  await reloaded.waitForStates("output-available");
-  expect(describeParts(reloaded)).toContain("First");
 
-  await page.respond("pay");
-  await page.waitForStates("output-available");
-  await expectFailure("An approval in a continued message can run its tool twice", /pay/, () =>
-    expect(fixture.toolRuns).toEqual(["pay"]),
-  );
+  await fixture.expectAgreement(page, reloaded);
+  expect(await page.respond("pay")).toEqual(createRefusal("ended"));
+  expect(fixture.storedAnswer.answerId).toBe(answerId);
+  expect(describeParts(reloaded)).toContain("First");
+  expect(fixture.toolRuns).toEqual(isSaved ? ["old", "pay"] : ["pay"]);
+});
+
+test("a page that would show the owner of a call twice is refused", async (context) => {
+  const fixture = await createFixture(context, { responses: [[createCall("pay")]] });
+  const page = fixture.askQuestion();
+  await page.waitForStates("approval-requested");
+  const startAnswer = (request) => fixture.startAnswer({ ...request, acceptsOwner: undefined });
+  const reloaded = fixture.openPage({ startAnswer }, { messages: JSON.parse(JSON.stringify(page.messages)) });
+
+  await expect(reloaded.respond("pay")).rejects.toThrow("reload the page");
+
+  expect([fixture.answers.size, fixture.toolRuns]).toEqual([1, []]);
 });
 
 test("an answer ends after userTimeoutMs", async (context) => {

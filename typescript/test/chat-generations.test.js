@@ -8,7 +8,6 @@ import {
   waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts } from "./support/chat.js";
-import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
@@ -49,41 +48,34 @@ test.for(["provisional", "committed"])(
   },
 );
 
-test("a reload shows the new run after the reset of an ended answer", async (context) => {
-  const fixture = await createFixture(context, {
-    responses: ["Discarded", "Final"].map((text) => createText(text)),
-  });
-  await fixture.expectAgreement(fixture.askQuestion());
-  await expect
-    .poll(async () => (await fixture.plugin.client.admin.describeStream(fixture.storedAnswer.stream)).closed)
-    .toBe(true);
+test.for([
+  ["completed", [createText("Discarded")]],
+  ["failed", [MODEL_ERROR, MODEL_ERROR]],
+])("a reload shows the new run after the reset of a %s answer", async ([endReason, responses], context) => {
+  const fixture = await createFixture(context, { responses });
+  await fixture.openPage().sendMessage({ text: "?" });
+  const { admin } = fixture.plugin.client;
+  expect(await admin.describeStream(fixture.storedAnswer.stream)).toMatchObject({ endReason });
   await resetLastModelCall(fixture);
-  expect((await fixture.getHandle().result()).message.parts.at(-1).text).toBe("Final");
-  const page = fixture.openPage();
-  await page.resumeStream();
 
-  await expectFailure(
-    "A reload shows the discarded run after the reset of an ended answer",
-    /Discarded/,
-    () => expect(describeParts(page).at(-1)).toBe("Final"),
-  );
+  const { message } = await fixture.getHandle().result();
+  const page = await fixture.reloadPage();
+
+  expect(message.parts.at(-1).text).toBe("Done");
+  await expect.poll(() => describeParts(page)).toEqual(["step-start", "Done"]);
+  await expect.poll(() => [page.status, page.error]).toEqual(["ready", undefined]);
 });
 
-test("the history of an answer does not grow by its message at each model call", async (context) => {
-  const resultBytes = 100_000;
-  const responses = ["archive", "locate", "locate", "locate"].map((name, index) => [
+test("an answer with the largest message can make the default number of model calls", async (context) => {
+  const output = "x".repeat(1_890_000);
+  const responses = ["archive", ...Array(18).fill("locate")].map((name, index) => [
     createCall(name, `${index}`),
   ]);
-  const fixture = await createFixture(context, {
-    responses,
-    tools: { archive: () => "x".repeat(resultBytes) },
-  });
-  await fixture.expectAgreement(fixture.askQuestion());
-  const { historySize } = await fixture.getHandle().describe();
+  const fixture = await createFixture(context, { responses, tools: { archive: () => output } });
 
-  await expectFailure("Temporal terminates a large answer with many model calls", /to be less than/, () =>
-    expect(historySize).toBeLessThan(8 * resultBytes),
-  );
+  const { status, calls } = await fixture.expectAgreement(fixture.askQuestion());
+
+  expect([status, fixture.prompts.length, calls[0].output === output]).toEqual(["finished", 20, true]);
 });
 
 test("after a retry of the workflow, pages show only the new run", async (context) => {

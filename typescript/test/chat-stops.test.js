@@ -12,7 +12,6 @@ import {
   waitForAbort,
 } from "./support/chat-fixture.js";
 import { describeParts, getToolParts, getToolStates } from "./support/chat.js";
-import { expectFailure } from "./support/known-issues.js";
 
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
@@ -140,7 +139,7 @@ test("a tool that completes in a scope of its own keeps its result at a stop", a
     responses: [[createCall("archive"), createCall("ask")]],
     tools: { archive: () => latch.then(() => "archived") },
     startOptions: { workflowType: "answerWithDefaultActivities" },
-    workflowOptions: { hasTimeout: true },
+    workflowOptions: { timeoutMs: 600_000 },
   });
   const page = fixture.askQuestion();
   await expect.poll(() => fixture.toolRuns).toEqual(["archive"]);
@@ -148,12 +147,7 @@ test("a tool that completes in a scope of its own keeps its result at a stop", a
   await expect.poll(() => getToolStates(page)[1]).toBe("output-error");
   latch.release();
   const { calls } = await fixture.expectAgreement(page);
-
-  await expectFailure(
-    "A Stop hides the result of a tool with a cancellation scope of its own",
-    /archived/,
-    () => expect(calls[0].output).toBe("archived"),
-  );
+  expect(calls[0].output).toBe("archived");
 });
 
 test("a regeneration right after a stop replaces the stopped answer", async (context) => {

@@ -50,6 +50,8 @@ export interface AnswerRequest<Message extends UIMessage = UIMessage> {
   continuedMessage?: Message | null;
   /** Whether the user stopped the answer before the backend had acknowledged its start. */
   isStopped?: boolean;
+  /** Whether the page can show the earlier answer that owns the calls of `continuedMessage`. */
+  acceptsOwner?: boolean;
 }
 
 /** A stream of `UIMessageChunk` records that holds one answer, and is closed after it. */

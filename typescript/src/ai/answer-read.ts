@@ -124,9 +124,15 @@ export class AnswerRead {
     try {
       for await (const event of client.readEvents<Chunk>(stream, readOptions)) {
         if (event.type === "superseded") {
-          this.#restartUnlessEmpty(event.next);
+          // No chunk removes a committed step, so only a replay can replace one.
+          if (this.#sequencer.committed.length > 0) {
+            this.#restartRead(event.next);
+          }
           isCaughtUp = false;
           firstOffset = undefined;
+        } else if (event.type === "end" && event.next !== undefined) {
+          // The workflow was reset after its end.
+          this.#restartRead(event.next);
         } else if ("offset" in event && (firstOffset ??= event.offset) > 0) {
           throw new Error(`the answer in ${stream} is incomplete: it is trimmed to offset ${firstOffset}`);
         }
@@ -154,12 +160,9 @@ export class AnswerRead {
     }
   }
 
-  /** No chunk removes a committed step, so only a replay can replace one. */
-  #restartUnlessEmpty(next: string): void {
-    if (this.#sequencer.committed.length > 0) {
-      this.#setOutcome({ type: "superseded", next });
-      throw createAbortError("the answer's workflow was reset or retried");
-    }
+  #restartRead(next: string): never {
+    this.#setOutcome({ type: "superseded", next });
+    throw createAbortError("the answer's workflow was reset or retried");
   }
 
   *#convertEnd({ stream, reason }: Extract<StreamEvent, { type: "end" }>): Generator<Chunk, void> {

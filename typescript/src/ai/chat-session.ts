@@ -16,6 +16,7 @@ import {
 } from "./actions.js";
 import { AnswerRead, type ReadOutcome } from "./answer-read.js";
 import { callBackend, createRandomId } from "./backend-request.js";
+import { getCallOwner } from "./call-owner.js";
 import type { Chunk } from "./chunks.js";
 import { type PageTool, PageToolRunner } from "./page-tools.js";
 import { getCallId, getToolParts, hasFinalResult, type ToolPart } from "./tool-parts.js";
@@ -186,6 +187,7 @@ export class ChatSession<Message extends UIMessage> {
       messages: [...this.#getChat().messages],
       answerId: getContinuationId(message),
       continuedMessage: message,
+      acceptsOwner: true,
     }).then((known) => {
       if (known.answer.answerId === undefined) {
         throw new Error(
@@ -217,9 +219,10 @@ export class ChatSession<Message extends UIMessage> {
     const retryOptions = { signal: request.abortSignal, onRetry };
     const answer = await callBackend("startAnswer", () => startAnswer({ ...request }), retryOptions);
     checkAnswer("startAnswer", answer);
-    // The answer that wrote a message replays all of it.
-    const isOwner = answer.answerId !== undefined && answer.answerId === request.continuedMessage?.id;
-    return this.#addAnswer({ ...answer, continuedMessage: isOwner ? undefined : request.continuedMessage });
+    // An earlier answer that owns the message's calls replays all that it has added.
+    const owner = request.continuedMessage ? getCallOwner(request.continuedMessage) : undefined;
+    const { continuedMessage } = owner !== undefined && owner.answerId === answer.answerId ? owner : request;
+    return this.#addAnswer({ ...answer, continuedMessage });
   }
 
   async #findAnswer(request: ReconnectRequest): Promise<KnownAnswer | null> {

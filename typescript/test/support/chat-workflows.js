@@ -3,6 +3,7 @@ import {
   CancellationScope,
   defineSignal,
   proxyActivities,
+  proxyLocalActivities,
   setHandler,
   workflowInfo,
 } from "@temporalio/workflow";
@@ -15,17 +16,24 @@ const { runTool, generateAnswer, writeAbort } = proxyActivities({
   cancellationType: "WAIT_CANCELLATION_COMPLETED",
 });
 
-const defaultActivities = proxyActivities({ startToCloseTimeout: "1 minute" });
-
-/** Like the manual's workflow, it sets no `cancellationType`. */
-export function answerWithDefaultActivities(input) {
-  const runActivity = (call) => defaultActivities.runTool(input.chatId, "archive", call.toolCallId);
+function answerWithActivityOptions(input, options) {
+  const { timeoutMs, isLocal } = input.context ?? {};
+  const activities = (isLocal ? proxyLocalActivities : proxyActivities)({
+    startToCloseTimeout: "1 minute",
+    ...options,
+  });
+  const runActivity = (call) => activities.runTool(input.chatId, "archive", call.toolCallId);
   const archive = (_, call) =>
-    input.context?.hasTimeout
-      ? CancellationScope.withTimeout("50 seconds", () => runActivity(call))
-      : runActivity(call);
+    timeoutMs ? CancellationScope.withTimeout(timeoutMs, () => runActivity(call)) : runActivity(call);
   return runAnswer(input, { tools: { archive }, pageTools: ["ask"] });
 }
+
+/** Like the manual's workflow, it sets no `cancellationType`. */
+export const answerWithDefaultActivities = (input) => answerWithActivityOptions(input, {});
+
+/** It has the history that `answerWithDefaultActivities` had in release 0.4.0. */
+export const answerWithoutWaiting = (input) =>
+  answerWithActivityOptions(input, { cancellationType: "TRY_CANCEL" });
 
 /** `input.context` holds the test's options. */
 export function answerQuestion(input) {

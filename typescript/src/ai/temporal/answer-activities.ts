@@ -4,6 +4,7 @@ import { parseJson, stringifyJson } from "../../json.js";
 import { getOutput, write } from "../../temporal/activity-output.js";
 import { Savepoint } from "../../savepoint.js";
 import { type ModelResult, writeAnswer } from "../answer-writer.js";
+import { addContinuation } from "../call-owner.js";
 import { type Chunk, mergeDeltas, parseNumber } from "../chunks.js";
 import { closeInterruptedToolCalls } from "../conversation.js";
 import { isVersion6 } from "../sdk-support.js";
@@ -72,7 +73,7 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
         ({ finishReason } = chunk);
         await (messageMetadata !== undefined && writeChunk({ type: "message-metadata", messageMetadata }));
       } else if (chunk.type !== "abort") {
-        await writeChunk(chunk);
+        await writeChunk(addContinuation(chunk, input.continuation));
       }
     };
     const supportsRetries = !(await isVersion6());
@@ -89,7 +90,12 @@ export function createAnswerActivities<Message extends UIMessage = UIMessage, An
     const savepoints = new Set(written.map(({ savepoint }) => savepoint));
     const withdrawn = new Set([...savepoints].filter((savepoint) => savepoint?.listSequences().length === 0));
     const chunks = written.filter(({ savepoint }) => !withdrawn.has(savepoint)).map(({ chunk }) => chunk);
-    return { message: await applyChunks(message, chunks), finishReason };
+    const earlierParts = input.omitsUnchangedParts ? message.parts.map((part) => stringifyJson(part)) : [];
+    const result = await applyChunks(message, chunks);
+    const parts = result.parts.map((part, index) =>
+      index < earlierParts.length && stringifyJson(part) === earlierParts[index] ? null : part,
+    );
+    return { message: { ...result, parts }, finishReason };
   }
 
   return {

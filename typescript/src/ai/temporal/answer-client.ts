@@ -22,6 +22,7 @@ import {
   isNestedTooDeeply,
   type RefusalReason,
 } from "../actions.js";
+import { getCallOwner } from "../call-owner.js";
 import { CallTable } from "../call-table.js";
 import type { Chunk } from "../chunks.js";
 import { getToolParts } from "../tool-parts.js";
@@ -63,6 +64,10 @@ export class AnswerClient {
     const { temporalClient, plugin, workflowType, workflowIdPrefix, ...startOptions } = this.#options;
     const { answerId, messages, continuedMessage } = request;
     const owner = await this.#findOwner(chatId, request);
+    if (owner !== undefined && !request.acceptsOwner) {
+      const detail = `the answer ${owner.answerId} owns the message's calls, but the request lacks acceptsOwner; reload the page`;
+      throw new EpochStreamError({ status: 400, code: "INVALID_REQUEST", detail });
+    }
     if (owner !== undefined) {
       return owner;
     }
@@ -90,16 +95,20 @@ export class AnswerClient {
     };
   }
 
-  /** Returns the answer that wrote the message whose calls `request` would continue. Only it may run them. */
+  /** Returns the answer that wrote the calls that `request` would continue. Only it may run them. */
   async #findOwner(
     chatId: string,
     { answerId, continuedMessage }: AnswerRequest,
   ): Promise<Answer | undefined> {
-    if (!isId(continuedMessage?.id) || answerId !== getContinuationId(continuedMessage)) {
+    if (!continuedMessage || answerId !== getContinuationId(continuedMessage)) {
+      return undefined;
+    }
+    const owner = getCallOwner(continuedMessage);
+    if (!isId(owner.answerId)) {
       return undefined;
     }
     const { temporalClient, plugin, workflowIdPrefix } = this.#options;
-    const workflowId = getWorkflowId(workflowIdPrefix, chatId, continuedMessage.id);
+    const workflowId = getWorkflowId(workflowIdPrefix, chatId, owner.answerId);
     try {
       await temporalClient.workflow.getHandle(workflowId).describe();
     } catch (error) {
@@ -109,9 +118,10 @@ export class AnswerClient {
       throw error;
     }
     const stream = await plugin.getStreamName(temporalClient, { workflowId });
-    // A later workflow may have continued the message with further calls.
-    const hasAllCalls = (await countCalls(plugin.client, stream)) >= getToolParts(continuedMessage).length;
-    return hasAllCalls ? { stream, answerId: continuedMessage.id } : undefined;
+    const inheritedCount = owner.continuedMessage ? getToolParts(owner.continuedMessage).length : 0;
+    // The calls of a continuation in release 0.4.0 do not name their answer.
+    const addedCount = getToolParts(continuedMessage).length - inheritedCount;
+    return (await countCalls(plugin.client, stream)) >= addedCount ? { ...owner, stream } : undefined;
   }
 
   /** Returns the workflow's decision. It waits for a worker. */

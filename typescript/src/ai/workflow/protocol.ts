@@ -1,6 +1,7 @@
 // What the answer's workflow exchanges with the backend and with its activities. Histories store all of it.
 import type { UIMessage } from "ai";
 import type { AnswerRequest } from "../actions.js";
+import type { Continuation } from "../call-owner.js";
 import type { Chunk } from "../chunks.js";
 
 /** The name of the update that takes an `Action`. */
@@ -35,11 +36,14 @@ export interface ModelCallInput extends Pick<AnswerInput, "chatId" | "answerId" 
   /** The conversation before the answer's message. */
   messages: UIMessage[];
   message: UIMessage;
+  continuation?: Continuation;
+  /** Whether the result may replace each part that it shares with `message` by null. */
+  omitsUnchangedParts?: boolean;
 }
 
 export interface ModelCallResult {
   /** The answer's message, with the output of this call. */
-  message: UIMessage;
+  message: Omit<UIMessage, "parts"> & { parts: (UIMessage["parts"][number] | null)[] };
   finishReason: Chunk<"finish">["finishReason"];
 }
 

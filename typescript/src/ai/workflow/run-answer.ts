@@ -24,6 +24,7 @@ import {
   ACTION_UPDATE,
   type AnswerActivities,
   type AnswerInput,
+  type ModelCallInput,
   REFUSAL_FAILURE_TYPE,
   STOP_MEMO,
   type StopMemo,
@@ -66,6 +67,11 @@ const FAILED_TOOL_TEXT = "The tool failed.";
 const LARGE_RESULT_TEXT = "The tool ran, but its result is too large for the conversation.";
 /** Temporal's default limit. It retries a workflow task with a larger payload without an end. */
 const MAX_PAYLOAD_BYTES = (2 << 20) - 1024;
+/**
+ * Temporal terminates a workflow at 50 MiB of history, which 20 calls with the largest input almost reach. Beyond this
+ * size, a result has only the changed parts. Smaller histories also replay with release 0.4.0.
+ */
+const LARGE_HISTORY_BYTES = 4 << 20;
 /** Earlier histories continued past the limits, and must replay. */
 const SIZE_LIMITS_PATCH = "epochstream-size-limits";
 
@@ -156,7 +162,10 @@ class AnswerRun {
       let { message } = state;
       state.startModelCall();
       try {
-        ({ message, finishReason } = await this.#runInScope(() => this.#callModel()));
+        const result = await this.#runInScope(() => this.#callModel());
+        const parts = result.message.parts.map((part, index) => part ?? state.message.parts[index]!);
+        message = { ...result.message, parts };
+        ({ finishReason } = result);
       } catch (error) {
         failure = state.stopReason === undefined ? { error } : undefined;
         state.stop("failed");
@@ -231,7 +240,7 @@ class AnswerRun {
   }
 
   #callModel(): ReturnType<AnswerActivities["epochstreamCallModel"]> {
-    const { chatId, answerId, context } = this.#input;
+    const { chatId, answerId, context, continuedMessage } = this.#input;
     const { epochstreamCallModel } = proxyActivities<AnswerActivities>({
       ...MODEL_ACTIVITY_OPTIONS,
       ...this.#options.activityOptions,
@@ -239,7 +248,7 @@ class AnswerRun {
       cancellationType: "WAIT_CANCELLATION_COMPLETED",
     });
     const { message } = this.#state;
-    const input = { chatId, answerId, context, messages: this.#earlierMessages, message };
+    const input: ModelCallInput = { chatId, answerId, context, messages: this.#earlierMessages, message };
     const sizeBytes = getUtf8Length(stringifyJson(input)!);
     const maxBytes = Math.max(MAX_PAYLOAD_BYTES, this.#options.maxConversationBytes!);
     if (sizeBytes > maxBytes && patched(SIZE_LIMITS_PATCH)) {
@@ -247,7 +256,11 @@ class AnswerRun {
         `the model call's input has ${sizeBytes} bytes, which exceeds Temporal's limit and maxConversationBytes`,
       );
     }
-    return epochstreamCallModel(input);
+    return epochstreamCallModel({
+      ...input,
+      continuation: continuedMessage ? { answerId, partCount: continuedMessage.parts.length } : undefined,
+      omitsUnchangedParts: workflowInfo().historySize > LARGE_HISTORY_BYTES,
+    });
   }
 
   #createShortActivities(): Omit<AnswerActivities, "epochstreamCallModel"> {
@@ -284,7 +297,6 @@ class AnswerRun {
   async #runInScope<Result>(run: () => Result): Promise<Awaited<Result>> {
     const scope = new CancellationScope();
     this.#scopes.add(scope);
-    // Only an activity's end shows whether its side effect has happened.
     awaitedScopes.add(scope);
     try {
       return await scope.run(async () => await run());

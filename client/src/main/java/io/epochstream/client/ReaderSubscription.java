@@ -126,17 +126,21 @@ final class ReaderSubscription implements Flow.Subscription, TailListener {
       }
       caughtUp = true;
     }
-    if (event instanceof TailEvent.End end && end.next() != null && !successors.add(end.next())) {
+    String next =
+        event instanceof TailEvent.End end && end.reason().equals(StreamInfo.REASON_SUPERSEDED)
+            ? end.next()
+            : null;
+    if (next != null && !successors.add(next)) {
       failure =
           new Response.Refused(
               ErrorCode.STREAM_CONFLICT,
-              "the successors of stream \"%s\" form a cycle".formatted(end.stream()));
-    } else if (event instanceof TailEvent.End end && end.next() != null) {
-      stream = end.next();
+              "the successors of stream \"%s\" form a cycle".formatted(event.stream()));
+    } else if (next != null) {
+      stream = next;
       caughtUp = false;
       awaitsSuccessor = true;
       cursor = hub.openCursor(stream, view, TailPosition.START, this);
-      queuedEvents.add(new TailEvent.Superseded(end.stream(), stream));
+      queuedEvents.add(new TailEvent.Superseded(event.stream(), stream));
     } else {
       queuedEvents.add(event);
     }

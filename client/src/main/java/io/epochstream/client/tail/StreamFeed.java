@@ -400,12 +400,17 @@ final class StreamFeed implements ClusterChannel.Subscriber {
     end =
         info == null || endReason == null
             ? null
-            : new TailEvent.End(stream, nextOffset, endReason, info.getNextToRead());
+            : new TailEvent.End(stream, nextOffset, endReason, getFork(info));
     stagedCounts.clear();
     change.attempts().forEach(this::setStagedCounts);
     updateTextBytes();
     updateCharge();
     getCursors().forEach(TailCursor::onSnapshot);
+  }
+
+  /** A fork can also follow the end. The continuation after a data loss is not a fork. */
+  private static @Nullable String getFork(StreamInfo info) {
+    return info.hasContinuation() ? info.getNextToRead() : info.next();
   }
 
   private @Nullable StreamInfo removeReference(@Nullable StreamInfo info) {

@@ -47,8 +47,8 @@ public sealed interface TailEvent {
   /**
    * The end marker, which is the cursor's last event.
    *
-   * @param next the stream that replaces this one, or null. A reader that follows it gets {@link
-   *     Superseded} instead
+   * @param next the stream that replaces this one, or null. A reader follows it only for the reason
+   *     {@code superseded}, and then gets {@link Superseded} instead
    */
   record End(String stream, long offset, String reason, @Nullable String next)
       implements TailEvent {
