@@ -79,6 +79,26 @@ class TtlRenewalTest {
   }
 
   @Test
+  void ttlStartsNoEarlierThanAReaderThatLeavesDuringAnOutage() {
+    client.createStream(EXPIRING, 60_000);
+    Flow.Subscription subscription = startReader(cluster.addClient("reader"));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.nodes.forEach(node -> setPeersDisconnected(node, true));
+    cluster.runFor(Duration.ofSeconds(40));
+
+    subscription.cancel();
+    cluster.runFor(Duration.ofSeconds(20));
+    cluster.nodes.forEach(node -> setPeersDisconnected(node, false));
+    cluster.runFor(Duration.ofSeconds(38));
+
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Described.class);
+    cluster.runFor(Duration.ofSeconds(40));
+    assertThat(client.sendRequest(new Query.Describe(EXPIRING)))
+        .isInstanceOf(Response.Refused.class);
+  }
+
+  @Test
   void closeOfTheChannelReleasesItsLeases() {
     client.createStream(EXPIRING, 1_000);
     SimulatedClient host = cluster.addClient("reader");
