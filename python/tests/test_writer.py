@@ -1,10 +1,12 @@
 import asyncio
 import datetime
+import time
+from unittest import mock
 
 import pytest
 from attempts import commit_records, open_attempt, read_state
 
-from epochstream import Client, CommitResult, EpochStreamError
+from epochstream import Client, CommitResult, EpochStreamError, _client
 
 CYCLIC_LIST: list = []
 CYCLIC_LIST.append(CYCLIC_LIST)
@@ -15,6 +17,15 @@ async def test_round_trips_json_values(client, stream):
     assert await commit_records(client, stream, records, close=True) == CommitResult(0, 8)
     assert (await read_state(client, stream)).get_committed_records() == records
     assert (await client.read_records(stream)).records == records
+
+
+async def test_chain_start_defaults_to_an_earlier_task_of_the_run(client, stream):
+    start_ms = int(time.time() * 1000)
+    with mock.patch.object(_client, "open_attempt", wraps=_client.open_attempt) as spy:
+        for index, epoch in enumerate([(0, 1, 1), (0, 1, 2), (0, 2, 1), (0, 3, 1), (1, 4, 1)]):
+            await client.open_attempt(stream, epoch=epoch, started_at_ms=start_ms + index)
+    chain_starts = [call.args[-1].get("chainStartedAtMs") for call in spy.call_args_list]
+    assert chain_starts == [None, None, start_ms + 1, start_ms + 1, None]
 
 
 @pytest.mark.parametrize(

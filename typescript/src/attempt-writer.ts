@@ -1,3 +1,4 @@
+import type { ChainStartCache } from "./chain-start-cache.js";
 import { EpochStreamError, hasCode } from "./error.js";
 import type { Epoch, PreparedAttempt } from "./events.js";
 import { getUtf8Length, serializeRecord } from "./json.js";
@@ -44,7 +45,10 @@ export interface AttemptOptions {
   reference?: string;
   /** Default: `none`. The `open` waits up to `writeTimeoutMs` for the seed. */
   seed?: SeedPolicy;
-  /** When the engine started the generation's first run. After a restore, it shows whether commits may be lost. */
+  /**
+   * When the engine started the generation's first run. After a restore, it shows whether commits may be lost.
+   * Default: the start of an earlier task of the run that this client has opened.
+   */
   chainStartedAtMs?: number;
   /** Asks the engine about a predecessor whose commit was lost. Without it, `prepare` waits for a resolver. */
   getOutcome?: (attempt: PreparedAttempt) => Outcome | Promise<Outcome>;
@@ -101,9 +105,11 @@ export class AttemptWriter<T = unknown> {
   static async openAttempt<T>(
     pool: NodePool,
     sender: OperationSender,
+    chainStarts: ChainStartCache,
     options: AttemptOptions,
   ): Promise<AttemptWriter<T>> {
     let writer = new AttemptWriter<T>(pool, sender, options);
+    writer.#options.chainStartedAtMs ??= chainStarts.findDefault(writer.id, writer.#options.startedAtMs);
     for (let redirectCount = 0; ; redirectCount++) {
       try {
         writer.#listedAttempts = await waitForResolver("NOT_SEEDED", pool.writeTimeoutMs, () =>
@@ -114,6 +120,7 @@ export class AttemptWriter<T = unknown> {
         if (!hasCode(error, "SUPERSEDED") || !error.problem.next || redirectCount === MAX_REDIRECTS) {
           throw error;
         }
+        chainStarts.removeEntry(writer.id);
         const [ownRun, task, attempt] = writer.id.epoch;
         const { next: stream, producer = writer.id.producer, run = ownRun } = error.problem;
         const successor = { stream, producer, epoch: [run, task, attempt] as const, seed: undefined };

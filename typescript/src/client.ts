@@ -1,4 +1,5 @@
 import { type AttemptOptions, AttemptWriter } from "./attempt-writer.js";
+import { ChainStartCache } from "./chain-start-cache.js";
 import type { StreamEvent } from "./events.js";
 import { type HistoryOptions, type HistoryPage, readHistory } from "./history-page.js";
 import { type FeedOptions, type FeedPage, followFeed, readFeed } from "./feed.js";
@@ -14,6 +15,7 @@ export class EpochStreamClient {
   readonly admin: StreamAdmin;
   readonly #pool: NodePool;
   readonly #sender: OperationSender;
+  readonly #chainStarts = new ChainStartCache();
 
   constructor(options: ClientOptions) {
     this.#pool = new NodePool(options);
@@ -23,7 +25,7 @@ export class EpochStreamClient {
 
   /** Opens an attempt, which fences its predecessors. Rejects with `FENCED` if a newer one has opened. */
   openAttempt<T = unknown>(options: AttemptOptions): Promise<AttemptWriter<T>> {
-    return AttemptWriter.openAttempt(this.#pool, this.#sender, options);
+    return AttemptWriter.openAttempt(this.#pool, this.#sender, this.#chainStarts, options);
   }
 
   /** Delivers lost outcomes and closes the streams of ended workflows, until `options.signal` aborts. */

@@ -18,6 +18,29 @@ describe("the writer", () => {
     expect(await startReader(client, "writer/large").finished).toEqual(records);
   });
 
+  test("sends the start of an earlier task of the run as the default chain start", async () => {
+    const startMs = Date.now();
+    const messages = vi.spyOn(WebSocket.prototype, "send");
+    const epochs = [
+      [0, 1, 1],
+      [0, 1, 2],
+      [0, 2, 1],
+      [0, 3, 1],
+      [1, 4, 1],
+    ];
+    await stageRecords(client, "writer/connected", [0, 1, 1], []);
+    for (const [index, epoch] of epochs.entries()) {
+      await client.openAttempt({ stream: "writer/chain", epoch, startedAtMs: startMs + index });
+    }
+    const opens = messages.mock.calls
+      .flatMap(([message]) => message.split("\n"))
+      .filter((line) => line.includes("writer/chain"))
+      .map((line) => JSON.parse(line));
+    messages.mockRestore();
+    const chainStarts = new Map(opens.map((open) => [String(open.epoch), open.chainStartedAtMs]));
+    expect([...chainStarts.values()]).toEqual([undefined, undefined, startMs + 1, startMs + 1, undefined]);
+  });
+
   test("rejects every write after a retry has fenced it", async () => {
     const zombie = await stageRecords(client, "writer/fenced", [0, 1, 1], ["old"]);
     await stageRecords(client, "writer/fenced", [0, 1, 2], ["new"]);

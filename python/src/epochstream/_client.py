@@ -4,6 +4,7 @@ from urllib.parse import unquote
 
 from typing_extensions import Self, Unpack
 
+from ._chain_starts import ChainStartCache
 from ._encoding import (
     JSON_CONTENT_TYPE,
     create_fields,
@@ -42,6 +43,7 @@ class Client:
     def __init__(self, urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> None:
         self._pool = NodePool(urls, options)
         self._sender = OperationSender(self._pool)
+        self._chain_starts = ChainStartCache()
 
     async def __aenter__(self) -> Self:
         return self
@@ -72,6 +74,10 @@ class Client:
         Records are JSON values by default, `str` for a `content_type` of text/*, and otherwise
         `bytes`. The other parameters are those of `open` in the HTTP API.
         """
+        if chain_started_at_ms is None:
+            chain_started_at_ms = self._chain_starts.find_default(
+                stream, producer, epoch, started_at_ms
+            )
         fields = create_fields(
             started_at_ms=started_at_ms,
             concurrent_tasks=list(concurrent_tasks),
@@ -81,7 +87,10 @@ class Client:
             seed=seed,
             chain_started_at_ms=chain_started_at_ms,
         )
-        return await open_attempt(self._sender, stream, producer, epoch, fields)
+        writer = await open_attempt(self._sender, stream, producer, epoch, fields)
+        if writer.id.stream != stream:
+            self._chain_starts.remove_entry(stream, producer)
+        return writer
 
     def read_events(
         self,

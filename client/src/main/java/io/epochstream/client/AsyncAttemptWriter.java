@@ -86,7 +86,7 @@ public final class AsyncAttemptWriter {
       AsyncClient client, Command.Open open, AttemptSpec spec, AttemptListener listener) {
     this.client = client;
     this.id = open.attempt();
-    this.open = open;
+    this.open = client.chainStarts.applyDefault(open);
     this.ordered = spec.ordered();
     this.predecessorsSettled = spec.singleProducer() || ordered;
     this.openStartNanos = client.getLoop().nanoTime();
@@ -275,6 +275,9 @@ public final class AsyncAttemptWriter {
 
   private void onOpenRefused(Response.Refused refusal) {
     AttemptId next = refusal.next();
+    if (next != null) {
+      client.chainStarts.removeEntry(id);
+    }
     boolean mayRetry =
         deferredCommands != null
             && !aborted

@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 public final class AsyncClient implements AutoCloseable {
   public static final int DEFAULT_MAX_BUFFER_BYTES = 32 << 20;
 
+  final ChainStartCache chainStarts = new ChainStartCache();
   private final EventLoop loop;
   private final ClusterChannel channel;
   private final StreamAdmin admin;

@@ -141,6 +141,7 @@ public record AttemptSpec(
     /**
      * Sets the start time of the generation's first run, according to the engine. The writer then
      * follows a continuation after a restore, and so sends its records only after the open's reply.
+     * The default is the start of an earlier task of the run that this client has opened.
      */
     public Builder chainStartedAtMs(long chainStartedAtMs) {
       this.chainStartedAtMs = chainStartedAtMs;

@@ -33,6 +33,7 @@ class AttemptWriterTest implements ClusterChannel {
   private final ClientThread thread = new ClientThread();
   private final List<RecordBatch> sentBatches = new ArrayList<>();
   private final List<Runnable> heldAcknowledgements = new ArrayList<>();
+  private final List<Long> chainStartsMs = new ArrayList<>();
   private boolean holdsAcknowledgements;
   private boolean ignoresOpens;
 
@@ -102,6 +103,27 @@ class AttemptWriterTest implements ClusterChannel {
     assertThatThrownBy(() -> abort.getNow(null)).hasCauseInstanceOf(UnavailableException.class);
   }
 
+  @Test
+  void chainStartDefaultsToAnEarlierTaskOfTheRun() {
+    AsyncClient client = createClient(1);
+    List<Epoch> epochs =
+        List.of(
+            new Epoch(0, 1, 1),
+            new Epoch(0, 1, 2),
+            new Epoch(0, 2, 1),
+            new Epoch(0, 3, 1),
+            new Epoch(1, 4, 1));
+
+    for (int index = 0; index < epochs.size(); index++) {
+      AttemptSpec spec = AttemptSpec.builder("s", epochs.get(index), 100 + index).build();
+      new AttemptWriter(thread, client, spec.createOpenCommand(new Random(1)), spec)
+          .abortAsync()
+          .join();
+    }
+
+    assertThat(chainStartsMs).containsExactly(0L, 0L, 101L, 101L, 0L);
+  }
+
   private AttemptWriter createRedirectableWriter(AsyncClient client) {
     AttemptSpec spec =
         AttemptSpec.builder("s\u001fg", OPEN.attempt().epoch(), 1).chainStartedAtMs(1).build();
@@ -122,6 +144,9 @@ class AttemptWriterTest implements ClusterChannel {
 
   @Override
   public void send(Request request, Consumer<Response> callback) {
+    if (request instanceof Command.Open open) {
+      chainStartsMs.add(open.chainStartedAtMs());
+    }
     if (request instanceof Command.Append append) {
       sentBatches.add(append.records());
       long nextSequence = append.sequence() + append.records().getRecordCount();
