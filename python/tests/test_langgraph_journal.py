@@ -416,3 +416,47 @@ async def test_node_that_runs_again_after_an_interrupt_gets_the_items_of_its_sub
             await graph.ainvoke(graph_input, CONFIG)
 
     assert await run_attempts(approve_automatically) == ["P", "lan. "]
+
+
+@pytest.mark.parametrize("recovery", ["node retry", "resume", "resume in the attempt"])
+@pytest.mark.parametrize("failure_point", ["none", "draft", "approved", "send", "approve"])
+async def test_each_node_gets_only_its_own_items_of_a_shared_subagent(failure_point, recovery):
+    failure_points = {failure_point}
+
+    def fail_once(point):
+        if point in failure_points:
+            failure_points.clear()
+            raise ConnectionError
+
+    def send(_state):
+        get_stream_writer()("sent")
+        fail_once("send")
+
+    steps = {"compose": lambda _: get_stream_writer()("Dear Sam")}, {"send": send}
+    subagent = build_graph(*steps, checkpointer=InMemorySaver())
+    config = {"configurable": {"thread_id": "subagent"}}
+
+    async def draft(_state):
+        items = subagent.astream({}, config, stream_mode="custom", interrupt_before=["send"])
+        async for text in items:
+            await write(f"draft: {text}")
+        fail_once("draft")
+
+    async def approve(_state):
+        await write("approved")
+        fail_once("approved")
+        async for text in subagent.astream(None, config, stream_mode="custom"):
+            await write(f"approve: {text}")
+        fail_once("approve")
+
+    policy = RETRY if recovery == "node retry" else None
+    steps = {"draft": draft}, {"approve": approve}
+    graph = build_graph(*steps, checkpointer=InMemorySaver(), retry_policy=policy)
+
+    async def run_graph():
+        if recovery == "resume in the attempt":
+            with contextlib.suppress(ConnectionError):
+                await graph.ainvoke(get_input(graph), CONFIG)
+        await graph.ainvoke(get_input(graph), CONFIG)
+
+    assert await run_attempts(run_graph) == ["draft: Dear Sam", "approved", "approve: sent"]

@@ -362,3 +362,35 @@ test("a resume does not emit the input message of a finished subgraph", async ()
     expect(records).toEqual([]),
   );
 });
+
+test.each(
+  ["none", "before", "after"].flatMap((point) =>
+    ["node retry", "resume", "resume in the attempt"].map((recovery) => [point, recovery]),
+  ),
+)(
+  "a node's second task does not get the items that its first has read (failure %s, %s)",
+  async (failurePoint, recovery) => {
+    const failurePoints = new Set([failurePoint]);
+    const failOnce = (point) => failurePoints.delete(point) && Promise.reject(new ModelError());
+    const subagent = buildGraph([{ compose: () => ({ text: "" }) }], {}, { checkpointer: true });
+    const runRound = async ({ text }) => {
+      await (text && failOnce("before"));
+      const items = subagent.stream(text ? null : { text }, { streamMode: "updates" });
+      await writeItems(items, (update) => `${text.length}: ${Object.keys(update)}`);
+      await (text && failOnce("after"));
+      await write(`${text.length} ends`);
+      return { text: "." };
+    };
+    const graph = new StateGraph(State)
+      .addNode("runRound", runRound, recovery === "node retry" ? RETRY : {})
+      .addEdge(START, "runRound")
+      .addConditionalEdges("runRound", ({ text }) => (text.length < 2 ? "runRound" : []))
+      .compile({ checkpointer: new MemorySaver() });
+    const records = await runAttempts((attempt) =>
+      graph
+        .invoke(getInput(attempt), CONFIG)
+        .catch((error) => (recovery === "resume" ? Promise.reject(error) : graph.invoke(null, CONFIG))),
+    );
+    expect(records).toEqual(["0: compose", "0 ends", "1 ends"]);
+  },
+);

@@ -162,7 +162,7 @@ export class AttemptGraphs implements Framework {
       createRecordEntry(this.createId(), serializeRecord(record)),
     );
     emission.isDelivered = emission.isHandled = true;
-    scope.addEmission(emission, 0);
+    scope.addEmission(emission);
     if (!this.replay.isPending() || isInLoopBody(savepoint)) {
       return emission;
     }

@@ -58,8 +58,9 @@ export class GraphRun {
     this.queues = [...new Set([call.queue ?? [], call.eventQueues, this.caller?.run.queues ?? []].flat())];
   }
 
-  findJournal(): Journal | undefined {
-    return this.journal ?? this.caller?.run.findJournal();
+  /** Searches the graphs whose resume can replay an item to a loop at `loopDepth`. */
+  findJournal(loopDepth = 0): Journal | undefined {
+    return this.depth > loopDepth ? (this.journal ?? this.caller?.run.findJournal(loopDepth)) : undefined;
   }
 
   isSettled(): boolean {
@@ -175,8 +176,8 @@ export class GraphRun {
         if (emission.entry === undefined || keptEmissions.has(emission)) {
           continue;
         }
-        if (emission.entry.mode === INTERRUPT_MODE) {
-          this.scope.addEmission(emission, emission.entry.depth);
+        if (emission.entry.mode === INTERRUPT_MODE && emission.entry.depth < this.depth) {
+          this.scope.addEmission(emission);
         } else {
           emission.discardDepth = this.depth;
           this.graphs.output.rollBackSavepoint(emission);
@@ -237,17 +238,10 @@ export class GraphRun {
       const queue = this.queues.find(
         ({ kind, depth, modes }) => kind === entry.kind && depth === entry.depth && modes.has(entry.mode),
       );
-      // The loop of a node's earlier try does not count, because this try replaces its records.
-      for (const emission of queue?.scope ? listVisibleEmissions(entry) : []) {
-        if (emission.queue?.scope !== queue!.scope) {
-          emission.discardDepth = this.depth;
-          graphs.output.rollBackSavepoint(emission);
-        }
-      }
       const [visible] = listVisibleEmissions(entry);
       // To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
       if (visible && (!replayedChannels.has(entry.kind + entry.depth) || visible.parent === undefined)) {
-        scope.addEmission(visible, entry.depth);
+        scope.addEmission(visible);
         if (entry.mode === "messages") {
           queue?.addMessage(visible);
         }
@@ -258,7 +252,7 @@ export class GraphRun {
       const emission = new Emission(graphs, scope, entry, queue);
       emission.taskId = taskId;
       emission.storedRecords = this.#selectStoredRecords(entry, queue);
-      scope.addEmission(emission, entry.depth);
+      scope.addEmission(emission);
       replayed.push(emission);
       if (queue === undefined) {
         graphs.replay.addRecord(() => graphs.appendStoredRecords(emission));

@@ -56,12 +56,12 @@ export class ItemQueue {
     if (scope?.mutedQueues.includes(this) || scope?.run.isStartReplayed(startedTaskId)) {
       return false;
     }
-    const serde = scope?.run.findJournal()?.checkpointer.serde;
+    const serde = scope?.run.findJournal(this.depth)?.checkpointer.serde;
     const fields = { kind: this.kind, depth: this.depth, mode: selectMode(value), value };
     const entry = serde && createItemEntry(serde, { id: graphs.createId(), ...fields });
     const emission = new Emission(graphs, source, entry, this);
     emission.taskId = scope?.task?.id;
-    scope?.addEmission(emission, this.depth);
+    scope?.addEmission(emission);
     if (startedTaskId !== undefined && entry !== undefined) {
       scope!.run.addStartEntry(startedTaskId, entry);
     }

@@ -65,7 +65,10 @@ export class Operation extends Savepoint {
 /** A graph's run, one try of a task, or what LangGraph emits for a task's result. */
 export class Scope extends Operation {
   readonly outerScope: Scope | undefined;
-  /** In order, and with those of nested scopes, but without the items for loops within it. */
+  /**
+   * In order, and with those of nested scopes. An item for a loop within it counts like a record, so that a later
+   * resume of the item's graph knows whether a kept try has read it.
+   */
   emissions: Emission[] = [];
   readonly operations: Operation[] = [];
   /** The calls of token handlers in the background, which may still write. */
@@ -91,16 +94,19 @@ export class Scope extends Operation {
     );
   }
 
-  addEmission(emission: Emission, depth: number): void {
-    if (this.run.depth > depth) {
-      this.emissions.push(emission);
-      this.outerScope?.addEmission(emission, depth);
-    }
+  addEmission(emission: Emission): void {
+    this.emissions.push(emission);
+    this.outerScope?.addEmission(emission);
+  }
+
+  /** Whether the loop that reads `emission` is within this scope. */
+  containsLoop({ queue }: Emission): boolean {
+    return queue !== undefined && queue.depth >= this.run.depth;
   }
 
   /** Returns what survives if this scope does, even if it or its caller has failed. */
   listEntries(startIndex = 0): Entry[] {
-    const emissions = this.emissions.slice(startIndex).filter((emission) => this.#containsKept(emission));
+    const emissions = this.emissions.slice(startIndex).filter((emission) => (emission.isDelivered || !this.containsLoop(emission)) && this.#containsKept(emission));
     return [...new Set(emissions.flatMap(({ entry }) => entry ?? []))];
   }
 

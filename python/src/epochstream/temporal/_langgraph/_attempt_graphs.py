@@ -152,7 +152,7 @@ class AttemptGraphs:
             entry = Entry(self.create_id(), RECORDS, 0, "", "", encoded_record, is_exact=True)
             emission = Emission(savepoint, entry)
             emission.is_delivered = emission.is_handled = True
-            scope.add_emission(emission, 0)
+            scope.add_emission(emission)
             if not self.replay.is_pending() or is_in_loop_body(savepoint):
                 return emission
             # The record follows the replayed output, so its caller's own append is discarded.

@@ -56,6 +56,9 @@ class FilteredCache(BaseCache[Any]):
             self._held_entries = {
                 key: entry
                 for key, entry in entries.items()
-                if not all(emission.is_handled for emission in tries[key].emissions)
+                if not all(
+                    emission.is_handled or tries[key].contains_loop(emission)
+                    for emission in tries[key].emissions
+                )
             }
             return {key: entry for key, entry in entries.items() if key not in self._held_entries}

@@ -60,8 +60,11 @@ class GraphRun:
     def _roll_back(self, savepoint: SavepointNode) -> None:
         self._output.close_savepoint(savepoint, roll_back=True)
 
-    def find_journal(self) -> Journal | None:
-        return self.journal or (self.caller.run.find_journal() if self.caller else None)
+    def find_journal(self, loop_depth: int = 0) -> Journal | None:
+        """Searches the graphs whose resume can replay an item to a loop at `loop_depth`."""
+        if self.journal is None and self.caller and self.caller.run.depth > loop_depth:
+            return self.caller.run.find_journal(loop_depth)
+        return self.journal
 
     def is_settled(self) -> bool:
         own_queues = (queue for queue in self.queues if queue.scope is self.caller)
@@ -152,8 +155,8 @@ class GraphRun:
                 for emission in previous_run.scope.emissions:
                     if emission.entry is None or emission in kept_emissions:
                         continue
-                    if emission.entry.mode == INTERRUPT_MODE:
-                        self.scope.add_emission(emission, emission.entry.depth)
+                    if emission.entry.mode == INTERRUPT_MODE and emission.entry.depth < self.depth:
+                        self.scope.add_emission(emission)
                     else:
                         emission.discard_depth = self.depth
                         self._roll_back(emission)
@@ -202,15 +205,10 @@ class GraphRun:
         for entry in entries:
             channel = (entry.kind, entry.depth)
             queue = queues.get(channel)
-            # The loop of a node's earlier try does not count, because this try replaces its records.
-            for stale in entry.list_visible_emissions():
-                if queue and queue.scope and not (stale.queue and stale.queue.scope is queue.scope):
-                    stale.discard_depth = self.depth
-                    self._roll_back(stale)
             if visible := next(iter(entry.list_visible_emissions()), None):
                 # To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
                 if channel not in replayed_channels or visible.parent is None:
-                    scope.add_emission(visible, entry.depth)
+                    scope.add_emission(visible)
                     if queue is not None and entry.mode == "messages":
                         queue.message_ids.add_emission(visible)
                     continue
@@ -220,7 +218,7 @@ class GraphRun:
             emission = Emission(scope, entry, queue)
             emission.task_id = task_id
             emission.stored_records = self._select_stored_records(entry, queue)
-            scope.add_emission(emission, entry.depth)
+            scope.add_emission(emission)
             replayed.append(emission)
             if queue is None:
                 replay.add_record(functools.partial(self.graphs.append_stored_records, emission))

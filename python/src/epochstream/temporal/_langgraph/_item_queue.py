@@ -70,7 +70,7 @@ class ItemQueue:
             return
         # A replay does not supply what the loop's own scope emits, because that scope runs again.
         scope = scope if scope is not None and scope.run.depth > self.depth else None
-        if scope is not None and (journal := scope.run.find_journal()):
+        if scope is not None and (journal := scope.run.find_journal(self.depth)):
             mode = value[1] if self.kind == ITEMS else ""
             if (
                 mode in ("updates", "values")
@@ -86,7 +86,7 @@ class ItemQueue:
             emission = Emission(source, entry, self)
             if scope is not None:
                 emission.task_id = scope.task.id if scope.task else ""
-                scope.add_emission(emission, self.depth)
+                scope.add_emission(emission)
                 if self.kind != ITEMS:
                     self._graphs.replay.run_actions(forces_events=True)
             self.add_item(emission, value)

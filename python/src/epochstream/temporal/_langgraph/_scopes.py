@@ -94,24 +94,33 @@ class Scope(Operation):
         """LangGraph's task, if the scope is a try."""
         self.outer_scope = find_scope(parent)
         self.emissions: list[Emission] = []
-        """In order, and with those of nested scopes, but without the items for loops within it."""
+        """In order, and with those of nested scopes. An item for a loop within it counts like a
+        record, so that a later resume of the item's graph knows whether a kept try has read it."""
         self.operations: list[Operation] = []
         self.has_root_call = False
         """Whether LangChain has announced the try's own runnable."""
         self.muted_queues: list[ItemQueue] = []
         """The queues that do not get its items, because a replay has delivered them."""
 
-    def add_emission(self, emission: Emission, depth: int) -> None:
+    def add_emission(self, emission: Emission) -> None:
         scope: Scope | None = self
-        while scope is not None and scope.run.depth > depth:
+        while scope is not None:
             scope.emissions.append(emission)
             scope = scope.outer_scope
 
     def list_entries(self, start_index: int = 0) -> list[Entry]:
         """Returns what survives if this scope does, even if it or its caller has failed."""
-        emissions = self.emissions[start_index:]
+        emissions = (
+            emission
+            for emission in self.emissions[start_index:]
+            if emission.is_delivered or not self.contains_loop(emission)
+        )
         entries = (emission.entry for emission in emissions if self._contains_kept(emission))
         return [entry for entry in dict.fromkeys(entries) if entry is not None]
+
+    def contains_loop(self, emission: Emission) -> bool:
+        """Whether the loop that reads `emission` is within this scope."""
+        return emission.queue is not None and emission.queue.depth >= self.run.depth
 
     def _contains_kept(self, emission: Emission) -> bool:
         node: SavepointNode | None = emission
