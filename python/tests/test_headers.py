@@ -17,7 +17,13 @@ from epochstream.temporal._position import (
     decode_position,
     encode_position,
 )
-from epochstream.temporal._scope import Run, compute_activity_scope
+from epochstream.temporal._scope import (
+    Run,
+    RunStart,
+    compute_activity_scope,
+    compute_run_scope,
+    encode_scope,
+)
 from epochstream.temporal._workflow_runner import HeaderHooks, HeaderRunner
 
 
@@ -67,6 +73,8 @@ def test_detaches_abandoned_activities_beyond_limit():
         run_id="run",
         original_execution_run_id="run",
         continued_run_id=None,
+        first_execution_run_id="run",
+        attempt=1,
         parent=None,
         workflow_start_time=datetime.now(timezone.utc),
         headers={},
@@ -89,3 +97,14 @@ def test_detaches_abandoned_activities_beyond_limit():
 
     assert detached_flags == [False] * 128 + [True] * 2
     assert decode_text(command.headers[POSITION_HEADER]) == "3:130:1-129"
+
+
+@pytest.mark.parametrize(
+    ("first_run_id", "attempt", "expected"),
+    [("run", 1, (None, False)), ("first", 1, ("first", False)), ("first", 2, ("first", True))],
+)
+def test_scope_names_the_execution_that_a_run_retries(first_run_id, attempt, expected):
+    run = Run("workflow", "run")
+    start = RunStart(run, "run", None, False, 0, None, first_run_id, attempt)
+    scope = compute_activity_scope(run, encode_scope(compute_run_scope(start, False)))
+    assert (scope.first_run_id, scope.retried) == expected

@@ -98,11 +98,18 @@ async def test_retry_that_only_reads_the_finished_state_is_refused(method):
 
 
 @pytest.mark.parametrize(
-    ("is_reset", "activity_number", "is_refused"),
-    [(True, 1, True), (True, 2, False), (False, 1, False)],
+    ("is_reset", "fields", "activity_number", "is_refused"),
+    [
+        (True, {}, 1, True),
+        (True, {}, 2, False),
+        (False, {}, 1, False),
+        (False, {"first_run_id": "a", "retried": True}, 1, True),
+        (False, {"first_run_id": "a"}, 1, False),
+        (False, {"first_run_id": "a later execution", "retried": True}, 1, False),
+    ],
 )
 async def test_resume_of_a_state_from_after_a_reset_point_is_refused(
-    is_reset, activity_number, is_refused
+    is_reset, fields, activity_number, is_refused
 ):
     graph, output = build_approval_graph(), InMemoryOutput()
 
@@ -110,6 +117,7 @@ async def test_resume_of_a_state_from_after_a_reset_point_is_refused(
         info = activity.info()
         started_at_ms = convert_to_unix_ms(info.scheduled_time) + start_offset_ms
         scope = Scope(run_id, info.workflow_id, run_id, started_at_ms=started_at_ms)
+        scope = dataclasses.replace(scope, **fields) if run_id == "b" else scope
         headers = {POSITION_HEADER: encode_position(number, []), SCOPE_HEADER: encode_scope(scope)}
         get_output("test").headers = headers
         await graph.ainvoke(graph_input, CONFIG)

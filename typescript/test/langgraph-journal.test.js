@@ -124,12 +124,15 @@ test.each([
 });
 
 test.each([
-  [true, 1, expect.stringContaining("a workflow reset")],
-  [true, 2, ["Booked."]],
-  [false, 1, ["Booked."]],
+  [true, 1, {}, expect.stringContaining("a workflow reset")],
+  [true, 2, {}, ["Booked."]],
+  [false, 1, {}, ["Booked."]],
+  [false, 1, { firstRunId: "a", retried: true }, expect.stringContaining("a workflow reset or retry")],
+  [false, 1, { firstRunId: "a" }, ["Booked."]],
+  [false, 1, { firstRunId: "a later execution", retried: true }, ["Booked."]],
 ])(
-  "a resume of a state from after a reset point is refused (reset %s, activity %d)",
-  async (isReset, number, expected) => {
+  "a resume of a state from after a reset point is refused (reset %s, activity %d, scope %j)",
+  async (isReset, number, fields, expected) => {
     const graph = buildStoredGraph(
       { plan: () => write("Plan. ") },
       { book: () => (interrupt("?"), write("Booked.")) },
@@ -145,6 +148,7 @@ test.each([
           producer: "workflow",
           run: 0,
           startedAtMs,
+          ...(generation === "b" && fields),
         });
         return graph.invoke(input, CONFIG);
       }, generation);

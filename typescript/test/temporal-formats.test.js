@@ -80,6 +80,12 @@ test.for([
   ["a successor", { continuedFromRunId: "p" }, PARENT, { ...PARENT, runId: "r" }],
   ["a successor of a run without the plugin", { continuedFromRunId: "p" }, undefined, OWN],
   ["a retry or cron run", { continuedFromRunId: "failed" }, PARENT, { ...OWN, run: 3 }],
+  [
+    "a retry",
+    { continuedFromRunId: "failed", firstRunId: "f", attempt: 2 },
+    undefined,
+    { ...OWN, firstRunId: "f", retried: true },
+  ],
   ["a reset run", { continuedFromRunId: "p", originalRunId: "base" }, PARENT, { ...OWN, run: 3 }],
   ["a sharing child", { hasParent: true }, CHILD, { ...PARENT, runId: "r", run: 0, producer: "child/3.r" }],
   [

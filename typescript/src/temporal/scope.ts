@@ -25,6 +25,10 @@ export interface Scope {
   startedAtMs: number;
   /** Marks an activity that writes as a producer of its own. */
   detached?: boolean;
+  /** The first run of the owner's execution, unless that run started the generation. */
+  firstRunId?: string;
+  /** Whether a retry of the workflow started the generation. */
+  retried?: boolean;
 }
 
 /** The fields of a run's WorkflowExecutionStarted event. */
@@ -34,10 +38,12 @@ export interface RunStart extends Run {
   hasParent: boolean;
   startedAtMs: number;
   header: Payload | undefined;
+  firstRunId?: string;
+  attempt?: number;
 }
 
 export function computeRunScope(start: RunStart, separateChildStreams: boolean): Scope {
-  const { runId, originalRunId, continuedFromRunId, hasParent } = start;
+  const { runId, originalRunId, continuedFromRunId, hasParent, firstRunId, attempt = 1 } = start;
   const header = start.header && decodeScope(start.header);
   const isReset = !!originalRunId && originalRunId !== runId;
   // Retries, cron runs and reset runs have a copy of an earlier run's header.
@@ -50,7 +56,13 @@ export function computeRunScope(start: RunStart, separateChildStreams: boolean):
     }
   }
   const seeded = isReset || !!continuedFromRunId || (hasParent && !header && !separateChildStreams);
-  return { ...startGeneration(start, header), seeded, startedAtMs: start.startedAtMs };
+  return {
+    ...startGeneration(start, header),
+    seeded,
+    startedAtMs: start.startedAtMs,
+    ...(firstRunId && firstRunId !== runId && { firstRunId }),
+    ...(attempt > 1 && { retried: true }),
+  };
 }
 
 /** A header from another run is a copy that a reset has made. */

@@ -49,6 +49,8 @@ export function createInterceptors(separateChildStreams: boolean): WorkflowInter
       continuedFromRunId: continuedFromExecutionRunId,
       hasParent: parent !== undefined,
       startedAtMs: startTime.getTime(),
+      firstRunId: workflowInfo().firstExecutionRunId,
+      attempt: workflowInfo().attempt,
     };
     scope = computeRunScope(start, separateChildStreams);
   }

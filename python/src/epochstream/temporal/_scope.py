@@ -29,6 +29,8 @@ class RunStart:
     has_parent: bool
     started_at_ms: int
     header: Payload | None
+    first_run_id: str | None = None
+    attempt: int = 1
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,10 @@ class Scope:
     started_at_ms: int = 0
     detached: bool = False
     """Marks an activity that writes as a producer of its own."""
+    first_run_id: str | None = None
+    """The first run of the owner's execution, unless that run started the generation."""
+    retried: bool = False
+    """Whether a retry of the workflow started the generation."""
 
 
 def compute_run_scope(start: RunStart, separate_child_streams: bool) -> Scope:
@@ -65,6 +71,8 @@ def compute_run_scope(start: RunStart, separate_child_streams: bool) -> Scope:
         _start_generation(start.run, header),
         seeded=is_reset or bool(start.continued_run_id) or has_unknown_parent,
         started_at_ms=start.started_at_ms,
+        first_run_id=(start.first_run_id or None) if start.first_run_id != run_id else None,
+        retried=start.attempt > 1,
     )
 
 
@@ -84,7 +92,7 @@ def create_child_scope(scope: Scope) -> Scope:
 
 
 def encode_scope(scope: Scope) -> Payload:
-    values = vars(scope) | {"detached": scope.detached or None}
+    values = vars(scope) | {"detached": scope.detached or None, "retried": scope.retried or None}
     fields = create_fields(**values) if scope.generation else {"runId": scope.run_id}
     return encode_text(json.dumps(fields, separators=(",", ":")))
 

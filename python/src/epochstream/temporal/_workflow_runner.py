@@ -93,6 +93,8 @@ class _HeaderInstance:
             has_parent=info.parent is not None,
             started_at_ms=convert_to_unix_ms(info.workflow_start_time),
             header=info.headers.get(SCOPE_HEADER),
+            first_run_id=info.first_execution_run_id,
+            attempt=info.attempt,
         )
         self._scope = compute_run_scope(start, hooks.separate_child_streams)
         self._activity_count = 0

@@ -28,7 +28,7 @@ export class AttemptGraphs implements Framework {
   readonly inspectedThreads = new Map<string, Entry[]>();
   readonly replay = new ReplaySchedule();
   readonly owner: CheckpointOwner;
-  /** The inspected threads whose state is from after the point of a workflow reset. */
+  /** The inspected threads whose state is from a run that a reset or retry has discarded. */
   readonly supersededThreadIds = new Set<string>();
   readonly namespace: string;
   readonly legacyNamespace: string;
@@ -91,7 +91,7 @@ export class AttemptGraphs implements Framework {
 
   failReset(threadId: unknown): never {
     this.failRestore(
-      `a workflow reset has discarded the output that led to the state of thread ${String(threadId)}; pass new input, or put the workflow's run id into thread_id`,
+      `a workflow reset or retry has discarded the output that led to the state of thread ${String(threadId)}; pass new input, or put the workflow's run id into thread_id`,
     );
   }
 

@@ -178,7 +178,9 @@ export function filterCache(run: GraphRun, cache: Cache): Cache {
     // A loop may collect the payloads for which it writes nothing.
     return (
       lastTry?.hasWrites === false &&
-      lastTry.emissions.every((item) => lastTry.containsLoop(item) || (item.isHandled && item.payload === undefined))
+      lastTry.emissions.every(
+        (item) => lastTry.containsLoop(item) || (item.isHandled && item.payload === undefined),
+      )
     );
   };
   return {

@@ -106,7 +106,11 @@ export class Scope extends Operation {
 
   /** Returns what survives if this scope does, even if it or its caller has failed. */
   listEntries(startIndex = 0): Entry[] {
-    const emissions = this.emissions.slice(startIndex).filter((emission) => (emission.isDelivered || !this.containsLoop(emission)) && this.#containsKept(emission));
+    const emissions = this.emissions
+      .slice(startIndex)
+      .filter(
+        (emission) => (emission.isDelivered || !this.containsLoop(emission)) && this.#containsKept(emission),
+      );
     return [...new Set(emissions.flatMap(({ entry }) => entry ?? []))];
   }
 

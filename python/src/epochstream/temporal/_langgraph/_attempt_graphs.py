@@ -54,7 +54,7 @@ class AttemptGraphs:
         self._id_prefix, self._id_numbers = uuid4().hex[:12], itertools.count()
         self.owner = CheckpointOwner(output.headers)
         self.superseded_thread_ids: set[str] = set()
-        """The inspected threads whose state is from after the point of a workflow reset."""
+        """The inspected threads whose state is from a run that a reset or retry has discarded."""
         info = activity.info()
         self.is_retry = info.attempt > 1
         name = f"{info.workflow_run_id}/{info.activity_id}"
@@ -91,8 +91,8 @@ class AttemptGraphs:
 
     def fail_reset(self, thread_id: object) -> NoReturn:
         self.fail_restore(
-            f"a workflow reset has discarded the output that led to the state of thread {thread_id}; "
-            "pass new input, or put the workflow's run id into thread_id"
+            "a workflow reset or retry has discarded the output that led to the state of thread "
+            f"{thread_id}; pass new input, or put the workflow's run id into thread_id"
         )
 
     def add_loaded_entry(self, entry: Entry) -> Entry:

@@ -1,4 +1,4 @@
-"""Detects a checkpoint whose output a workflow reset has discarded."""
+"""Detects a checkpoint whose output a reset or retry of the workflow has discarded."""
 
 import json
 from collections.abc import Mapping
@@ -25,20 +25,23 @@ class CheckpointOwner:
         self._workflow_id = run.workflow_id
         scheduled_at_ms = convert_to_unix_ms(info.scheduled_time)
         fields = [run.workflow_id, scope.generation, scope.run, self.task_number, scheduled_at_ms]
-        self.metadata = {METADATA_KEY: json.dumps(fields)} if header else {}
+        self._first_run_id = scope.first_run_id or scope.generation
+        self.metadata = {METADATA_KEY: json.dumps([*fields, self._first_run_id])} if header else {}
 
     def supersedes(self, metadata: Mapping[str, Any], *, includes_later: bool) -> bool:
-        """Whether this activity, or optionally a later one, saved it in the run that was reset."""
+        """Whether this activity, or optionally a later one, saved it in a discarded run."""
         if METADATA_KEY not in metadata or self.task_number is None:
             return False
-        workflow_id, generation, run, task_number, scheduled_at_ms = json.loads(
+        workflow_id, generation, run, task_number, scheduled_at_ms, first_run_id = json.loads(
             metadata[METADATA_KEY]
         )
         position, own_position = (run, task_number), (self._scope.run, self.task_number)
+        # Only a reset run has started before the activities of another generation.
+        is_reset = scheduled_at_ms >= self._scope.started_at_ms
+        is_retry = self._scope.retried and first_run_id == self._first_run_id
         return bool(
             workflow_id == self._workflow_id
             and generation != self._scope.generation
-            # Only a reset run has started before the activities of another generation.
-            and scheduled_at_ms >= self._scope.started_at_ms
+            and (is_reset or is_retry)
             and (position >= own_position if includes_later else position == own_position)
         )

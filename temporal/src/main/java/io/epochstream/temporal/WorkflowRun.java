@@ -17,6 +17,8 @@ record WorkflowRun(RunScope scope, boolean hasCronSchedule, boolean hasRetryPoli
             info.getContinuedExecutionRunId().orElse(""),
             info.getParentRunId().filter(runId -> !runId.isEmpty()).isPresent(),
             info.getRunStartedTimestampMillis(),
+            info.getFirstExecutionRunId(),
+            info.getAttempt(),
             header);
     return new WorkflowRun(
         RunScope.computeForRun(start, separateChildStreams),

@@ -28,6 +28,8 @@ import java.util.function.UnaryOperator;
  *     or redirect it
  * @param startedAtMs the start time of the generation's first run, or 0 if unknown
  * @param detached whether the activity with this scope writes as a producer of its own
+ * @param firstRunId the first run of the owner's execution, or empty if it started the generation
+ * @param retried whether a retry of the workflow started the generation
  */
 public record RunScope(
     String runId,
@@ -37,7 +39,9 @@ public record RunScope(
     long run,
     boolean seeded,
     long startedAtMs,
-    boolean detached) {
+    boolean detached,
+    String firstRunId,
+    boolean retried) {
   public static final String HEADER_NAME = "epochstream-scope";
   public static final String CHILD_PREFIX = "child/";
   public static final String ACTIVITY_PREFIX = "activity/";
@@ -59,6 +63,8 @@ public record RunScope(
       String continuedFromRunId,
       boolean hasParent,
       long startedAtMs,
+      String firstRunId,
+      int attempt,
       Map<String, Payload> header) {
     public static RunStart fromEvent(String workflowId, String runId, HistoryEvent firstEvent) {
       var started = firstEvent.getWorkflowExecutionStartedEventAttributes();
@@ -69,6 +75,8 @@ public record RunScope(
           started.getContinuedExecutionRunId(),
           !started.getParentWorkflowExecution().getRunId().isEmpty(),
           Timestamps.toMillis(firstEvent.getEventTime()),
+          started.getFirstExecutionRunId(),
+          started.getAttempt(),
           started.getHeader().getFieldsMap());
     }
 
@@ -99,7 +107,9 @@ public record RunScope(
             || isSuccessor
             || (start.hasParent() && header == null && !separateChildStreams),
         start.startedAtMs(),
-        /* detached= */ false);
+        /* detached= */ false,
+        start.firstRunId().equals(start.runId()) ? "" : start.firstRunId(),
+        start.attempt() > 1);
   }
 
   /** A header that names another run was copied by a reset. */
@@ -117,7 +127,9 @@ public record RunScope(
         header == null ? 0 : header.run,
         /* seeded= */ true,
         /* startedAtMs= */ 0,
-        header != null && header.detached);
+        header != null && header.detached,
+        /* firstRunId= */ "",
+        /* retried= */ false);
   }
 
   /**
@@ -145,12 +157,23 @@ public record RunScope(
         fields.path("run").asLong(),
         fields.path("seeded").asBoolean(),
         fields.path("startedAtMs").asLong(),
-        fields.path("detached").asBoolean());
+        fields.path("detached").asBoolean(),
+        fields.path("firstRunId").asText(),
+        fields.path("retried").asBoolean());
   }
 
   private RunScope copyWith(String newRunId, String newProducer, long newRun) {
     return new RunScope(
-        newRunId, workflowId, generation, newProducer, newRun, seeded, startedAtMs, detached);
+        newRunId,
+        workflowId,
+        generation,
+        newProducer,
+        newRun,
+        seeded,
+        startedAtMs,
+        detached,
+        firstRunId,
+        retried);
   }
 
   /** Returns whether the run belongs to the workflow that closes the stream. */
@@ -205,14 +228,19 @@ public record RunScope(
   }
 
   private ObjectNode toJson() {
-    return MAPPER
-        .createObjectNode()
-        .put("runId", runId)
-        .put("workflowId", workflowId)
-        .put("generation", generation)
-        .put("producer", producer)
-        .put("run", run)
-        .put("seeded", seeded)
-        .put("startedAtMs", startedAtMs);
+    ObjectNode fields =
+        MAPPER
+            .createObjectNode()
+            .put("runId", runId)
+            .put("workflowId", workflowId)
+            .put("generation", generation)
+            .put("producer", producer)
+            .put("run", run)
+            .put("seeded", seeded)
+            .put("startedAtMs", startedAtMs);
+    if (!firstRunId.isEmpty()) {
+      fields.put("firstRunId", firstRunId);
+    }
+    return retried ? fields.put("retried", true) : fields;
   }
 }

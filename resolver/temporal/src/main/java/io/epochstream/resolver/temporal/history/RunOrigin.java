@@ -46,6 +46,8 @@ public record RunOrigin(
             whole.continuedFromRunId(),
             whole.hasParent(),
             whole.startedAtMs(),
+            whole.firstRunId(),
+            whole.attempt(),
             scope == null ? Map.of() : Map.of(RunScope.HEADER_NAME, scope));
     Kind kind;
     if (start.isReset()) {
