@@ -119,7 +119,7 @@ public final class PortListener implements AutoCloseable {
       EndpointSelector selector)
       throws IOException {
     // One task per accepted socket, so the descriptor limit bounds these queues.
-    Map<NettyEventLoop, Executor> httpExecutors = new HashMap<>();
+    Map<ProtocolDetector.HttpQueue, Executor> httpExecutors = new HashMap<>();
     ConnectionBudget connectionBudget =
         ConnectionBudget.createForHeap(
             security.serverTls() == null ? 0 : ProtocolDetector.TLS_HANDSHAKE_BYTES);

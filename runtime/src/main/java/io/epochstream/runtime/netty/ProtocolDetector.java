@@ -52,7 +52,7 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   private final TransportSecurity security;
   private final SocketLimit socketLimit;
   private final EndpointSelector selector;
-  private final Map<NettyEventLoop, Executor> httpExecutors;
+  private final Map<HttpQueue, Executor> httpExecutors;
   private final ByteBuf received = Unpooled.buffer(0);
   private @Nullable Future<?> timeout;
   private @Nullable Service service;
@@ -63,11 +63,14 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
   /** What the connection's account holds for this handler. */
   private int chargedBytes;
 
+  /** A writer's new connection does not wait behind a burst of readers. */
+  record HttpQueue(NettyEventLoop loop, boolean isRead) {}
+
   ProtocolDetector(
       TransportSecurity security,
       SocketLimit socketLimit,
       EndpointSelector selector,
-      Map<NettyEventLoop, Executor> httpExecutors) {
+      Map<HttpQueue, Executor> httpExecutors) {
     this.httpExecutors = httpExecutors;
     this.security = security;
     this.socketLimit = socketLimit;
@@ -149,12 +152,14 @@ final class ProtocolDetector extends ChannelInboundHandlerAdapter {
     Endpoint endpoint = selector.selectEndpoint(service);
     requireNonNull(timeout).cancel(false);
     channel.config().setAutoRead(false);
-    if (service == null && READ_REQUEST_STARTS.contains(received.getInt(0))) {
+    boolean isRead = service == null && READ_REQUEST_STARTS.contains(received.getInt(0));
+    if (isRead) {
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     }
     Executor executor =
         service == null
-            ? httpExecutors.computeIfAbsent(endpoint.loop(), PacedExecutor::new)
+            ? httpExecutors.computeIfAbsent(
+                new HttpQueue(endpoint.loop(), isRead), queue -> new PacedExecutor(queue.loop()))
             : endpoint.loop();
     // Only registerChannel ends the migration, so the calls that can throw precede it.
     ConnectionBudget.setMigrating(channel, true);

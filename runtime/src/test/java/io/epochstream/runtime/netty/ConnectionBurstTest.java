@@ -20,13 +20,17 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.KeyManagerFactory;
@@ -55,6 +59,47 @@ class ConnectionBurstTest {
 
       assertThat(firstReadBytes.get(30, TimeUnit.SECONDS))
           .isLessThan(ConnectionBudget.GRANULARITY_BYTES);
+    }
+  }
+
+  @Test
+  void writerPassesTheReadersThatWaitForTheirLoop() throws Exception {
+    int readerCount = 8 * PacedExecutor.TASKS_PER_POLL;
+    Semaphore selections = new Semaphore(0);
+    CompletableFuture<Boolean> allQueued = new CompletableFuture<>();
+    BlockingQueue<Integer> startedPorts = new LinkedBlockingQueue<>();
+    Consumer<Channel> initializer =
+        channel -> startedPorts.add(((InetSocketAddress) channel.remoteAddress()).getPort());
+    List<Socket> sockets = new ArrayList<>();
+    try (NettyEventLoop acceptLoop = new NettyEventLoop("accept");
+        NettyEventLoop ioLoop = new NettyEventLoop("io");
+        PortListener listener =
+            PortListener.bind(
+                acceptLoop,
+                HostAndPort.fromParts("127.0.0.1", 0),
+                service -> {
+                  selections.release();
+                  return new PortListener.Endpoint(ioLoop, initializer);
+                })) {
+      ioLoop.execute(allQueued.completeOnTimeout(false, 120, TimeUnit.SECONDS)::join);
+      // The last connection shows that the writer's, which precedes it, is in its queue.
+      for (int index = 0; index < readerCount + 2; index++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), listener.getPort()));
+        String start = index == readerCount ? "POST / " : "GET / ";
+        sockets.get(index).getOutputStream().write(start.getBytes(US_ASCII));
+        assertThat(selections.tryAcquire(30, TimeUnit.SECONDS)).isTrue();
+      }
+      allQueued.complete(true);
+
+      List<Integer> ports = new ArrayList<>();
+      while (ports.size() < readerCount / 2) {
+        ports.add(startedPorts.poll(30, TimeUnit.SECONDS));
+      }
+      assertThat(ports).contains(sockets.get(readerCount).getLocalPort());
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 
