@@ -141,6 +141,19 @@ public final class SessionGroup {
     }
   }
 
+  /** Returns the report of the local replica for {@code hash} if it knows no leader, or null. */
+  @Nullable ShardLeader findLeaderlessReport(long hash) {
+    if (table != null) {
+      for (RoutingTable.Entry entry : table.entries()) {
+        if (entry.route().containsHash(hash)) {
+          ShardLeader report = leaders.get(entry.route().id());
+          return report != null && report.nodeId() == 0 ? report : null;
+        }
+      }
+    }
+    return null;
+  }
+
   /** See {@link ForkAuthorizer#authorizeRead}. */
   void authorizeForkRead(ForkRead read, Consumer<Response.@Nullable Refused> callback) {
     if (relayChannel == null) {

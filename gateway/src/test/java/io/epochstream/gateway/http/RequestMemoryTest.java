@@ -240,6 +240,25 @@ class RequestMemoryTest {
     assertThat(sendText(openSocket(), request.formatted(0))).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /v1/events?stream=%s HTTP/1.1\r\n\r\n",
+        "GET /v1/stream/%s?offset=-1&live=sse HTTP/1.1\r\n\r\n",
+        "GET /v1/stream/%s HTTP/1.1\r\n\r\n",
+        "POST /v1/stream/%s HTTP/1.1\r\nContent-Type: text/plain\r\nContent-Length: 1\r\n\r\nx"
+      })
+  void abandonedRequestsOfOneShardGetNoneOfAnotherRefused(String request) {
+    for (int i = 0; i < 500; i++) {
+      EmbeddedChannel socket = openSocket();
+      sendText(socket, request.formatted("unavailable"));
+      socket.close();
+    }
+
+    assertThat(sendText(openSocket(), request.formatted("unavailable"))).startsWith("HTTP/1.1 429");
+    assertThat(sendText(openSocket(), request.formatted("available"))).isEmpty();
+  }
+
   @Test
   void abandonedReadsGetNoWriteRefused() {
     String read = "HEAD /v1/stream/s HTTP/1.1\r\n\r\n";

@@ -16,6 +16,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ClientMessageEncoder;
@@ -242,6 +243,30 @@ class SessionGuardTest implements Connection {
 
     assertThat(String.join("", sentFrames)).containsOnlyOnce("no grant");
     assertThat(cluster.requests).containsExactly(new Command.Commit(ChannelFixture.ATTEMPT));
+  }
+
+  @Test
+  void relayedReadsOfALeaderlessShardDoNotFillTheConnectionsWindow() {
+    group.enableRelay(
+        cluster.network.createEndpoint(node.process, node.process.createLoop()),
+        cluster.getTable().nodes().get(0).address());
+    ConnectionHandler relay = group.acceptConnection(this);
+    var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, relay::onFrame));
+    encoder.writeHello(new Hello("", 0));
+    encoder.flush();
+    cluster.runForMillis(100);
+    node.setLeader(new ShardLeader(0, 1, 0));
+    cluster.runForMillis(100);
+    sentFrames.clear();
+
+    for (int id = 0; id < 100; id++) {
+      encoder.writeRequest(
+          id, new Query.Read("s", 0, 0, 1 << 20), 0, NO_PREDECESSOR, RequestOptions.RELAYED);
+    }
+    encoder.flush();
+    cluster.runForMillis(10);
+
+    assertThat(String.join("", sentFrames)).isNotEmpty().doesNotContain("queue is full");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.epochstream.gateway.http.attempt;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.connection.HttpSettings;
@@ -12,6 +13,7 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.wire.RequestSize;
@@ -181,7 +183,7 @@ public final class AttemptEndpoint {
         reportIfComplete();
         return;
       }
-      exchange.checkClusterAdmission();
+      exchange.checkClusterAdmission(Lists.transform(steps, Step::command));
       for (Step step : steps) {
         List<Step> waitingSteps = unknownStreams.get(step.command().stream());
         if (waitingSteps == null) {
@@ -206,6 +208,7 @@ public final class AttemptEndpoint {
           stream,
           exchange.getCaller(),
           exchange.trackClusterRequest(
+              new Query.Describe(stream),
               response -> {
                 descriptions.put(stream, response);
                 exchange.runHandler(

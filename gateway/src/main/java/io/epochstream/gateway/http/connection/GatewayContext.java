@@ -47,8 +47,8 @@ public final class GatewayContext {
     this.router = router;
     this.isolationGuard = new IsolationGuard(loop);
     this.outputBudget = new OutputBudget(loop, settings.maxOutputBytes());
-    this.abandonedRequests = new AbandonedRequests(settings.maxOutputBytes() / 8);
-    this.abandonedReads = new AbandonedRequests(settings.maxOutputBytes() / 8);
+    this.abandonedRequests = new AbandonedRequests(settings.maxOutputBytes() / 8, channel);
+    this.abandonedReads = new AbandonedRequests(settings.maxOutputBytes() / 8, channel);
   }
 
   public void setAccessPolicy(Access.Policy policy) {

@@ -1,6 +1,7 @@
 package io.epochstream.gateway.http.connection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.base.Splitter;
@@ -309,9 +310,9 @@ public final class HttpExchange {
 
   /** Finishes after a disconnect. Unanswered cluster requests then still hold memory. */
   void abandon() {
+    chargeUnansweredRequests();
     markFinished();
     abortHandler = refusal -> {};
-    chargeUnansweredRequests();
     request.discardHead();
     request.discardBody();
   }
@@ -333,7 +334,12 @@ public final class HttpExchange {
   private void chargeUnansweredRequests() {
     if (unansweredRequestCount > 0 && abandonedCharge == null) {
       abandonedCharge =
-          gateway.getAbandonedRequests(request.getMethod()).addRequest(estimateAbandonedBytes());
+          gateway
+              .getAbandonedRequests(request.getMethod())
+              .addRequest(
+                  estimateAbandonedBytes(),
+                  requireNonNullElse(pendingCallbacks, Set.<PendingCallback>of()).stream()
+                      .mapToLong(callback -> callback.clusterRequest.getRoutingHash()));
     }
   }
 
@@ -342,20 +348,25 @@ public final class HttpExchange {
   }
 
   /** Refuses the exchange before its first cluster request if abandoned ones fill their memory. */
-  public void checkClusterAdmission() {
+  public void checkClusterAdmission(List<? extends Request> clusterRequests) {
     if (!admittedToCluster) {
-      gateway.getAbandonedRequests(request.getMethod()).checkCapacity(estimateAbandonedBytes());
+      gateway
+          .getAbandonedRequests(request.getMethod())
+          .checkCapacity(
+              estimateAbandonedBytes(),
+              () -> clusterRequests.stream().mapToLong(Request::getRoutingHash));
       admittedToCluster = true;
     }
   }
 
   /**
-   * Counts a cluster request as unanswered until the returned callback runs. That calls and retains
-   * {@code callback} only while the exchange is unfinished.
+   * Counts {@code clusterRequest} as unanswered until the returned callback runs. That calls and
+   * retains {@code callback} only while the exchange is unfinished.
    */
-  public Consumer<Response> trackClusterRequest(Consumer<Response> callback) {
+  public Consumer<Response> trackClusterRequest(
+      Request clusterRequest, Consumer<Response> callback) {
     unansweredRequestCount++;
-    PendingCallback pending = new PendingCallback(callback);
+    PendingCallback pending = new PendingCallback(clusterRequest, callback);
     return response -> {
       if (--unansweredRequestCount == 0 && abandonedCharge != null) {
         abandonedCharge.cancel();
@@ -370,9 +381,11 @@ public final class HttpExchange {
    * ended.
    */
   private final class PendingCallback {
+    final Request clusterRequest;
     @Nullable Consumer<Response> delegate;
 
-    PendingCallback(Consumer<Response> delegate) {
+    PendingCallback(Request clusterRequest, Consumer<Response> delegate) {
+      this.clusterRequest = clusterRequest;
       if (!finished) {
         this.delegate = delegate;
         pendingCallbacks = pendingCallbacks == null ? new HashSet<>(2) : pendingCallbacks;
@@ -593,7 +606,7 @@ public final class HttpExchange {
   /** Checks access, and passes the cluster's response or refusal to {@code callback}. */
   public void forwardRequest(Request clusterRequest, Consumer<Response> callback) {
     checkAccess(Access.of(clusterRequest));
-    checkClusterAdmission();
+    checkClusterAdmission(List.of(clusterRequest));
     Consumer<Response> handler = response -> runHandler(() -> callback.accept(response));
     if (clusterRequest instanceof Command.IncarnationCommand) {
       // A task runs after the current socket read, which may also deliver the client's close.
@@ -607,11 +620,13 @@ public final class HttpExchange {
                               .send(
                                   clusterRequest,
                                   caller.withGuard(this::findStaleRefusal),
-                                  trackClusterRequest(handler))));
+                                  trackClusterRequest(clusterRequest, handler))));
     } else if (clusterRequest instanceof Query query) {
       scheduleQuery(query, /* expectedBytes= */ 0, handler);
     } else {
-      gateway.getChannel().send(clusterRequest, caller, trackClusterRequest(handler));
+      gateway
+          .getChannel()
+          .send(clusterRequest, caller, trackClusterRequest(clusterRequest, handler));
     }
   }
 
@@ -622,7 +637,7 @@ public final class HttpExchange {
   public void forwardAuthorizedQuery(Query query, Consumer<Response> callback) {
     runHandler(
         () -> {
-          checkClusterAdmission();
+          checkClusterAdmission(List.of(query));
           scheduleQuery(
               query,
               /* expectedBytes= */ 0,
@@ -631,7 +646,7 @@ public final class HttpExchange {
   }
 
   private void scheduleQuery(Query query, long expectedBytes, Consumer<Response> handler) {
-    PendingCallback pending = new PendingCallback(handler);
+    PendingCallback pending = new PendingCallback(query, handler);
     gateway
         .getOutputBudget()
         .getPageScheduler()
@@ -650,6 +665,7 @@ public final class HttpExchange {
         query,
         expectedBytes,
         trackClusterRequest(
+            query,
             response -> {
               long sizeBytes = ResponseSize.estimateBytes(response);
               if (response.equals(ResponseSize.BUFFERS_FULL)) {

@@ -27,6 +27,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamInfo;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -231,7 +232,7 @@ public final class StreamReadEndpoint {
     }
 
     void start(long timeoutMs) {
-      tails.checkCapacity();
+      tails.checkCapacity(List.of(name));
       tails.openCursor(
           exchange,
           name,

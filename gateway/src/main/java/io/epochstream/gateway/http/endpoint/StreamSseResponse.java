@@ -54,7 +54,7 @@ final class StreamSseResponse implements TailListener {
   void start(TailRegistry tails, String name, TailPosition start) {
     exchange.checkAccess(new Access(Access.Action.READ, name));
     exchange.admitAsTail();
-    tails.checkCapacity();
+    tails.checkCapacity(List.of(name));
     cursor =
         tails.openCursor(
             exchange,

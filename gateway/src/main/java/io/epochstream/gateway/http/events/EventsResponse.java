@@ -172,7 +172,7 @@ public final class EventsResponse implements ReaderMover.MovableReader {
   public void start(TailRegistry tails) {
     List<Source> sources = request.sources();
     TextValues.checkNoLimit(exchange.getRequest());
-    tails.checkCapacity();
+    tails.checkCapacity(Lists.transform(sources, Source::stream));
     if (sources.size() > 1) {
       // One feed is part of a connection's fixed size.
       tails.reserveFeeds(exchange, sources.stream().skip(1).map(Source::stream).toList(), view);

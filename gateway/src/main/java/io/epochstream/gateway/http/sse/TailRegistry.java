@@ -14,9 +14,9 @@ import io.epochstream.gateway.http.connection.AbandonedRequests;
 import io.epochstream.gateway.http.connection.HttpConnection;
 import io.epochstream.gateway.http.connection.HttpExchange;
 import io.epochstream.gateway.http.request.RefusalException;
-import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Request;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.runtime.Cancellable;
 import io.epochstream.runtime.EventLoop;
@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,12 +62,13 @@ public final class TailRegistry {
   public TailRegistry(
       EventLoop loop, ClusterChannel channel, PageScheduler scheduler, long maxAbandonedBytes) {
     hub = new TailHub(loop, new TrackingChannel(channel), scheduler);
-    abandonedCursors = new AbandonedRequests(maxAbandonedBytes);
+    abandonedCursors = new AbandonedRequests(maxAbandonedBytes, channel);
   }
 
-  /** Refuses a new tail while cancelled cursors fill their memory. */
-  public void checkCapacity() {
-    abandonedCursors.checkCapacity(ABANDONED_CURSOR_BYTES);
+  /** Refuses a new tail of {@code streams} while cancelled cursors fill their memory. */
+  public void checkCapacity(List<String> streams) {
+    abandonedCursors.checkCapacity(
+        ABANDONED_CURSOR_BYTES, () -> streams.stream().mapToLong(StreamHash::hashName));
   }
 
   /**
@@ -139,11 +141,13 @@ public final class TailRegistry {
 
   /** Any unanswered request of {@code stream} may retain the cursor, so the newest one counts. */
   private void chargeCancelledCursor(String stream) {
-    List<Cancellable> charges = pendingCharges.get(new Query.Describe(stream).getRoutingHash());
+    long hash = StreamHash.hashName(stream);
+    List<Cancellable> charges = pendingCharges.get(hash);
     if (charges != null) {
       charges.add(
           abandonedCursors.addRequest(
-              ABANDONED_CURSOR_BYTES + (long) BYTES_PER_NAME_CHARACTER * stream.length()));
+              ABANDONED_CURSOR_BYTES + (long) BYTES_PER_NAME_CHARACTER * stream.length(),
+              LongStream.of(hash)));
     }
   }
 
