@@ -10,6 +10,7 @@ from aiohttp import web
 from chat_workflow import Chat
 from epochstream.temporal import EpochStreamPlugin, get_stream_name
 from temporalio.client import Client
+from temporalio.service import RPCError
 from temporalio.worker import Worker
 
 NODE_URL = os.environ["EPOCHSTREAM_URL"]
@@ -27,10 +28,24 @@ async def main() -> None:
         handle = await client.start_workflow(
             Chat.run, await request.text(), id=f"chat-{uuid.uuid4()}", task_queue="chat"
         )
-        return web.json_response({"url": NODE_URL, "stream": await get_stream_name(client, handle)})
+        return web.json_response({"id": handle.id})
+
+    async def locate_answer(request: web.Request) -> web.Response:
+        try:
+            handle = client.get_workflow_handle(request.match_info["id"])
+            stream = await get_stream_name(client, handle)
+        except RPCError as error:
+            raise web.HTTPBadGateway(text=error.message) from error
+        return web.json_response({"url": NODE_URL, "stream": stream})
 
     application = web.Application()
-    application.add_routes([web.get("/", send_page), web.post("/answers", start_answer)])
+    application.add_routes(
+        [
+            web.get("/", send_page),
+            web.post("/answers", start_answer),
+            web.get("/answers/{id}", locate_answer),
+        ]
+    )
     runner = web.AppRunner(application)
     await runner.setup()
     await web.TCPSite(runner, "127.0.0.1", PORT).start()

@@ -67,3 +67,11 @@ test("the example's page outlasts a failing backend, shows its queue, scrolls an
       ["second", "Where?"],
     ]);
 });
+
+test("the example's page names the cause if the backend refuses its chat", async (context) => {
+  const page = await openPage(context, "about:blank");
+  await page.route("**/example", (route) => route.fulfill({ path: PAGE_PATH }));
+  await page.route("**/chat/*/*", (route) => route.fulfill({ status: 404, body: "invalid name" }));
+  await page.goto(`${nodeUrl}/example#My_Chat`);
+  await expect.poll(() => page.locator("#connection").textContent()).toContain("invalid name");
+});

@@ -1,6 +1,8 @@
 import { expect, inject, test } from "vitest";
 import { EpochStreamClient } from "../src/index.js";
+import { write } from "../dist/temporal/index.js";
 import { openPage } from "./support/browser.js";
+import { createExecutionFixture } from "./support/execution-fixture.js";
 import { startProxy } from "./support/proxy.js";
 import { appendRecords, commitAttempt, commitRecords, stageRecords } from "./support/streams.js";
 
@@ -41,6 +43,73 @@ test("provisional text is marked, disappears on withdrawal and settles on commit
   await waitForTexts(page, ".view .badge", ["ended: completed"]);
   await waitForTexts(page, ".committed .records", ["Right answer"]);
   expect(await getFontStyle()).toBe("normal");
+});
+
+test("a worker's stream is shown through a reset, by either name and beside a plain stream", async (context) => {
+  const { baseName, scripts, startRun, createLatch, resetRun, getStreamName } =
+    await createExecutionFixture(context);
+  const latch = createLatch();
+  let attemptCount = 0;
+  scripts.second = () => (++attemptCount === 1 ? write("discarded").then(() => latch) : write("repeated"));
+  const run = await startRun(["first", "second"]);
+  const generation = await getStreamName(run);
+  await commitRecords(client, "page/beside", [0, 1, 1], ["before"]);
+  const fragment = new URLSearchParams([generation, baseName, "page/beside"].map((name) => ["stream", name]));
+  const page = await openPage(context, `${urls[0]}/#${fragment}`);
+  await waitForTexts(page, ".committed", ["first", "first", "before"]);
+  await waitForTexts(page, ".provisional", ["discarded", "discarded", ""]);
+
+  const { runId } = await resetRun(run, "findLast");
+  await waitForTexts(page, ".view .badge", ["ended: completed", "ended: completed", "live"]);
+  latch.release();
+  await commitRecords(client, "page/beside", [0, 2, 1], ["after"]);
+  await waitForTexts(page, ".attempts", [
+    expect.stringMatching(/^\s*firstrepeated\s*$/),
+    expect.stringMatching(/^\s*firstrepeated\s*$/),
+    expect.stringMatching(/^\s*beforeafter\s*$/),
+  ]);
+  await waitForTexts(page, ".view h2", [`${baseName} › ${runId}`, `${baseName} › ${runId}`, "page/beside"]);
+  await page.getByLabel("Stream name or prefix").fill(generation);
+  await waitForTexts(page, "#streams tr:first-child td:last-child", ["superseded"]);
+
+  await client.admin.deleteStream(await client.admin.describeStream(generation));
+  await page.reload();
+  await waitForTexts(page, ".view .badge", [
+    expect.stringContaining("STREAM_NOT_FOUND"),
+    "ended: completed",
+    "live",
+  ]);
+});
+
+test("the page marks a slow node, a down node, binary records and an invalid token", async (context) => {
+  await fetch(`${urls[0]}/v1/stream/page/binary`, {
+    method: "PUT",
+    headers: { "Content-Type": "application/octet-stream" },
+    body: "abc",
+  });
+  const page = await openPage(context, `${urls[0]}/#stream=page/binary`);
+  await waitForTexts(page, ".records", ["base64: YWJj\n"]);
+
+  const cluster = await (await fetch(`${urls[0]}/v1/cluster`)).json();
+  const changes = [{}, { slow: true }, { health: "DOWN" }];
+  const nodes = cluster.nodes.map((node, index) => ({
+    ...node,
+    health: "UP",
+    slow: false,
+    ...changes[index],
+  }));
+  await page.route("**/v1/cluster", (route) =>
+    route.fulfill({
+      json: { ...cluster, controller: {}, underReplicatedShardCount: 0, unavailableShardCount: 0, nodes },
+    }),
+  );
+  await waitForTexts(page, "#nodes [data-level=warning]", ["active, slow"]);
+  await waitForTexts(page, "#nodes [data-level=error]", ["down"]);
+  await waitForTexts(page, "#health", ["a node is slow"]);
+
+  await page.evaluate(() => (location.hash += "&token=abc…"));
+  await waitForTexts(page, ".view .badge", [expect.stringContaining("the access token is invalid")]);
+  await waitForTexts(page, "#outage", [""]);
 });
 
 test("a reload in the middle of an answer gives the same text as an unbroken reader", async (context) => {

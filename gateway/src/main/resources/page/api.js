@@ -26,6 +26,14 @@ export function createFragment(streams) {
 
 function getHeaders() {
   const token = parseFragment().get("token");
+  if (token && /[^ -~]/.test(token)) {
+    // `fetch` would throw for the header, as it does for an unreachable node.
+    throw createProblemError({
+      status: 401,
+      code: "UNAUTHENTICATED",
+      detail: "the access token is invalid: it has a character that is not printable ASCII",
+    });
+  }
   return token ? { Authorization: `Bearer ${token}` } : {};
 }
 
@@ -63,12 +71,19 @@ export async function* fetchEvents(query, signal) {
   const response = await fetchResponse(url, AbortSignal.any([signal, idleTimeout.signal]));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   let partialEvent = "";
-  for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    clearTimeout(timer);
-    timer = startTimer();
-    const texts = (partialEvent + chunk.value).split("\n\n");
-    partialEvent = texts.pop();
-    yield* texts.map(parseEvent).filter((event) => event.id !== undefined);
+  try {
+    for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
+      clearTimeout(timer);
+      timer = startTimer();
+      const texts = (partialEvent + chunk.value).split("\n\n");
+      partialEvent = texts.pop();
+      for (const text of texts) {
+        const event = parseEvent(text);
+        yield* event.id === undefined ? [] : [event];
+      }
+    }
+  } finally {
+    idleTimeout.abort();
   }
 }
 

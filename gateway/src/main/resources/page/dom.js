@@ -11,6 +11,14 @@ export function setBadge(badge, level, text) {
   badge.textContent = text;
 }
 
+/** Returns the nodes that show `stream`, whose separator before a generation has no glyph. */
+export function createNameNodes(stream) {
+  const [name, generation] = stream.split("\u001f");
+  return generation === undefined
+    ? [name]
+    : [name, createElement("span", { className: "generation" }, ` › ${generation}`)];
+}
+
 /** Replaces a table body's rows only if they differ, which preserves focus and selection. */
 export function setRows(tableBody, rows) {
   const replacement = createElement(

@@ -1,5 +1,5 @@
 import { createFragment, fetchResponse, getSelectedStreams } from "./api.js";
-import { createElement, setBadge, setRows } from "./dom.js";
+import { createElement, createNameNodes, setBadge, setRows } from "./dom.js";
 import { StreamView } from "./stream-view.js";
 import { Subscription } from "./subscription.js";
 
@@ -17,14 +17,25 @@ function showSelectedStreams() {
   subscription?.cancel();
   const streams = getSelectedStreams();
   const closeStream = (stream) => (location.hash = createFragment(streams.filter((name) => name !== stream)));
-  const views = new Map(streams.map((stream) => [stream, new StreamView(stream, () => closeStream(stream))]));
-  document.querySelector("#views").replaceChildren(...Array.from(views.values(), (view) => view.element));
+  const views = streams.map((stream) => new StreamView(stream, () => closeStream(stream)));
+  document.querySelector("#views").replaceChildren(...views.map((view) => view.element));
   subscription = new Subscription(views);
 }
 
-function describeNode({ health, diskState, state }) {
-  const condition = health === "UP" ? state : health;
-  return (diskState === "OK" ? condition : `${condition}, disk ${diskState}`).toLowerCase();
+function createNodeBadge({ health, diskState, state, slow }) {
+  const conditions = [
+    health === "UP" ? state : health,
+    ...(slow ? ["slow"] : []),
+    ...(diskState === "OK" ? [] : [`disk ${diskState}`]),
+  ];
+  const badge = createElement("span", { className: "badge" });
+  const isHealthy = health === "UP" && conditions.length === 1;
+  setBadge(
+    badge,
+    health === "DOWN" ? "error" : isHealthy ? "ok" : "warning",
+    conditions.join(", ").toLowerCase(),
+  );
+  return badge;
 }
 
 function describeHealth(cluster) {
@@ -45,6 +56,9 @@ function describeHealth(cluster) {
   }
   if (cluster.underReplicatedShardCount > 0) {
     return ["warning", `under-replicated shards: ${cluster.underReplicatedShardCount}`];
+  }
+  if (cluster.nodes.some((node) => node.slow)) {
+    return ["warning", "a node is slow"];
   }
   return ["ok", cluster.settled ? "healthy" : "healthy, rebalancing"];
 }
@@ -71,7 +85,7 @@ async function refreshCluster() {
     const cluster = await (await fetchResponse("v1/cluster")).json();
     nodes = knownNodes = cluster.nodes;
     setBadge(health, ...describeHealth(cluster));
-    note.textContent = `Shards: ${cluster.shards.length}, plus one for the controller`;
+    note.textContent = `Shards: ${cluster.shards.length + 1}, including the controller's`;
   } catch (error) {
     setBadge(health, "warning", "health unknown");
     note.textContent = error.message;
@@ -85,7 +99,7 @@ async function refreshCluster() {
   }
   setRows(
     document.querySelector("#nodes"),
-    nodes.map((node) => [node.id, node.address, node.replicaCount, describeNode(node)]),
+    nodes.map((node) => [node.id, node.address, node.replicaCount, createNodeBadge(node)]),
   );
 }
 
@@ -115,14 +129,14 @@ async function refreshStreams() {
   }
   const rows = streams
     .sort((left, right) => left.stream.localeCompare(right.stream))
-    .map(({ stream, firstOffset, nextOffset, closed }) => [
+    .map(({ stream, firstOffset, nextOffset, closed, endReason }) => [
       createElement(
         "a",
         { href: createFragment([stream]), onclick: (event) => followStream(event, stream) },
-        stream,
+        ...createNameNodes(stream),
       ),
       nextOffset - firstOffset,
-      closed ? "closed" : "open",
+      endReason === "superseded" ? endReason : closed ? "closed" : "open",
     ]);
   setRows(document.querySelector("#streams"), rows);
   document.querySelector("#streams-note").textContent = note;

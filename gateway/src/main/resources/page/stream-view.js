@@ -1,8 +1,10 @@
 import { getTextField } from "./api.js";
-import { createElement, setBadge } from "./dom.js";
+import { createElement, createNameNodes, setBadge } from "./dom.js";
 
 /** The most committed records that a view holds, and the most of each undecided attempt. Layout time grows with it. */
 export const MAX_RECORD_COUNT = 2000;
+
+const ATTEMPT_EVENT_TYPES = ["provisional", "withdraw", "commit", "records"];
 
 /**
  * Shows a string, or an object's `textField`, as running text, and any other record as a line of JSON.
@@ -34,11 +36,15 @@ function createAttemptRow(label) {
   return row;
 }
 
-function appendRecords(row, records) {
+function appendRecords(row, records, isBase64) {
   const textField = getTextField();
   const container = row.querySelector(".records");
   for (const record of records.slice(-MAX_RECORD_COUNT)) {
-    container.append(createRecordElement(record, textField, container.lastChild?.fields));
+    container.append(
+      isBase64
+        ? createElement("span", { className: "json" }, `base64: ${record}\n`)
+        : createRecordElement(record, textField, container.lastChild?.fields),
+    );
   }
 }
 
@@ -52,10 +58,14 @@ function removeOldRecords(element) {
 /** The live view of one stream: a row for each committed attempt, then one for each undecided attempt. */
 export class StreamView {
   element = document.querySelector("#view-template").content.firstElementChild.cloneNode(true);
+  /** The selected stream, or the last fork that has superseded it. */
+  stream;
   hasEnded = false;
   /** Whether the stream is known to exist. */
   exists = false;
   #hasExisted = false;
+  #supersededStreams = new Set();
+  #isBinary = false;
   #committed = this.element.querySelector(".committed");
   #provisionalRows = new Map();
   #recordCount = 0;
@@ -64,7 +74,7 @@ export class StreamView {
   #isRenderScheduled = false;
 
   constructor(stream, onClose) {
-    this.element.querySelector("h2").textContent = stream;
+    this.#setStream(stream);
     this.element.querySelector("button").onclick = onClose;
     let previousScrollTop = 0;
     this.element.querySelector(".attempts").onscroll = ({ target }) => {
@@ -73,6 +83,11 @@ export class StreamView {
       previousScrollTop = target.scrollTop;
     };
     this.setStatus("neutral", "connecting");
+  }
+
+  #setStream(stream) {
+    this.stream = stream;
+    this.element.querySelector("h2").replaceChildren(...createNameNodes(stream));
   }
 
   setStatus(level, text) {
@@ -106,7 +121,10 @@ export class StreamView {
   }
 
   applyEvent(type, event) {
-    if (type === "start") {
+    if (type === "content-type") {
+      this.#isBinary = !/^(text\/|application\/json\s*(;|$))/i.test(event.contentType);
+    }
+    if (!["reset", "end", ...ATTEMPT_EVENT_TYPES].includes(type)) {
       return;
     }
     if (type !== "reset" && !this.exists) {
@@ -118,14 +136,26 @@ export class StreamView {
     } else {
       this.#applyAttemptEvent(type, event);
     }
-    if (type === "end") {
+    if (type === "end" && event.next !== undefined && !this.#supersededStreams.has(event.next)) {
+      this.#followFork(event.next);
+    } else if (type === "end") {
       this.setStatus("neutral", `ended: ${event.reason}`);
       this.hasEnded = true;
     }
     this.#scheduleRender();
   }
 
+  /** The fork has its own copies of the records that survive. */
+  #followFork(next) {
+    this.#supersededStreams.add(this.stream);
+    this.#setStream(next);
+    this.#hasExisted = false;
+    this.startConnection({ isResume: false });
+    this.setStatus("neutral", "superseded, following its fork");
+  }
+
   #applyAttemptEvent(type, event) {
+    const isBase64 = this.#isBinary || event.encoding === "base64";
     const label = formatAttempt(event);
     const row = this.#provisionalRows.get(label) ?? createAttemptRow(label);
     if (type === "provisional") {
@@ -133,7 +163,7 @@ export class StreamView {
         this.#provisionalRows.set(label, row);
         this.element.querySelector(".provisional").append(row);
       }
-      appendRecords(row, event.records);
+      appendRecords(row, event.records, isBase64);
       return;
     }
     this.#provisionalRows.delete(label);
@@ -148,7 +178,7 @@ export class StreamView {
       if (this.#committed.lastElementChild?.dataset.label !== label) {
         this.#committed.append(createAttemptRow(label));
       }
-      appendRecords(this.#committed.lastElementChild, event.records);
+      appendRecords(this.#committed.lastElementChild, event.records, isBase64);
       this.#recordCount = event.offset + event.records.length;
     }
   }

@@ -10,7 +10,7 @@ function isFinal({ status }) {
 
 /** Feeds the views of up to 100 streams from one connection. */
 export class Subscription {
-  /** Maps the name of each stream that is still followed to its StreamView. */
+  /** The StreamViews that are still followed. After a fork, two can have the same stream. */
   #views;
   #cancellation = new AbortController();
   #lastEventId = "";
@@ -18,7 +18,7 @@ export class Subscription {
   #pollTimer = setInterval(() => this.#checkEmptyStreams(), EXISTENCE_POLL_INTERVAL_MS);
 
   constructor(views) {
-    this.#views = new Map(views);
+    this.#views = new Set(views);
     this.#followStreams();
   }
 
@@ -28,24 +28,40 @@ export class Subscription {
   }
 
   async #followStreams() {
-    while (!this.#cancellation.signal.aborted && [...this.#views.values()].some((view) => !view.hasEnded)) {
-      const error = await this.#readResponse().catch((error) => error);
-      this.#isConnected = false;
-      if (error && isFinal(error)) {
-        await this.#handleRefusal(error);
+    while (!this.#cancellation.signal.aborted && [...this.#views].some((view) => !view.hasEnded)) {
+      try {
+        if (await this.#readResponse()) {
+          this.#discardPositions();
+          continue;
+        }
+      } catch (error) {
+        this.#isConnected = false;
+        if (isFinal(error)) {
+          await this.#handleRefusal(error);
+        }
       }
+      this.#isConnected = false;
       this.#views.forEach((view) => view.setStatus("warning", "connection lost, reconnecting"));
       await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
     }
   }
 
+  /** An id covers one set of streams. An ended view keeps its records, and needs no new start. */
+  #discardPositions() {
+    this.#isConnected = false;
+    this.#lastEventId = "";
+    this.#views.forEach((view) => view.hasEnded && this.#views.delete(view));
+  }
+
+  /** Returns true if it stops because a view has moved on to a fork. */
   async #readResponse() {
     const query = new URLSearchParams({
       view: "provisional",
+      contentType: true,
       last: MAX_RECORD_COUNT,
       lastEventId: this.#lastEventId,
     });
-    this.#views.forEach((_, stream) => query.append("stream", stream));
+    this.#views.forEach((view) => query.append("stream", view.stream));
     for await (const { id, type, data } of fetchEvents(query, this.#cancellation.signal)) {
       if (!this.#isConnected) {
         this.#isConnected = true;
@@ -53,37 +69,44 @@ export class Subscription {
         this.#checkEmptyStreams();
       }
       this.#lastEventId = id;
-      this.#views.get(data?.stream)?.applyEvent(type, data);
+      const views = [...this.#views].filter((view) => view.stream === data?.stream);
+      views.forEach((view) => view.applyEvent(type, data));
+      if (views.some((view) => view.stream !== data.stream)) {
+        return true;
+      }
     }
+    return false;
   }
 
   /** One stream's refusal ends the response of all, so the others start again without it. */
   async #handleRefusal(error) {
     const streamCount = this.#views.size;
     this.#lastEventId = "";
-    for (const [stream, view] of this.#views) {
-      const refusal = await findRefusal(stream);
-      if (view.hasEnded || (refusal && isFinal(refusal) && refusal.status !== 404)) {
-        this.#removeStream(stream, refusal ?? error);
+    for (const view of this.#views) {
+      const refusal = await findRefusal(view.stream);
+      const isFinalRefusal =
+        refusal && isFinal(refusal) && (refusal.status !== 404 || (await isGone(view.stream)));
+      if (view.hasEnded || isFinalRefusal) {
+        this.#removeView(view, refusal ?? error);
       }
     }
     // A new start position remedies a delete (404), and a trim or a reused name (410).
     if (this.#views.size === streamCount && error.status !== 404 && error.status !== 410) {
-      this.#views.forEach((_, stream) => this.#removeStream(stream, error));
+      this.#views.forEach((view) => this.#removeView(view, error));
     }
   }
 
-  #removeStream(stream, error) {
-    this.#views.get(stream).setStatus("error", error.message);
-    this.#views.delete(stream);
+  #removeView(view, error) {
+    view.setStatus("error", error.message);
+    this.#views.delete(view);
   }
 
   /** No event distinguishes an empty stream from a missing one. */
   #checkEmptyStreams() {
     const needsCheck = (view) => this.#isConnected && !view.exists;
-    this.#views.forEach(async (view, stream) => {
+    this.#views.forEach(async (view) => {
       if (needsCheck(view)) {
-        const refusal = await findRefusal(stream);
+        const refusal = await findRefusal(view.stream);
         if (needsCheck(view) && (!refusal || refusal.code === "STREAM_NOT_FOUND")) {
           view.setExistence(!refusal);
         }
@@ -99,5 +122,15 @@ async function findRefusal(stream) {
     return null;
   } catch (error) {
     return error;
+  }
+}
+
+/** A new reader waits for a missing stream, unless that is a deleted generation that cannot return. */
+async function isGone(stream) {
+  try {
+    await (await fetchResponse(`v1/events?${new URLSearchParams({ stream })}`)).body?.cancel();
+    return false;
+  } catch (error) {
+    return error.status === 404;
   }
 }

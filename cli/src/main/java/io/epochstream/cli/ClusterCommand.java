@@ -120,6 +120,9 @@ final class ClusterCommand {
   }
 
   private static String describeHealth(NodeStatus node) {
+    if (node.slow() && node.health() == NodeHealth.UP && node.diskState() == DiskState.OK) {
+      return "slow";
+    }
     String health =
         node.diskState() == DiskState.FULL
                 || (node.diskState() == DiskState.LOW && node.health() == NodeHealth.UP)

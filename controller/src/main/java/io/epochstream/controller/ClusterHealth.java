@@ -81,6 +81,10 @@ public record ClusterHealth(
     return replies.get(nodeId) instanceof Pong pong ? pong.featureLevels() : null;
   }
 
+  boolean isSlow(int nodeId) {
+    return replies.get(nodeId) instanceof Pong pong && pong.slow();
+  }
+
   DiskState getDiskState(int nodeId) {
     if (replies.get(nodeId) instanceof Pong pong) {
       return pong.diskState();

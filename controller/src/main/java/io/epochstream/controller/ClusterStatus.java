@@ -54,7 +54,8 @@ public record ClusterStatus(
   /**
    * A member. The replica counts include the controller's group, and {@code leaderCount} counts
    * preferred leaders of shards. {@code down} and {@code recovering} are the controller's last
-   * record. {@code featureLevels} is null unless the node has answered a ping.
+   * record. {@code featureLevels} is null and {@code slow} false unless the node has answered a
+   * ping.
    */
   public record NodeStatus(
       int id,
@@ -69,7 +70,8 @@ public record ClusterStatus(
       int replicaCount,
       int plannedReplicaCount,
       int leaderCount,
-      @Nullable VersionRange featureLevels) {}
+      @Nullable VersionRange featureLevels,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean slow) {}
 
   /** A shard's committed range and members, and the voters that it is moving to. */
   public record ShardStatus(
@@ -156,7 +158,8 @@ public record ClusterStatus(
                     replicas.count(node.id()),
                     plannedReplicas.count(node.id()),
                     leaders.count(node.id()),
-                    health.findFeatureLevels(node.id())))
+                    health.findFeatureLevels(node.id()),
+                    health.isSlow(node.id())))
         .toList();
   }
 

@@ -295,7 +295,8 @@ public sealed interface ControlMessage {
       DiskState diskState,
       List<Integer> ledGroupIds,
       List<Integer> suspendedNodeIds,
-      VersionRange featureLevels)
+      VersionRange featureLevels,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) boolean slow)
       implements ControlMessage {}
 
   /** The request may succeed later or on another node. Also stands for a missing reply. */

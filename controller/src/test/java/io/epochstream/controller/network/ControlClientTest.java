@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.HostAndPort;
 import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.placement.DiskState;
 import io.epochstream.protocol.NodeInfo;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.EventLoop;
@@ -42,6 +44,34 @@ class ControlClientTest {
 
     assertThat(scheduler.runUntil(() -> !replies.isEmpty(), Duration.ofMinutes(1))).isTrue();
     assertThat(replies.values()).hasSize(nodes.size()).containsOnly(new ControlMessage.Accepted());
+  }
+
+  @Test
+  void pongOfAnEarlierReleaseIsNotSlow() {
+    VersionRange levels = new VersionRange(1, 2);
+    Map<String, Object> fields =
+        Map.of(
+            "recovering",
+            false,
+            "diskState",
+            DiskState.OK,
+            "ledGroupIds",
+            List.of(),
+            "suspendedNodeIds",
+            List.of(),
+            "featureLevels",
+            levels);
+    byte[] encoded = MetadataCodec.encodeValue(List.of("Pong", fields));
+
+    assertThat(MetadataCodec.decodeValue(encoded, ControlMessage.class))
+        .isEqualTo(
+            new ControlMessage.Pong(
+                /* recovering= */ false,
+                DiskState.OK,
+                List.of(),
+                List.of(),
+                levels,
+                /* slow= */ false));
   }
 
   /** The reply arrives once the sender's only CPU has completed this and all earlier handshakes. */

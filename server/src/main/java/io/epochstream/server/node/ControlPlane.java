@@ -387,7 +387,8 @@ public final class ControlPlane {
                         getDiskState(),
                         listLedGroupIds(),
                         context.listSuspendedNodeIds(),
-                        featureLevels)));
+                        featureLevels,
+                        context.replication().isSlow())));
   }
 
   private List<Integer> listLedGroupIds() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.cluster.ChannelOptions;
 import io.epochstream.client.cluster.ClusterChannel;
+import io.epochstream.controller.ClusterStatus.NodeStatus;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ContentKind;
@@ -46,6 +47,22 @@ class SlowNodeTest {
 
     slowNode.getProcess().setCpuDelayNanos(0);
     cluster.awaitCondition("the return of leadership", () -> isLeader(slowNode));
+  }
+
+  @Test
+  void clusterStatusNamesTheSlowNode() {
+    cluster.runFor(Duration.ofSeconds(4));
+    SimulatedNode slowNode =
+        cluster.nodes.stream().filter(this::isLeader).findFirst().orElseThrow();
+    assertThat(cluster.fetchStatus().nodes()).noneMatch(NodeStatus::slow);
+
+    slowNode.getProcess().setCpuDelayNanos(300_000_000);
+    countWrites(Duration.ofSeconds(3));
+
+    assertThat(cluster.fetchStatus().nodes())
+        .filteredOn(NodeStatus::slow)
+        .extracting(NodeStatus::id)
+        .containsExactly(cluster.nodes.indexOf(slowNode) + 1);
   }
 
   private int countWrites(Duration duration) {

@@ -59,7 +59,12 @@ final class ChatHandler implements HttpHandler {
                 Resources.toString(Resources.getResource(ChatHandler.class, "chat.html"), UTF_8));
         case "GET events" -> proxyEvents(exchange, getStreamName(route.group(1)));
         case "POST ask", "POST stop" -> signalWorkflow(exchange, route.group(1), route.group(2));
-        default -> sendResponse(exchange, 404, "text/plain", "unknown method or path");
+        default ->
+            sendResponse(
+                exchange,
+                404,
+                "text/plain",
+                "unknown method or path; a chat's name has 1 to 64 characters of a-z, 0-9 and -");
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
