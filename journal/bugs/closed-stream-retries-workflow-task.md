@@ -10,4 +10,7 @@ An independent model-run test found it.
 
 **Cost.** The workflow's code cannot catch that failure, and a replay of the failed run does not match its last task.
 
-**Test.** `BlockedWorkflowTest.workflowWhoseStreamIsClosedFailsAtItsNextWrite`.
+**Regression.** An independent model-run test failed a workflow with a TTL that passed beside a prepared attempt. Such a stream is closed, but shows no reason until its end, so all three plugins took
+the expiry for permanent. They now wait for the end. Until then, a write to a stream that an administrator has closed is retried too.
+
+**Tests.** `BlockedWorkflowTest`: `workflowWhoseStreamIsClosedFailsAtItsNextWrite` and `expiryBesideAPreparedAttemptDoesNotFailTheWorkflow`.

@@ -12,4 +12,7 @@ An independent model-run test found it.
 
 **Rejected.** Marking the details and hiding them from the retry. The TypeScript SDK sends one value, so the mark would change its type for workflows and for workers of 0.4.0. The first fix repeated only strings and numbers, and a model-run review showed a job that was submitted twice.
 
+**Second review.** An independent model-run test lost records again. Before the first write, the SDK got the activity's own object, and encoded it after later changes. Java also took an `AtomicInteger`
+for immutable, and TypeScript's `structuredClone` dropped a nested `toJSON`. The SDK now gets the copy, which TypeScript makes with the worker's payload converter. If Java has no exact copy, the first write clears the details.
+
 **Tests.** `InterruptedActivityTest`, `temporal-activities.test.js` and `test_retry_resumes_from_heartbeat_details_before_first_write`.

@@ -122,6 +122,17 @@ async def resume_from_heartbeat(row_count: int) -> int:
 
 
 @activity.defn
+async def advance_shared_progress(row_count: int) -> None:
+    progress = next(iter(activity.info().heartbeat_details), {"row": 0})
+    activity.heartbeat(progress)
+    while progress["row"] < row_count:
+        write(progress["row"])
+        progress["row"] += 1
+    if activity.info().attempt == 1:
+        raise RuntimeError("injected failure")
+
+
+@activity.defn
 async def reattach_to_job(_argument: None) -> None:
     attempt = activity.info().attempt
     details = next(iter(activity.info().heartbeat_details), {"job": attempt})
@@ -208,6 +219,7 @@ ACTIVITIES = [
     resume_from_heartbeat,
     write_pages,
     keep_partial_answer,
+    advance_shared_progress,
     reattach_to_job,
     write_through_shutdown,
     return_at_cancellation,

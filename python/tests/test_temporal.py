@@ -136,6 +136,11 @@ async def test_retry_resumes_from_heartbeat_details_before_first_write(system):
     assert await handle.result() == [2]
 
 
+async def test_retry_does_not_get_changes_to_details_after_their_heartbeat(system):
+    handle = await system.start_steps(["advance_shared_progress", 3])
+    assert await system.read_output(handle) == ([0, 1, 2], "completed")
+
+
 async def test_details_before_first_write_reach_the_retry(system):
     handle = await system.start_steps(["reattach_to_job", None])
     assert await system.read_output(handle) == ([{"job": 1}], "completed")

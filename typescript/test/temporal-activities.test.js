@@ -110,6 +110,27 @@ test.concurrent("the details before the first write outlast later changes and re
   await reader.expectTranscript("job 1", "end:completed");
 });
 
+test.concurrent("a retry gets the details as Temporal would have stored them then", async (context) => {
+  const { scripts, startWorkflow } = await createFixture(context);
+  class RowId {
+    #value = 1;
+    toJSON = () => this.#value;
+    advance = () => this.#value++;
+  }
+  scripts.model = async (attempt) => {
+    const details = attempt === 1 ? { nextId: new RowId() } : activityInfo().heartbeatDetails;
+    heartbeat(details);
+    await write({ ...details });
+    if (attempt === 1) {
+      details.nextId.advance();
+      heartbeat(details);
+      throw new Error("injected failure");
+    }
+  };
+  const { reader } = await startWorkflow(["model"]);
+  await reader.expectTranscript({ nextId: 1 }, "end:completed");
+});
+
 test.concurrent("a shutdown before the first write does not complete an empty answer", async (context) => {
   const { testId, scripts, startWorkflow, startWorker, createLatch } = await createFixture(context);
   const waiting = createLatch();

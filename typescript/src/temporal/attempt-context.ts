@@ -1,5 +1,6 @@
 // Keeps an attempt's heartbeats and cancellation from leading to incomplete output.
 import type { Context, Info } from "@temporalio/activity";
+import type { PayloadConverter } from "@temporalio/common";
 import type { ActivityInterceptorsFactory } from "@temporalio/worker";
 import { type ActivityOutput, findOutput } from "./activity-output.js";
 
@@ -9,11 +10,12 @@ const CANCELLATION_PROPERTIES = ["cancelled", "cancellationSignal", "cancellatio
 /** Returns one worker's interceptor. It must run within the one that creates the activity's output. */
 export function createContextInterceptor(
   writingActivityTypes: ReadonlySet<string>,
+  converter: PayloadConverter,
 ): ActivityInterceptorsFactory {
   return (context) => ({
     inbound: {
       async execute(input, next) {
-        const attemptContext = new AttemptContext(context, findOutput()!);
+        const attemptContext = new AttemptContext(context, findOutput()!, converter);
         const result = await next(input);
         // An attempt that is interrupted before its first write would complete with an empty answer. Its type may
         // also be one that never writes, which must not lose its last attempt.
@@ -35,14 +37,9 @@ function isCheckpoint(details: unknown): boolean {
 }
 
 /** The activity may change `details` later. Returns undefined for a checkpoint, or if no copy is possible. */
-function copyDetails(details: unknown): unknown {
+function copyDetails(details: unknown, converter: PayloadConverter): unknown {
   try {
-    const hasJsonForm = typeof (details as { toJSON?: unknown } | undefined)?.toJSON === "function";
-    return isCheckpoint(details)
-      ? undefined
-      : hasJsonForm
-        ? JSON.parse(JSON.stringify(details))
-        : structuredClone(details);
+    return isCheckpoint(details) ? undefined : converter.fromPayload(converter.toPayload(details));
   } catch {
     return undefined;
   }
@@ -54,11 +51,13 @@ class AttemptContext {
   #observesCancellation = false;
   readonly #context: Context;
   readonly #output: ActivityOutput;
+  readonly #converter: PayloadConverter;
 
-  constructor(context: Context, output: ActivityOutput) {
+  constructor(context: Context, output: ActivityOutput, converter: PayloadConverter) {
+    this.#converter = converter;
     this.#context = context;
     this.#output = output;
-    this.#detailsBeforeWrite = copyDetails(context.info.heartbeatDetails);
+    this.#detailsBeforeWrite = copyDetails(context.info.heartbeatDetails, converter);
     const prototype = Object.getPrototypeOf(context) as object;
     const original = Object.create(prototype, Object.getOwnPropertyDescriptors(context)) as Context;
     for (const name of CANCELLATION_PROPERTIES) {
@@ -89,8 +88,9 @@ class AttemptContext {
    */
   #selectDetails(details: unknown): unknown {
     if (this.#output.nextSequence === 0) {
-      this.#detailsBeforeWrite = copyDetails(details);
-      return details;
+      this.#detailsBeforeWrite = copyDetails(details, this.#converter);
+      // The SDK may encode the details later.
+      return this.#detailsBeforeWrite ?? details;
     }
     return isCheckpoint(details) ? details : this.#detailsBeforeWrite;
   }

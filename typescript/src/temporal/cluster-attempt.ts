@@ -164,14 +164,14 @@ export class ClusterAttempt implements Attempt {
     };
   }
 
-  /** An expiry also closes a stream, but then deletes it, after which a retry succeeds. */
+  /** An expiry also closes a stream, but then deletes it, after which a retry succeeds. Only the end shows that. */
   async #isStreamClosedPermanently(): Promise<boolean> {
     const { admin } = this.#session.client;
     let description = await admin.describeStream(this.#stream!).catch(() => {});
     description = description?.next
       ? await admin.describeStream(description.next).catch(() => {})
       : description;
-    return !!description?.closed && description.endReason !== "expired";
+    return !!description?.endReason && description.endReason !== "expired";
   }
 }
 

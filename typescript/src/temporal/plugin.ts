@@ -126,7 +126,7 @@ export class EpochStreamPlugin implements WorkerPlugin, BundlerPlugin {
         writingActivityTypes.add(info.activityType);
         return new ClusterAttempt(session, info, headers);
       }),
-      createContextInterceptor(writingActivityTypes),
+      createContextInterceptor(writingActivityTypes, worker.options.loadedDataConverter.payloadConverter),
     );
     try {
       await next(worker);

@@ -251,5 +251,5 @@ class ClusterAttempt:
             description = await client.describe_stream(self._stream) if self._stream else None
             if description is not None and description.next:
                 description = await client.describe_stream(description.next)
-            return bool(description and description.closed and description.end_reason != "expired")
+            return description is not None and description.end_reason not in (None, "expired")
         return False

@@ -110,6 +110,8 @@ class _HeartbeatFilter(ActivityOutboundInterceptor):
     def heartbeat(self, *details: Any) -> None:
         if not self._has_written():
             self._details_before_write = _copy_details(details)
+            # The SDK encodes the details later.
+            details = self._details_before_write or details
         elif not _is_checkpoint(details):
             details = self._details_before_write
         super().heartbeat(*details)

@@ -234,13 +234,14 @@ final class WorkflowStreams implements AutoCloseable {
 
   /**
    * Returns whether {@code stream} stays closed. An expiry closes a stream and then deletes it, and
-   * the writers of one with a {@code next} may continue there.
+   * the writers of one with a {@code next} may continue there. The reason of a close is unknown
+   * while a prepared attempt is undecided.
    */
   boolean isPermanentlyClosed(String stream) {
     StreamInfo info = client.getAdmin().describeStream(stream).exceptionally(error -> null).join();
     return info != null
         && (info.next() == null
-            ? info.closed() && !EXPIRED_REASON.equals(info.endReason())
+            ? info.hasEnded() && !EXPIRED_REASON.equals(info.endReason())
             : isPermanentlyClosed(info.next()));
   }
 

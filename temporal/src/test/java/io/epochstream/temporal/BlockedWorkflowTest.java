@@ -1,9 +1,14 @@
 package io.epochstream.temporal;
 
+import static io.epochstream.temporal.OwnershipTestBase.poll;
 import static io.epochstream.temporal.TestWorker.runActivity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochstream.protocol.Command;
+import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.RecordBatch;
+import io.epochstream.protocol.Response;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.grpc.Status;
 import io.temporal.activity.ActivityOptions;
@@ -79,6 +84,45 @@ class BlockedWorkflowTest extends TemporalTestBase {
     assertThat(worker.getClient().streamHistory(workflowId))
         .noneMatch(HistoryEvent::hasActivityTaskScheduledEventAttributes);
     assertThat(readStream()).containsExactly("before the close", "end:closed");
+  }
+
+  /** The stream stays closed without a reason until its prepared attempt is decided. */
+  @Test
+  void expiryBesideAPreparedAttemptDoesNotFailTheWorkflow() {
+    CountDownLatch prepared = dropFirstActivityCompletion();
+    var create =
+        new Command.Create(
+            workflowId,
+            "application/json",
+            new Expiry(2000, Expiry.UNSET),
+            RecordBatch.EMPTY,
+            false);
+    client.getAdmin().sendRequest(create, Response.class).join();
+    WorkflowStub workflow =
+        startWorkflow(
+            () -> {
+              Async.procedure(() -> runActivity("dead"));
+              Workflow.await(signaled::get);
+              EpochStream.write("after the expiry");
+            });
+    awaitLatch(prepared);
+    poll().until(() -> client.getAdmin().describeStream(workflowId).join().closed());
+
+    sendSignal(workflow);
+    poll()
+        .until(
+            () ->
+                worker
+                    .getClient()
+                    .streamHistory(workflowId)
+                    .anyMatch(
+                        event ->
+                            event.hasWorkflowTaskFailedEventAttributes()
+                                || event.hasWorkflowTaskTimedOutEventAttributes()
+                                || event.hasWorkflowExecutionFailedEventAttributes()));
+
+    assertThat(workflow.describe().getCloseTime()).isNull();
+    workflow.terminate("the test has ended");
   }
 
   @Test

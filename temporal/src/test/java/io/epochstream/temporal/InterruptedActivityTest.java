@@ -3,21 +3,30 @@ package io.epochstream.temporal;
 import static io.epochstream.temporal.TestWorker.getActivityAttempt;
 import static io.epochstream.temporal.TestWorker.runActivity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Defaults;
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochstream.testkit.cluster.TemporalDevServer;
 import io.temporal.activity.Activity;
 import io.temporal.activity.ActivityExecutionContext;
+import io.temporal.activity.ActivityInfo;
+import io.temporal.api.enums.v1.TimeoutType;
+import io.temporal.client.ActivityCanceledException;
 import io.temporal.client.ActivityCompletionException;
 import io.temporal.failure.ApplicationFailure;
+import io.temporal.failure.TimeoutFailure;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An activity that stops early and is retried still has its whole output. */
@@ -73,6 +82,58 @@ class InterruptedActivityTest extends TemporalTestBase {
     startWorkflow(() -> runActivity("job"));
 
     assertThat(readStream()).containsExactly("{jobId=first}", "end:completed");
+  }
+
+  /** A decimal number in a map has no exact copy. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void retryDoesNotGetChangesToTheDetailsAfterTheirHeartbeat(
+      boolean hasExactCopy, boolean repeatsHeartbeat) {
+    worker.addScript(
+        "report",
+        () -> {
+          ActivityExecutionContext context = Activity.getExecutionContext();
+          Object stored = context.getHeartbeatDetails(Object.class).orElse(null);
+          Object storedRow = stored instanceof Map<?, ?> fields ? fields.get("row") : stored;
+          AtomicInteger row = new AtomicInteger(storedRow instanceof Integer index ? index : 0);
+          Object details = hasExactCopy ? row : Map.of("row", row, "cost", new BigDecimal("1.10"));
+          context.heartbeat(details);
+          while (row.get() < 2) {
+            EpochStream.write("row " + row.getAndIncrement());
+          }
+          if (repeatsHeartbeat) {
+            context.heartbeat(details);
+          }
+          assertThat(context.getHeartbeatDetails(Object.class)).containsSame(details);
+          if (getActivityAttempt() == 1) {
+            throw ApplicationFailure.newFailure("injected failure", "Test");
+          }
+        });
+
+    startWorkflow(() -> runActivity("report"));
+
+    assertThat(readStream()).containsExactly("row 0", "row 1", "end:completed");
+  }
+
+  @Test
+  void localHeartbeatTimeoutIsNotARequestedCancellation() {
+    var timeout = new TimeoutFailure(null, null, TimeoutType.TIMEOUT_TYPE_HEARTBEAT);
+    ActivityInfo info =
+        Reflection.newProxy(
+            ActivityInfo.class,
+            (proxy, method, arguments) -> Defaults.defaultValue(method.getReturnType()));
+    var exception = new ActivityCanceledException(info, timeout);
+    var context =
+        new WritingActivityContext(
+            Reflection.newProxy(
+                ActivityExecutionContext.class,
+                (proxy, method, arguments) -> {
+                  throw exception;
+                }));
+
+    assertThatThrownBy(() -> context.heartbeat(null)).isSameAs(exception);
+
+    assertThatThrownBy(context::checkNotInterrupted).isSameAs(exception);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.epochstream.client.StreamAdmin;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
+import io.epochstream.protocol.ConversationEntry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
@@ -109,6 +110,23 @@ record Cluster(StreamAdmin admin) {
       commits.forEach(action);
       offset = commits.get(commits.size() - 1).getEndOffset();
     }
+  }
+
+  /**
+   * Returns the generation in which {@code commit} of {@code stream} was first committed, or empty
+   * if the conversation does not have it.
+   */
+  Optional<String> findOriginalGeneration(StreamInfo stream, CommitInfo commit) {
+    String conversation = StreamNames.getConversation(StreamNames.getPlainName(stream.name()));
+    long offset = commit.conversationOffset();
+    if (offset == CommitInfo.NO_OFFSET
+        || findStream(conversation).filter(found -> found.firstOffset() <= offset).isEmpty()) {
+      return Optional.empty();
+    }
+    var read = new Query.Read(conversation, StreamAdmin.ANY_INCARNATION, offset, /* maxBytes= */ 1);
+    return awaitResult(admin.sendRequest(read, Response.ConversationPage.class)).entries().stream()
+        .findFirst()
+        .map(ConversationEntry::generation);
   }
 
   void deliverOutcome(AttemptInfo attempt, Outcome outcome) {

@@ -223,6 +223,7 @@ final class Survivors {
             baseChildren.stream(),
             prefixes.stream().flatMap(prefix -> ChildProducer.fromProducer(prefix).stream()))
         .forEach(child -> survivingRunIds.add(child.runId()));
+    boolean isBaseTrimmed = baseStreams.stream().anyMatch(stream -> stream.firstOffset() > 0);
     // A fork of a deleted stream must not bring back its records from other copies.
     for (StreamInfo stream : baseStreams.isEmpty() ? List.<StreamInfo>of() : laterStreams) {
       cluster.forEachCommit(
@@ -234,12 +235,22 @@ final class Survivors {
                     .isPresent()
                 && childTaskSources
                     .computeIfAbsent(getTaskKey(commit), key -> stream.name())
-                    .equals(stream.name())) {
+                    .equals(stream.name())
+                && !(isBaseTrimmed && isCopyFromBase(cluster, stream, commit, laterStreams))) {
               addRange(ranges, stream, commit);
             }
           });
     }
     return new Selection(ranges, List.copyOf(prefixes));
+  }
+
+  /** A later generation can have a copy of a commit that the base no longer lists. */
+  private static boolean isCopyFromBase(
+      Cluster cluster, StreamInfo stream, CommitInfo commit, List<StreamInfo> laterStreams) {
+    return cluster
+        .findOriginalGeneration(stream, commit)
+        .filter(id -> laterStreams.stream().noneMatch(later -> later.getGeneration().equals(id)))
+        .isPresent();
   }
 
   /**

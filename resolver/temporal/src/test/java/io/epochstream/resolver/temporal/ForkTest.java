@@ -565,6 +565,26 @@ class ForkTest extends ResolverTestBase {
         .containsExactly("a", "b", "second reset");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void secondResetOmitsTheCopiesOfAChildsTrimmedCommits(int trimOffset) {
+    system.startResolver(WITHOUT_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild();
+    child.write("trimmed");
+    Point point = root.write("parent", "discarded");
+    String first = root.getStreamName();
+    root.reset(point);
+    root.write("first reset");
+    child.write("later");
+    system.trimStream(first, trimOffset);
+
+    root.reset(point);
+
+    assertThat(system.readTexts(root.getStreamName()))
+        .isEqualTo(trimOffset == 1 ? List.of("parent", "later") : List.of("later"));
+  }
+
   @Test
   void resetKeepsTrimmedSurvivorsInTheConversation() {
     assertThat(readConversationAfterTrimAndReset(2)).containsExactly("a", "b", "new");
