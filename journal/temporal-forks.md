@@ -46,10 +46,11 @@ At those rates, two million take 1 to 4.5 hours. The default rate limit alone wo
 
 ## What remains
 
-- A prepared attempt of a surviving child blocks the seed, and the seed blocks that attempt's retry. There alone, a later attempt counts as its failure. That is
-  wrong only if an operator resets the activity and the old worker then completes it.
 - A reset of a child that shares a stream does not fork the root's stream. That would need lists of excluded producers, and would fail the root's running attempts.
   A prefix cannot say "every child but these", and the root's later children have no names yet, so the seed's format would change. That has not been built.
+  A second review of that design, by reading, found three more obstacles. A resolver of 0.4.0, which every Java worker of that release runs and no feature level excludes, would later fork
+  the root from its first generation and drop the root's commits in the child's fork. Descendants share one flat prefix, so the future children of a discarded grandchild could not be excluded.
+  And a child that is reset after its parent has taken its result can outlive the root, so it needs its own stream anyway.
 - A released child that may outlive its root moves to its own stream at the upgrade, because a redirect cannot change when the root's stream closes.
 
 ## Wrong guesses

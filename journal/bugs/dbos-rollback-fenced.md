@@ -10,4 +10,7 @@ An independent model-run test found it on real processes.
 
 **Cost.** For that one recovery, the order of a zombie and its successor depends on the Postgres clock, as in 0.3.0.
 
+**Limit.** The old adapter cannot parse a `dbos3` reference. If the newer worker dies between a `prepare` and its checkpoint, the old one gets `IN_DOUBT` in every try: one of nine workflows in the finder's script.
+Writing `dbos2` again would bring back the dependence on the clock for good.
+
 **Tests.** `dbos.test.js`: a worker of 0.3.0 after a newer one, and one whose clock was ahead.

@@ -10,6 +10,8 @@ import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.AttemptInfo;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommitInfo;
+import io.epochstream.protocol.ContentKind;
+import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
@@ -41,6 +43,9 @@ record CommitCopier(Cluster cluster, String target) {
 
   /** An attempt that timed out could not be opened again. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofDays(3650);
+
+  /** Withdraws a copy whose source was decided before any resolver had finished it. */
+  private static final Duration PREPARED_COPY_TIMEOUT = Duration.ofDays(1);
 
   private record ProducerRun(String producer, long run) {}
 
@@ -130,17 +135,10 @@ record CommitCopier(Cluster cluster, String target) {
     if (stream == null || source.recordCount() == 0) {
       return;
     }
-    LongFunction<RecordBatch> pageReader =
-        index -> {
-          Query read =
-              new Query.ReadStaged(
-                  id.stream(), stream.incarnation(), id.producer(), id.epoch(), index, PAGE_BYTES);
-          return awaitResult(cluster.admin().sendRequest(read, Response.StagedRecords.class))
-              .records();
-        };
     AttemptId copy = new AttemptId(target, producer, id.epoch(), WRITER);
     try {
-      writeAttempt(copy, List.of(), stream.contentType(), source.recordCount(), pageReader);
+      writeAttempt(
+          copy, List.of(), stream.contentType(), source.recordCount(), createReader(stream, id));
     } catch (EpochStreamException e) {
       if (e.getCode().isRetryable() && e.getCode() != ErrorCode.NOT_SEEDED) {
         throw e;
@@ -150,6 +148,57 @@ record CommitCopier(Cluster cluster, String target) {
       cluster.deliverOutcome(
           new AttemptInfo(copy, /* prepared= */ false, "", 0, 0, 0), Outcome.FAILED);
     }
+  }
+
+  /**
+   * Prepares a copy of the prepared attempt {@code source} as {@code producer}. The engine decides
+   * it like the original, whose writer and reference it has.
+   */
+  AttemptInfo prepareCopy(AttemptInfo source, String producer) {
+    AttemptId id = source.id();
+    StreamInfo stream = awaitResult(cluster.admin().describeStream(id.stream()));
+    AttemptId copy = new AttemptId(target, producer, id.epoch(), id.writer());
+    sendCommand(
+        new Command.Open(
+            copy,
+            source.startedAtMs(),
+            List.of(),
+            PREPARED_COPY_TIMEOUT.toMillis(),
+            stream.contentType(),
+            source.reference()));
+    appendAndPrepare(copy, source.recordCount(), createReader(stream, id));
+    return new AttemptInfo(
+        copy,
+        /* prepared= */ true,
+        source.reference(),
+        source.startedAtMs(),
+        source.recordCount(),
+        0);
+  }
+
+  /** Supersedes the prepared {@code attempt}, so that readers get its records only at a commit. */
+  void hideAttempt(AttemptInfo attempt) {
+    AttemptId id = attempt.id();
+    Epoch epoch = new Epoch(id.epoch().run(), id.epoch().task(), id.epoch().attempt() + 1);
+    AttemptId successor = new AttemptId(target, id.producer(), epoch, WRITER);
+    sendCommand(
+        new Command.Open(
+            successor,
+            attempt.startedAtMs(),
+            List.of(),
+            PREPARED_COPY_TIMEOUT.toMillis(),
+            ContentKind.DEFAULT_CONTENT_TYPE,
+            attempt.reference()));
+    awaitResult(cluster.admin().abortAttempt(successor, attempt.startedAtMs()));
+  }
+
+  private LongFunction<RecordBatch> createReader(StreamInfo stream, AttemptId id) {
+    return index -> {
+      Query read =
+          new Query.ReadStaged(
+              id.stream(), stream.incarnation(), id.producer(), id.epoch(), index, PAGE_BYTES);
+      return awaitResult(cluster.admin().sendRequest(read, Response.StagedRecords.class)).records();
+    };
   }
 
   /** {@code pageReader} returns at least one record from an index on. */
@@ -167,6 +216,12 @@ record CommitCopier(Cluster cluster, String target) {
             ATTEMPT_TIMEOUT.toMillis(),
             contentType,
             /* reference= */ ""));
+    appendAndPrepare(attempt, recordCount, pageReader);
+    sendCommand(new Command.Commit(attempt));
+  }
+
+  private void appendAndPrepare(
+      AttemptId attempt, long recordCount, LongFunction<RecordBatch> pageReader) {
     for (long index = 0; index < recordCount; ) {
       RecordBatch page = pageReader.apply(index);
       int pageCount = (int) Math.min(page.getRecordCount(), recordCount - index);
@@ -175,7 +230,6 @@ record CommitCopier(Cluster cluster, String target) {
       index += pageCount;
     }
     sendCommand(new Command.Prepare(attempt, recordCount, /* close= */ false));
-    sendCommand(new Command.Commit(attempt));
   }
 
   private void sendCommand(Command command) {

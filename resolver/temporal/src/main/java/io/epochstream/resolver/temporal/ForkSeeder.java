@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  * any of them can finish a seed. A fork that is seeded after a later one joins the chain from the
  * side: it is superseded at once, and never becomes the alias.
  *
- * @param attemptDecider delivers the outcome of a prepared attempt, if it has one
+ * @param attemptDecider delivers the outcome of a prepared attempt, or moves it to a holding stream
  */
 record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
   /** Names the temporary generation that has the survivors of {@link Fork#earlierStreams}. */
@@ -86,6 +86,12 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
       }
     }
     sendSeed(fork, chain, fork.createdAtMs());
+    // The children's next tasks must find these attempts. The resolver's scan repeats a lost move.
+    String predecessor = chain.get(chain.size() - 1);
+    if (StreamNames.isGeneration(predecessor)) {
+      Stream.of(predecessor, StreamNames.getSideGeneration(predecessor))
+          .forEach(new AttemptMover(cluster)::moveHeldAttempts);
+    }
   }
 
   private void seedDiscardedFork(Fork fork, List<String> chain) {

@@ -203,6 +203,9 @@ public final class TemporalResolverSource implements MigratingSource {
             && findOwnerId(stream, getRun(reference)).isEmpty())) {
       return Outcome.UNKNOWN;
     }
+    if (AttemptMover.isHoldingStream(stream)) {
+      return new AttemptMover(cluster).moveHeldAttempt(attempt);
+    }
     // Releases up to 0.3.0 stored references with attempts of the task 0, which have no records.
     if (attempt.id().epoch().task() == 0) {
       return Outcome.FAILED;
@@ -229,7 +232,13 @@ public final class TemporalResolverSource implements MigratingSource {
 
   private void decideAttemptBeforeFork(AttemptInfo attempt) {
     Outcome outcome = findOutcome(attempt, Situation.BLOCKS_FORK);
-    cluster.deliverOutcome(attempt, outcome);
+    // An activity reset can still complete an attempt that only counts as failed.
+    boolean needsMove =
+        outcome == Outcome.FAILED
+            ? findOutcome(attempt, Situation.IDLE) != Outcome.FAILED
+            : outcome == Outcome.RUNNING && attempt.idleMs() > OutcomeReader.MAX_FORK_WAIT_MS;
+    boolean isHeld = needsMove && new AttemptMover(cluster).holdAttempt(attempt);
+    cluster.deliverOutcome(attempt, isHeld ? Outcome.FAILED : outcome);
   }
 
   @Override

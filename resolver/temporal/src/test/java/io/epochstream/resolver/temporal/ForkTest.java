@@ -295,23 +295,76 @@ class ForkTest extends ResolverTestBase {
         .isEqualTo(Outcome.COMPLETED);
   }
 
-  @Test
-  void completionThatAnActivityResetMakesValidAfterAForkKeepsItsRecords() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void completionThatAnActivityResetMakesValidAfterAForkKeepsItsRecords(int resetCount) {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow root = system.startWorkflow();
     ScriptedWorkflow child = root.startChild();
     Activity paused = child.startActivity().write("paused").prepare();
     paused.retry();
-    root.reset(root.markPoint());
+    for (int index = 0; index < resetCount; index++) {
+      root.reset(root.markPoint());
+      assertThat(system.readTexts(root.getStreamName())).isEmpty();
+    }
     root.write("root");
     child.resetActivities();
 
     paused.complete();
+    child.write("next");
 
-    KnownIssues.expectFailure(
-        "A fork withdraws an attempt that an activity reset lets complete",
-        "could not find the following element",
-        () -> assertThat(system.readTexts(root.getStreamName())).contains("paused"));
+    assertThat(system.readTexts(root.getStreamName())).containsExactly("root", "paused", "next");
+  }
+
+  /** The activity's timeout of 10 minutes exceeds that of the test. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lastAttemptOfASurvivingChildDoesNotBlockTheFork(boolean completes) {
+    system.startResolver(FAST_SCANS);
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild().limitActivityAttempts(1);
+    Activity paused = child.startActivity().write("paused").prepare();
+    root.reset(root.markPoint());
+    waitUntil(
+        "the fork is seeded",
+        () ->
+            CompletableFuture.supplyAsync(root::getStreamName)
+                .handle((name, error) -> error == null)
+                .join());
+    waitUntil(
+        "the attempt has moved",
+        () ->
+            system.describeStream(paused.getId().stream() + ".held~side").undecidedAttemptCount()
+                == 0);
+
+    if (completes) {
+      paused.complete();
+    } else {
+      child.terminate();
+    }
+    root.terminate();
+
+    assertThat(system.readToEnd(root.getStreamName()))
+        .isEqualTo(completes ? List.of("paused", "terminated") : List.of("terminated"));
+  }
+
+  /** A resolver has stopped after it had copied the attempt. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldAttemptCommitsOnceWhateverBecameOfItsOriginal(boolean isOriginalCommitted) {
+    ScriptedWorkflow root = system.startWorkflow();
+    Activity paused = root.startChild().startActivity().write("paused").prepare();
+    Cluster cluster = new Cluster(system.client.getAdmin());
+    AttemptInfo attempt = cluster.listPreparedAttempts(paused.getId().stream()).get(0);
+    assertThat(new AttemptMover(cluster).holdAttempt(attempt)).isTrue();
+    paused.complete();
+    cluster.deliverOutcome(attempt, isOriginalCommitted ? Outcome.COMPLETED : Outcome.FAILED);
+    root.reset(root.markPoint());
+    root.terminate();
+
+    system.startResolver(FAST_SCANS);
+
+    assertThat(system.readToEnd(root.getStreamName())).containsExactly("paused", "terminated");
   }
 
   @Test

@@ -29,7 +29,7 @@ public final class WorkflowStreamNames {
     return prefix.flip().toString();
   }
 
-  static String hashText(String text) {
+  public static String hashText(String text) {
     return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, HASH_DIGIT_COUNT);
   }
 }

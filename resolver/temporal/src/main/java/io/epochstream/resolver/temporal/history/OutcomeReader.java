@@ -29,7 +29,7 @@ public record OutcomeReader(RunHistories histories) {
   private static final int ATTEMPT_COUNTER_MODULUS = 1000;
 
   /** A worker completes right after its prepare. The fork's writers wait for twice this time. */
-  private static final long MAX_FORK_WAIT_MS = 15_000;
+  public static final long MAX_FORK_WAIT_MS = 15_000;
 
   /** The attempt's situation, which decides what is done about one that may still complete. */
   public enum Situation {
