@@ -51,7 +51,7 @@ final class ClusterInitCommand implements Runnable {
         "--data-dir %s is not empty; use an empty directory, or start its node with 'epochstream server'",
         dataDirectory);
     if (backupUrl != null) {
-      request = request.withSources(restore.planRestore(backupUrl));
+      request = request.withState(restore.planRestore(backupUrl));
     }
     request.writeTo(disk);
     System.out.printf(

@@ -33,7 +33,7 @@ class FileObjectStoreTest extends ObjectStoreContract {
 
     assertThatThrownBy(() -> store.getObject("a/b")).isInstanceOf(UncheckedIOException.class);
     assertThatThrownBy(() -> store.putObject("c", new byte[1]))
-        .hasMessageContaining("no longer exists");
+        .hasMessageContaining("absent or empty");
     Files.move(root.resolveSibling("unmounted"), root);
     assertThat(store.listKeys("a/", "")).containsExactly("a/b");
   }
@@ -55,9 +55,9 @@ class FileObjectStoreTest extends ObjectStoreContract {
     }
   }
 
-  /** A node with a replaced disk lacks the file that names its store. */
+  /** A member lacks the file that names its store until it has started with that URL. */
   @Test
-  void newNodeWritesNoBackupInPlaceOfAnUnmountedVolume() throws Exception {
+  void memberWithANewUrlWritesNoBackupInPlaceOfAnUnmountedVolume() throws Exception {
     Path root = directory.resolve("stores/unseen");
     Path nodeDirectory = directory.resolve("unseen/node-1");
     String option = "--object-store=" + root.toUri();
@@ -68,7 +68,7 @@ class FileObjectStoreTest extends ObjectStoreContract {
     EmbeddedCluster.startNodes(List.of(nodeDirectory), option).close();
 
     KnownIssues.expectFailure(
-        "A new node without its store's volume backs up to its own disk",
+        "A node that gets a new store without its volume backs up to its own disk",
         "not to exist",
         () -> assertThat(root).doesNotExist());
   }

@@ -8,10 +8,10 @@ import static io.epochstream.server.option.OptionPaths.checkWritableDirectory;
 import com.google.common.collect.ImmutableList;
 import io.epochstream.cli.ExternalCommand;
 import io.epochstream.client.cluster.NodeUrl;
-import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.server.node.CopyDetector;
 import io.epochstream.server.node.RestoreOptions;
 import io.epochstream.server.node.RestoreRequest;
+import io.epochstream.server.node.RestoredState;
 import io.epochstream.storage.FileDisk;
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.LocalClusterSettings;
@@ -116,14 +116,14 @@ final class DevCommand implements Callable<Integer> {
         "--namespace and --stream-prefix need --temporal-address");
     restore.checkValues("--restore-from", backupUrl);
     checkWritableDirectory("--data-dir", dataDirectory);
-    List<BackupSource> sources = backupUrl == null ? List.of() : restore.planRestore(backupUrl);
+    RestoredState state = backupUrl == null ? RestoredState.EMPTY : restore.planRestore(backupUrl);
     checkNotUnmarkedCopy();
     LocalClusterSettings settings =
         LocalClusterSettings.of(dataDirectory)
             .withTopology(nodeCount, machines, replicas)
             .withFirstPort(port)
             .withOptions(List.of(), addEmbeddedStore(serverOptions));
-    try (LocalCluster cluster = LocalCluster.start(settings, sources)) {
+    try (LocalCluster cluster = LocalCluster.start(settings, state)) {
       for (NodeProcess node : cluster.getNodes()) {
         System.out.printf(
             "node %d  %s  pid %d  log %s%n",

@@ -37,6 +37,11 @@ public final class CommittedLog {
     return log.getCommitIndex();
   }
 
+  /** See {@link ReplicaGroup#isCurrentFollower}. */
+  public boolean isCurrentFollower() {
+    return replica.isCurrentFollower();
+  }
+
   /** Returns the lowest index whose successors are all retained. */
   public long getBaseIndex() {
     return log.getBaseIndex();

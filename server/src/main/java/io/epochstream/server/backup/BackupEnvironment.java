@@ -29,9 +29,11 @@ public record BackupEnvironment(
     BackupSettings settings,
     @Nullable Duration offloadAfter,
     List<String> previousUrls) {
-  /** Serves the concurrent log uploads, two bases, the collectors, a restore and the tier. */
+  /**
+   * Serves the concurrent log uploads, two bases, a head, the collectors, a restore and the tier.
+   */
   public static final int THREAD_COUNT =
-      18 + ShardContext.MAX_PACKED_OBJECTS + BlockFetcher.MAX_RUNNING_FETCHES;
+      19 + ShardContext.MAX_PACKED_OBJECTS + BlockFetcher.MAX_RUNNING_FETCHES;
 
   /**
    * Runs {@code operation} on the executor. A failure of the store, or a damaged object, is passed

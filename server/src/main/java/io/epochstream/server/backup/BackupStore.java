@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * ID/pages/SHARD/NAME.NUMBER   that base's snapshot pages
  * ID/horizons/TIME             empty; objects that only earlier states need may be deleted
  * ID/records/NAME              offloaded records; see {@link RecordObjects}
+ * ID/limits/BYTES              empty; a limit on names that the cluster has since lowered
  * ID/probes/NODE               empty; see {@link SharingProbe}
  * </pre>
  */
@@ -60,6 +61,7 @@ public final class BackupStore {
     PAGES,
     HORIZONS,
     RECORDS,
+    LIMITS,
     PROBES
   }
 
@@ -171,6 +173,16 @@ public final class BackupStore {
 
   void writeProbe(int nodeId) {
     var unused = writeBlocks(getKey(Kind.PROBES, Integer.toString(nodeId)), List.of());
+  }
+
+  /** Returns the highest limit on names, or 0 if the cluster has never lowered it. */
+  int readHighestNameLimit() {
+    return listObjects(Kind.LIMITS, "", "", Ints::tryParse).stream().reduce(0, Math::max);
+  }
+
+  void writeNameLimit(int maxNameBytes) {
+    claimStore();
+    var unused = writeBlocks(getKey(Kind.LIMITS, Integer.toString(maxNameBytes)), List.of());
   }
 
   /** Returns the time from which all states are retained, or 0 if nothing was ever deleted. */

@@ -6,6 +6,7 @@ import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.replica.CommittedLog;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.state.ShardCounters;
+import io.epochstream.storage.Disk;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -26,6 +27,8 @@ public final class BackupUploader {
   private final ControlContext control;
   private final UploadContext context;
   private final NodeTier tier;
+  private final int maxNameBytes;
+  private final ConfirmedTimeFile timeFile;
   private final IntFunction<@Nullable ShardReplica> shards;
   private final Map<Integer, LogUploader> uploaders = new TreeMap<>();
 
@@ -34,11 +37,14 @@ public final class BackupUploader {
 
   private final BaseSlot routineSlot = new BaseSlot();
   private int cycleCount;
+  private boolean checkingHead;
   private boolean collecting;
   private long collectionDueNanos;
 
   /** The number of rebuilds in the map when the last successful collection began. */
   private int recordedRebuildCount;
+
+  private int recordedNameLimit;
 
   private boolean dispatchRequested;
   private boolean closed;
@@ -48,12 +54,16 @@ public final class BackupUploader {
       ControlContext control,
       BackupEnvironment environment,
       BackupStore store,
+      Disk disk,
+      int maxNameBytes,
       ShardCounters counters,
       NodeTier tier,
       IntFunction<@Nullable ShardReplica> shards) {
     this.control = control;
     this.shards = shards;
     this.tier = tier;
+    this.maxNameBytes = maxNameBytes;
+    timeFile = new ConfirmedTimeFile(control.loop(), environment, disk);
     context = new UploadContext(control, environment, store, counters);
     collectionDueNanos = control.loop().nanoTime();
     control.loop().execute(this::runTick);
@@ -111,6 +121,9 @@ public final class BackupUploader {
       urgentSlot.releaseIfStalled();
       routineSlot.releaseIfStalled();
       dispatchUploads();
+      checkNextHead();
+      recordConfirmedTime();
+      recordNameLimit();
       collectIfDue();
       tier.runTick(leadsController());
     }
@@ -123,10 +136,42 @@ public final class BackupUploader {
       CommittedLog log = control.replication().getCommittedLog(status.shardId());
       if (shard != null && log.isUsable()) {
         uploaders
-            .computeIfAbsent(status.shardId(), unused -> new LogUploader(context, shard, log))
+            .computeIfAbsent(
+                status.shardId(),
+                unused -> new LogUploader(context, shard, log, timeFile.getConfirmedNanos()))
             .runTick(status.leaderId());
       }
     }
+  }
+
+  private void checkNextHead() {
+    if (checkingHead || closed) {
+      return;
+    }
+    uploaders.values().stream()
+        .map(uploader -> Map.entry(uploader, uploader.getCheckOverdueNanos()))
+        .filter(entry -> entry.getValue() >= 0)
+        .max(Map.Entry.comparingByValue())
+        .ifPresent(
+            entry -> {
+              checkingHead = true;
+              entry
+                  .getKey()
+                  .checkHead(
+                      () -> {
+                        checkingHead = false;
+                        checkNextHead();
+                      });
+            });
+  }
+
+  /** The time stays while the node has no usable replica, as at its start. */
+  private void recordConfirmedTime() {
+    long nowNanos = control.loop().nanoTime();
+    uploaders.values().stream()
+        .mapToLong(uploader -> nowNanos - uploader.getConfirmedNanos())
+        .max()
+        .ifPresent(ageNanos -> timeFile.setConfirmedNanos(nowNanos - ageNanos));
   }
 
   private void requestDispatch() {
@@ -188,6 +233,21 @@ public final class BackupUploader {
         || (head.lastIndex() > base.index()
             && uploader.log.getMajorityWallClockMs() - base.timeMs()
                 >= settings.getMaxBaseAge().toMillis());
+  }
+
+  /** A restored cluster must admit the names from before the limit was lowered. */
+  private void recordNameLimit() {
+    int highestLimit = control.map().getHighestNameLimit();
+    if (highestLimit > Math.max(maxNameBytes, recordedNameLimit)) {
+      recordedNameLimit = highestLimit;
+      context.submit(
+          () -> {
+            context.store().writeNameLimit(highestLimit);
+            return true;
+          },
+          unused -> {},
+          () -> recordedNameLimit = 0);
+    }
   }
 
   private boolean leadsController() {

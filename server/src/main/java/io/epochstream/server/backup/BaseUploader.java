@@ -85,7 +85,7 @@ final class BaseUploader {
           if (page.length == 0) {
             snapshot.close();
             writePages(pages, this::writeManifest);
-          } else if (totalBytes < context.settings().maxObjectBytes()) {
+          } else if (totalBytes < context.getMaxObjectBytes()) {
             readPages(pages, totalBytes);
           } else {
             long nextNanos = objectStartNanos + totalBytes * NANOS_PER_BYTE;
@@ -108,6 +108,7 @@ final class BaseUploader {
     }
     int objectIndex = objectCount++;
     writeWithRetries(
+        pages.stream().mapToLong(page -> page.length).sum(),
         () -> {
           pages.forEach(references::addPage);
           return context.store().writePages(base, objectIndex, pages);
@@ -127,6 +128,7 @@ final class BaseUploader {
             history,
             BaseReferences.of(references, previousUrls));
     writeWithRetries(
+        /* sizeBytes= */ 0,
         () -> {
           context.store().writeManifest(base, manifest);
           return true;
@@ -141,15 +143,18 @@ final class BaseUploader {
         });
   }
 
-  private <T> void writeWithRetries(Supplier<T> write, Consumer<T> next) {
+  private <T> void writeWithRetries(long sizeBytes, Supplier<T> write, Consumer<T> next) {
     if (closed) {
       return;
     }
-    context.submit(
+    context.submitUpload(
+        sizeBytes,
         write,
         next,
         () ->
-            context.loop().schedule(context.getRetryNanos(), () -> writeWithRetries(write, next)));
+            context
+                .loop()
+                .schedule(context.getRetryNanos(), () -> writeWithRetries(sizeBytes, write, next)));
   }
 
   private void finishUpload() {

@@ -10,6 +10,8 @@ import io.epochstream.storage.wal.LogEntry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LogUploader {
   private static final Logger LOG = LoggerFactory.getLogger(LogUploader.class);
   private static final int MAX_REMOVAL_INTERVALS = 3;
+  private static final int INTERVALS_PER_FOLLOWER_CHECK = 8;
   private static final ShardRoute ALL_HASHES = new ShardRoute(0, 0, StreamHash.END, List.of());
 
   final ShardReplica shard;
@@ -51,14 +54,26 @@ final class LogUploader {
   private long synchronizationDueNanos;
 
   /** The backup can restore all entries that had committed at this time. */
-  private long completeNanos;
+  private long confirmedNanos;
 
-  // The commit index at the last two samples, which are two upload intervals apart.
-  private long olderCommitIndex;
-  private long newerCommitIndex;
+  /** The last time at which this replica had nothing to upload. */
+  private long inactiveNanos;
+
+  /** The highest restorable index that this replica has seen in a head as a follower. */
+  private long confirmedIndex;
+
+  private long checkDueNanos;
+
+  // The last two samples, which are two upload intervals apart.
+  private CommitSample olderSample = new CommitSample(0, 0, false);
+  private CommitSample newerSample = olderSample;
   private long sampleDueNanos;
 
-  LogUploader(UploadContext context, ShardReplica shard, CommittedLog log) {
+  /** If {@code isCurrent}, the shard had committed nothing after {@code index} at that time. */
+  private record CommitSample(long index, long timeNanos, boolean isCurrent) {}
+
+  LogUploader(UploadContext context, ShardReplica shard, CommittedLog log, long confirmedNanos) {
+    this.confirmedNanos = confirmedNanos;
     this.context = context;
     this.shard = shard;
     this.log = log;
@@ -66,7 +81,8 @@ final class LogUploader {
     gapProbe = new GapProbe(context);
     dueNanos = context.loop().nanoTime();
     synchronizationDueNanos = dueNanos;
-    completeNanos = dueNanos;
+    inactiveNanos = dueNanos;
+    checkDueNanos = dueNanos + INTERVALS_PER_FOLLOWER_CHECK * getIntervalNanos();
     sampleDueNanos = dueNanos;
   }
 
@@ -77,7 +93,7 @@ final class LogUploader {
       wasLeader = false;
       head = null;
       dueNanos = nowNanos;
-      completeNanos = nowNanos;
+      inactiveNanos = nowNanos;
     }
     if (leads && !shard.isLeader()) {
       wasLeader = true;
@@ -92,12 +108,12 @@ final class LogUploader {
       gapProbe.probeIfDue(head);
     }
     if (isComplete(log.getCommitIndex())) {
-      completeNanos = nowNanos;
+      confirmedNanos = nowNanos;
     }
     if (nowNanos - sampleDueNanos >= 0) {
       sampleDueNanos = nowNanos + 2 * getIntervalNanos();
-      olderCommitIndex = newerCommitIndex;
-      newerCommitIndex = log.getCommitIndex();
+      olderSample = newerSample;
+      newerSample = new CommitSample(log.getCommitIndex(), nowNanos, log.isCurrentFollower());
     }
     updateRetention();
   }
@@ -105,7 +121,7 @@ final class LogUploader {
   /** A follower keeps what its leader may not have uploaded, because it may be elected. */
   private void updateRetention() {
     log.retainEntries(
-        isActive() ? uploadedIndex : olderCommitIndex, /* cachesEntries= */ head != null);
+        isActive() ? uploadedIndex : olderSample.index(), /* cachesEntries= */ head != null);
   }
 
   private boolean isActive() {
@@ -113,14 +129,49 @@ final class LogUploader {
   }
 
   private boolean isComplete(long commitIndex) {
-    return head != null
-        && (leads
-            ? head.getStoredIndex() == commitIndex && !gapProbe.hasGap(head)
-            : head.getStoredIndex() >= commitIndex);
+    return leads
+        ? head != null && head.getStoredIndex() == commitIndex && !gapProbe.hasGap(head)
+        : confirmedIndex >= commitIndex && log.isCurrentFollower();
+  }
+
+  private void confirmTime(long timeNanos) {
+    confirmedNanos = Math.max(confirmedNanos - timeNanos, 0) + timeNanos;
+  }
+
+  long getConfirmedNanos() {
+    return confirmedNanos;
   }
 
   long getLagNanos() {
-    return isActive() ? context.loop().nanoTime() - completeNanos : 0;
+    return isActive() ? context.loop().nanoTime() - confirmedNanos : 0;
+  }
+
+  /** Returns for how long {@link #checkHead} has been due, which is negative if it is not. */
+  long getCheckOverdueNanos() {
+    return isActive() || confirmedIndex >= log.getCommitIndex()
+        ? -1
+        : context.loop().nanoTime() - checkDueNanos;
+  }
+
+  /**
+   * Reads how far the leader has uploaded. If this follower is elected during an outage, it has no
+   * other means to know the lag.
+   */
+  void checkHead(Runnable callback) {
+    checkDueNanos = context.loop().nanoTime() + INTERVALS_PER_FOLLOWER_CHECK * getIntervalNanos();
+    int shardId = shard.getRoute().id();
+    context.submit(
+        () -> Optional.ofNullable(context.store().findIntactHead(shardId)),
+        stored -> {
+          stored
+              .filter(current -> current.gapIndex() == 0)
+              .ifPresent(current -> confirmedIndex = current.getStoredIndex());
+          Stream.of(olderSample, newerSample)
+              .filter(sample -> sample.isCurrent() && sample.index() <= confirmedIndex)
+              .forEach(sample -> confirmTime(sample.timeNanos()));
+          callback.run();
+        },
+        callback);
   }
 
   /** Returns whether this replica has committed entries to upload, or has yet to find that out. */
@@ -132,7 +183,9 @@ final class LogUploader {
    * Returns whether the replica should outlive its removal a little, to upload its last entries.
    */
   boolean needsLog() {
-    return isActive() && getLagNanos() < MAX_REMOVAL_INTERVALS * getIntervalNanos();
+    return isActive()
+        && Math.min(getLagNanos(), context.loop().nanoTime() - inactiveNanos)
+            < MAX_REMOVAL_INTERVALS * getIntervalNanos();
   }
 
   /** Returns for how long the next cycle has been due, which is negative if it is not. */
@@ -268,7 +321,7 @@ final class LogUploader {
     }
 
     private boolean isFull() {
-      return endsTerm || child != null || sizeBytes >= context.settings().maxObjectBytes();
+      return endsTerm || child != null || sizeBytes >= context.getMaxObjectBytes();
     }
 
     private void addEntries(List<LogEntry> entries) {
@@ -304,7 +357,8 @@ final class LogUploader {
               child == null ? 0 : child.id(),
               child == null ? 0 : child.startHash());
       if (previousIndex < previous.lastIndex()) {
-        context.submit(
+        context.submitUpload(
+            sizeBytes,
             () -> context.store().writeEntries(object, payloads),
             unused -> {
               uploadedIndex = lastIndex;
@@ -314,14 +368,15 @@ final class LogUploader {
             () -> handleFailure(callback));
         return;
       }
-      context.submit(
+      context.submitUpload(
+          sizeBytes,
           () -> writer.appendEntries(previous, object, payloads),
           result -> {
             result.ifPresentOrElse(LogUploader.this::adoptHead, () -> head = null);
             if (result.isEmpty() || lastIndex < commitIndex) {
               dueNanos = context.loop().nanoTime();
-            } else if (!leads || !gapProbe.hasGap(result.get())) {
-              completeNanos = Math.max(completeNanos - startNanos, 0) + startNanos;
+            } else if (timeMs != 0 && !gapProbe.hasGap(result.get())) {
+              confirmTime(startNanos);
             }
             callback.run();
           },

@@ -32,6 +32,7 @@ public final class RestorePlanner {
    * @param clusterId that of the cluster which wrote the backup
    * @param timeMs the time before which every range has all its commits
    * @param latestTimeMs the same for the range with the latest state
+   * @param highestNameLimit bounds the stored names; 0 if the limit was never lowered
    * @param warnings for the operator: the ranges whose state is older than requested, and the
    *     record objects that no prefix has
    */
@@ -40,6 +41,7 @@ public final class RestorePlanner {
       List<BackupSource> sources,
       long timeMs,
       long latestTimeMs,
+      int highestNameLimit,
       List<String> warnings) {}
 
   /**
@@ -90,6 +92,7 @@ public final class RestorePlanner {
           selections.stream().map(selection -> selection.toSource(CommitHistory.EMPTY)).toList(),
           Longs.min(timesMs),
           latestTimeMs,
+          store.readHighestNameLimit(),
           List.copyOf(warnings));
     }
   }

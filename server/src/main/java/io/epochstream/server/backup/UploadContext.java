@@ -20,6 +20,7 @@ final class UploadContext {
   private final BackupEnvironment environment;
   private final BackupStore store;
   private final ShardCounters counters;
+  private final UploadWindow window;
   private long nextWarningNanos;
 
   UploadContext(
@@ -31,6 +32,7 @@ final class UploadContext {
     this.control = control;
     this.environment = environment;
     this.store = store;
+    window = new UploadWindow(loop(), settings().maxObjectBytes());
     nextWarningNanos = loop().nanoTime();
   }
 
@@ -63,6 +65,29 @@ final class UploadContext {
     counters.addCount(ShardCounters.Counter.OBJECT_UPLOAD_FAILURES, 1);
     long nowNanos = loop().nanoTime();
     return nowNanos + Math.min(dueNanos - nowNanos, MAX_COLLECTION_RETRY_NANOS);
+  }
+
+  /** Returns the uncompressed size that ends an object, which is lower on a slow link. */
+  long getMaxObjectBytes() {
+    return window.getMaxObjectBytes();
+  }
+
+  /** Like {@link #submit}, for an {@code operation} that writes up to {@code sizeBytes}. */
+  <T> void submitUpload(
+      long sizeBytes, Supplier<T> operation, Consumer<T> callback, Runnable failureHandler) {
+    window.queueUpload(
+        sizeBytes,
+        completion ->
+            submit(
+                operation,
+                result -> {
+                  completion.finishUpload(/* succeeded= */ true);
+                  callback.accept(result);
+                },
+                () -> {
+                  completion.finishUpload(/* succeeded= */ false);
+                  failureHandler.run();
+                }));
   }
 
   /** Like {@link BackupEnvironment#submit}, and logs one failure a minute. */

@@ -98,6 +98,10 @@ final class ClusterDiscovery {
       identity = request == null || hasLog() ? null : foundCluster(request);
       if (identity == null) {
         identity = joinCluster("", describeNode());
+        if (options.backup.url != null) {
+          // An absent directory is then a missing volume, because the members have created it.
+          StoreClaim.recordStore(options.backup.url, identity.clusterId(), disk);
+        }
       }
     }
     return identity;
@@ -232,7 +236,7 @@ final class ClusterDiscovery {
     }
     ClusterMap map =
         FoundingRequest.createClusterMap(
-            request.sources(),
+            new RestoredState(request.sources(), request.highestNameLimit()),
             options.getInitialShardCount(nodes.size()),
             shardCount ->
                 InitialPlacement.createClusterMap(

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.controller.metadata.MetadataCodec;
+import io.epochstream.controller.metadata.NameLimitRecord;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.RestoredPlacement;
 import io.epochstream.storage.Disk;
@@ -20,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCount the number of nodes, including the founder, to wait for
  * @param sources the first state of all hashes, or none for an empty cluster
+ * @param highestNameLimit see {@link RestoredState}
  */
 public record FoundingRequest(
     int nodeCount,
     int replicationFactor,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackupSource> sources) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<BackupSource> sources,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int highestNameLimit) {
   private static final String FILE_NAME = "cluster.init";
 
   public FoundingRequest {
@@ -40,28 +43,35 @@ public record FoundingRequest(
   }
 
   public FoundingRequest(int nodeCount, int replicationFactor) {
-    this(nodeCount, replicationFactor, List.of());
+    this(nodeCount, replicationFactor, List.of(), 0);
   }
 
-  public FoundingRequest withSources(List<BackupSource> backupSources) {
-    return new FoundingRequest(nodeCount, replicationFactor, backupSources);
+  public FoundingRequest withState(RestoredState state) {
+    return new FoundingRequest(
+        nodeCount, replicationFactor, state.sources(), state.highestNameLimit());
   }
 
   /**
-   * Returns the first map of a cluster that starts from {@code sources}.
+   * Returns the first map of a cluster that starts from {@code state}.
    *
    * @param shardCount applies if there is no source
    * @param placer returns the map of an empty cluster with a number of shards
    */
   public static ClusterMap createClusterMap(
-      List<BackupSource> sources, int shardCount, IntFunction<ClusterMap> placer) {
-    return sources.isEmpty()
-        ? placer.apply(shardCount)
-        : RestoredPlacement.restoreShards(
-            placer.apply(sources.size()),
-            sources,
-            new SecureRandom().nextLong(),
-            System.currentTimeMillis());
+      RestoredState state, int shardCount, IntFunction<ClusterMap> placer) {
+    List<BackupSource> sources = state.sources();
+    ClusterMap map =
+        sources.isEmpty()
+            ? placer.apply(shardCount)
+            : RestoredPlacement.restoreShards(
+                placer.apply(sources.size()),
+                sources,
+                new SecureRandom().nextLong(),
+                System.currentTimeMillis());
+    if (state.highestNameLimit() > 0) {
+      map.mergeRecord(new NameLimitRecord(state.highestNameLimit()));
+    }
+    return map;
   }
 
   static @Nullable FoundingRequest readFrom(Disk disk) {

@@ -157,6 +157,7 @@ public final class Node {
             backupEnvironment,
             restoreFiles,
             identity.clusterId(),
+            environment.disk(),
             replicas,
             shardContext.counters);
     shardContext.setObjectTier(backup.tier);

@@ -10,6 +10,7 @@ import io.epochstream.server.salvage.BackupRestorer;
 import io.epochstream.server.salvage.SalvageEnvironment;
 import io.epochstream.server.salvage.SalvageFiles;
 import io.epochstream.shard.state.ShardCounters;
+import io.epochstream.storage.Disk;
 import io.epochstream.storage.object.ObjectStore;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class NodeBackup {
       BackupEnvironment environment,
       SalvageFiles restoreFiles,
       String clusterId,
+      Disk disk,
       LocalReplicas replicas,
       ShardCounters counters) {
     restorer = new BackupRestorer(salvage, environment, restoreFiles);
@@ -51,7 +53,14 @@ final class NodeBackup {
     repairSourceFinder = new BackupSearch(salvage.context().loop(), environment, store);
     uploader =
         new BackupUploader(
-            salvage.context(), environment, store, counters, tier, replicas::findShard);
+            salvage.context(),
+            environment,
+            store,
+            disk,
+            salvage.replicaSettings().shardSettings().limits().maxNameBytes(),
+            counters,
+            tier,
+            replicas::findShard);
   }
 
   /** Returns {@link BackupUploader#getLag}, or null without an object store. */

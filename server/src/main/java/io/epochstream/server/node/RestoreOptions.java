@@ -2,14 +2,12 @@ package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +53,7 @@ public final class RestoreOptions {
   }
 
   /** Calls {@link RestorePlanner#planRestore}, and prints the restore's effects. */
-  public List<BackupSource> planRestore(String url) {
+  public RestoredState planRestore(String url) {
     ExecutorService threads = Executors.newFixedThreadPool(READ_THREAD_COUNT);
     try (ObjectStore objects = ObjectStoreUrl.parse(url).openStore()) {
       RestorePlanner.Plan plan =
@@ -77,7 +75,7 @@ public final class RestoreOptions {
             "warning: the backup of at least one shard ends before --until " + until);
       }
       plan.warnings().forEach(warning -> System.err.println("warning: " + warning));
-      return plan.sources();
+      return new RestoredState(plan.sources(), plan.highestNameLimit());
     } finally {
       threads.shutdownNow();
     }

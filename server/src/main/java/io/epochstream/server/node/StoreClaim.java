@@ -29,8 +29,7 @@ final class StoreClaim {
    * claim.
    */
   static boolean claimStore(String url, String clusterId, Disk disk) {
-    byte[] contents = (clusterId + " " + url).getBytes(UTF_8);
-    boolean isUsed = Arrays.equals(disk.readFile(FILE_NAME), contents);
+    boolean isUsed = Arrays.equals(disk.readFile(FILE_NAME), encodeContents(url, clusterId));
     ObjectStore objects = ObjectStoreUrl.parse(url).openStore(isUsed);
     String conflict =
         CompletableFuture.supplyAsync(
@@ -48,16 +47,25 @@ final class StoreClaim {
       return isUsed;
     }
     checkState(conflict.isEmpty(), conflict);
+    if (!isUsed) {
+      recordStore(url, clusterId, disk);
+    }
+    return true;
+  }
+
+  private static byte[] encodeContents(String url, String clusterId) {
+    return (clusterId + " " + url).getBytes(UTF_8);
+  }
+
+  /** From now on, an absent or empty directory at {@code url} counts as unavailable. */
+  static void recordStore(String url, String clusterId, Disk disk) {
     try {
-      if (!isUsed) {
-        disk.replaceFile(FILE_NAME, contents);
-      }
+      disk.replaceFile(FILE_NAME, encodeContents(url, clusterId));
     } catch (UncheckedIOException e) {
       // On a full disk, the next start writes the file.
       if (!FullDisk.isCauseOf(e)) {
         throw e;
       }
     }
-    return true;
   }
 }

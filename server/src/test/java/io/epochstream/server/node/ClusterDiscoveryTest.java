@@ -88,6 +88,22 @@ class ClusterDiscoveryTest {
     }
   }
 
+  /** The second directory stands for the first on a machine that lacks the volume. */
+  @Test
+  void newNodeWritesNoBackupInPlaceOfAnUnmountedVolume() throws IOException {
+    Path unmounted = directory.resolve("unmounted");
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(
+            directory.resolve("running"),
+            1,
+            "--object-store=" + directory.resolve("volume").toUri())) {
+      startNode(addresses.get(0), cluster.getAddresses(), "--object-store=" + unmounted.toUri())
+          .join();
+
+      assertThat(unmounted).doesNotExist();
+    }
+  }
+
   @Test
   void seedsOfTwoClustersRegisterTheNodeInNeither() throws IOException {
     try (EmbeddedCluster first = EmbeddedCluster.start(directory.resolve("first"), 1);

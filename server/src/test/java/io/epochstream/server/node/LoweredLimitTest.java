@@ -3,6 +3,7 @@ package io.epochstream.server.node;
 import static io.epochstream.server.node.DirectoryFixtures.sendRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.epochstream.client.AttemptSpec;
 import io.epochstream.client.AttemptWriter;
@@ -13,9 +14,11 @@ import io.epochstream.protocol.Epoch;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.storage.FileDisk;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -100,6 +103,46 @@ class LoweredLimitTest {
       }
       assertThat(sendRequest(cluster.getUrls().get(0), "DELETE", target, "").statusCode())
           .isEqualTo(204);
+    }
+  }
+
+  @Test
+  void clusterRestoredWithALoweredNameLimitServesTheLongerNames(@TempDir Path directory)
+      throws Exception {
+    String storeUrl = directory.resolve("objects").toUri().toString();
+    Path original = directory.resolve("original");
+    String target = "/v1/stream/" + STREAM;
+    try (EmbeddedCluster cluster = EmbeddedCluster.start(original, 1, "--io-threads=1")) {
+      assertThat(sendRequest(cluster.getUrls().get(0), "PUT", target, "").statusCode())
+          .isEqualTo(201);
+    }
+    RestoredState state;
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.startNodes(
+            DirectoryFixtures.listNodeDirectories(original, 1),
+            "--max-name-bytes=64",
+            "--object-store=" + storeUrl)) {
+      state =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .ignoreExceptions()
+              .until(
+                  () -> new RestoreOptions().planRestore(storeUrl),
+                  planned -> planned.highestNameLimit() > 0);
+      cluster.stopNode(0);
+    }
+
+    Path restored = directory.resolve("restored");
+    new FoundingRequest(1, 1).withState(state).writeTo(new FileDisk(restored));
+    int port = LoopbackNodes.createNodes(1, 1, 0).get(0).address().getPort();
+    List<String> options =
+        List.of("--data-dir=" + restored, "--port=" + port, "--max-name-bytes=64");
+    try (NodeServer server =
+        NodeServer.start(ServerOptions.parse(options), RuntimeDecorator.NONE, failure -> {})) {
+      await().atMost(Duration.ofMinutes(1)).until(server::isReady);
+      URI url = URI.create("http://127.0.0.1:" + port);
+      assertThat(sendRequest(url, "GET", target, "").statusCode()).isEqualTo(200);
+      assertThat(sendRequest(url, "PUT", target + "2", "").statusCode()).isEqualTo(413);
     }
   }
 

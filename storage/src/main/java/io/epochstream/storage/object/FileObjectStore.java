@@ -140,7 +140,7 @@ public final class FileObjectStore implements ObjectStore {
       throw new NoSuchFileException(
           root.toString(),
           null,
-          "the directory no longer exists or is empty; mount its volume, or use another directory");
+          "the directory is absent or empty; mount its volume, or create its subdirectory .tmp to start a new backup there");
     }
   }
 

@@ -8,10 +8,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.protocol.NodeInfo;
 import io.epochstream.server.node.LoopbackNodes;
 import io.epochstream.server.node.LoopbackPorts;
+import io.epochstream.server.node.RestoredState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
@@ -43,21 +43,21 @@ public final class LocalCluster implements AutoCloseable {
   private final LocalClusterSettings settings;
   private final AtomicBoolean holdsPorts = new AtomicBoolean(true);
 
-  private LocalCluster(LocalClusterSettings settings, List<BackupSource> sources) {
+  private LocalCluster(LocalClusterSettings settings, RestoredState state) {
     this.settings = settings;
     descriptionFile = settings.dataDirectory().resolve("cluster.json");
-    nodes = new CopyOnWriteArrayList<>(NodeProvisioner.provisionNodes(settings, sources));
+    nodes = new CopyOnWriteArrayList<>(NodeProvisioner.provisionNodes(settings, state));
   }
 
   /** Starts the nodes, waits until they serve, and writes {@code cluster.json}. */
   public static LocalCluster start(LocalClusterSettings settings) throws IOException {
-    return start(settings, List.of());
+    return start(settings, RestoredState.EMPTY);
   }
 
-  /** Like {@link #start(LocalClusterSettings)}, and restores {@code sources} if there are any. */
-  public static LocalCluster start(LocalClusterSettings settings, List<BackupSource> sources)
+  /** Like {@link #start(LocalClusterSettings)}, and restores {@code state}. */
+  public static LocalCluster start(LocalClusterSettings settings, RestoredState state)
       throws IOException {
-    LocalCluster cluster = new LocalCluster(settings, sources);
+    LocalCluster cluster = new LocalCluster(settings, state);
     Files.deleteIfExists(cluster.descriptionFile);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-local-cluster"));
     try {

@@ -38,6 +38,9 @@ final class SimulatedObjectStores {
   private static final long HEALTHY_LATENCY_NANOS = 30_000_000;
   private static final long MAX_FAULT_NANOS = 3_000_000_000L;
 
+  /** That of the S3 client. */
+  private static final long REQUEST_TIMEOUT_NANOS = 30_000_000_000L;
+
   private final Scheduler scheduler;
   private final Trace trace;
   private final Map<String, MemoryObjectStore> stores = new HashMap<>();
@@ -48,6 +51,12 @@ final class SimulatedObjectStores {
   private double failureProbability;
   private long maxLatencyNanos = HEALTHY_LATENCY_NANOS;
   private int faultPhase;
+  private long linkBytesPerSecond = Long.MAX_VALUE;
+  private long linkFreeNanos;
+
+  /** By how much the link delays the reply of the operation that runs. */
+  private long transferNanos;
+
   private Predicate<String> refusedKeys = key -> false;
 
   SimulatedObjectStores(Scheduler scheduler, Trace trace) {
@@ -104,6 +113,11 @@ final class SimulatedObjectStores {
             .formatted(Math.round(100 * probability), latencyNanos / Scheduler.MILLISECOND));
   }
 
+  /** Makes all writes share one link. A write that times out has used it in vain. */
+  void limitBandwidth(long bytesPerSecond) {
+    linkBytesPerSecond = bytesPerSecond;
+  }
+
   /** Makes the writes of the keys that match {@code condition} fail without an effect. */
   void refuseWrites(Predicate<String> condition) {
     refusedKeys = condition;
@@ -138,9 +152,15 @@ final class SimulatedObjectStores {
         new BlockingExecutor() {
           @Override
           public <T> void submit(Callable<T> operation, Consumer<T> callback) {
-            Consumer<T> reply =
-                result -> loop.schedule(drawLatency(), () -> callback.accept(result));
-            scheduler.schedule(drawLatency(), () -> thread.submit(operation, reply));
+            Callable<Runnable> transfer =
+                () -> {
+                  transferNanos = 0;
+                  T result = operation.call();
+                  long delayNanos = transferNanos;
+                  return () ->
+                      loop.schedule(delayNanos + drawLatency(), () -> callback.accept(result));
+                };
+            scheduler.schedule(drawLatency(), () -> thread.submit(transfer, Runnable::run));
           }
         };
     return new BackupEnvironment(
@@ -209,6 +229,9 @@ final class SimulatedObjectStores {
       if (refusedKeys.test(key)) {
         throw createFailure("a write was refused");
       }
+      if (linkBytesPerSecond != Long.MAX_VALUE) {
+        transferBytes(contents.length);
+      }
       runWrite("PUT " + key, () -> store.putObject(key, contents));
     }
 
@@ -244,6 +267,19 @@ final class SimulatedObjectStores {
         String key = remaining.remove(scheduler.getRandom().nextInt(remaining.size()));
         runWrite("DELETE " + key, () -> store.deleteObjects(List.of(key)));
         trace.countEvent("backup: an object expired", 1);
+      }
+    }
+
+    private void transferBytes(int sizeBytes) {
+      long nowNanos = scheduler.getNowNanos();
+      long startNanos = nowNanos + transferNanos;
+      long endNanos =
+          Math.max(startNanos, linkFreeNanos) + sizeBytes * 1_000_000_000L / linkBytesPerSecond;
+      long timeoutNanos = startNanos + REQUEST_TIMEOUT_NANOS;
+      linkFreeNanos = Math.max(linkFreeNanos, Math.min(endNanos, timeoutNanos));
+      transferNanos = Math.min(endNanos, timeoutNanos) - nowNanos;
+      if (endNanos > timeoutNanos) {
+        throw createFailure("a write timed out");
       }
     }
 

@@ -11,8 +11,10 @@ import io.epochstream.controller.metadata.ShardDescriptor;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.controller.rebuild.RebuildRequest;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
+import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.backup.BackupException;
@@ -25,7 +27,6 @@ import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
 import io.epochstream.storage.object.ObjectStore;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.simulation.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,21 +184,62 @@ class ContinuousBackupTest {
     cluster.runFor(Duration.ofSeconds(30));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lagContinuesThroughAChangeOfLeader(boolean restartsAll, boolean refusesOnlyWrites) {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    ledger.stop();
+    cluster.runFor(Duration.ofMinutes(5));
+    if (refusesOnlyWrites) {
+      cluster.objectStores.refuseWrites(key -> true);
+    } else {
+      cluster.objectStores.setConditions(1, Scheduler.MILLISECOND);
+    }
+    new ScriptedClient(cluster).createStream("unsaved", Expiry.UNSET);
+    cluster.runFor(Duration.ofSeconds(100));
+
+    if (restartsAll) {
+      cluster.nodes.forEach(SimulatedNode::kill);
+      cluster.nodes.forEach(SimulatedNode::start);
+    } else {
+      ClusterFixture.getVoter(cluster, 1, 0).kill();
+    }
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(getMaxLag()).isBetween(Duration.ofSeconds(103), Duration.ofSeconds(183));
+    cluster.objectStores.refuseWrites(key -> false);
+    cluster.objectStores.healStores();
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(getMaxLag()).isLessThan(Duration.ofSeconds(5));
+  }
+
+  /** The link needs over 30 s for an object of the full size. */
   @Test
-  void lagContinuesThroughAChangeOfLeader() throws Exception {
+  void backupCatchesUpThroughASlowLink() {
     startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
     cluster.runFor(Duration.ofSeconds(5));
-    cluster.objectStores.setConditions(1, Scheduler.MILLISECOND);
-    cluster.runFor(Duration.ofSeconds(20));
     ledger.stop();
-    ClusterFixture.getVoter(cluster, 1, 0).kill();
-    cluster.runFor(Duration.ofSeconds(3));
-    Duration lag = getMaxLag();
+    cluster.runFor(MAX_LOSS);
+    cluster.objectStores.limitBandwidth(5000);
+    ScriptedClient client = new ScriptedClient(cluster);
+    Random random = new Random(1);
+    for (int index = 0; index < 40; index++) {
+      byte[] record = new byte[10_000];
+      random.nextBytes(record);
+      Command create =
+          new Command.Create(
+              "burst" + index,
+              "application/octet-stream",
+              Expiry.NEVER,
+              RecordBatch.of(List.of(record)),
+              /* close= */ true);
+      assertThat(client.sendRequest(create)).isInstanceOf(Response.Written.class);
+    }
 
-    KnownIssues.expectFailure(
-        "The backup's lag starts again at a change of leader",
-        "to be greater than",
-        () -> assertThat(lag).isGreaterThan(Duration.ofSeconds(20)));
+    cluster.runFor(Duration.ofMinutes(4));
+
+    assertThat(getMaxLag()).isLessThan(MAX_LOSS);
+    assertThat(listProblems(getStore())).isEmpty();
   }
 
   @Test

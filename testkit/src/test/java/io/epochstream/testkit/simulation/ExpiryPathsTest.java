@@ -77,6 +77,10 @@ class ExpiryPathsTest {
     Random random = new Random(seed);
     for (int index = 0; index < NAME_COUNT; index++) {
       new Subject("name-" + index + "/", random).writeStream();
+      // If the leader lingers, all writes together take longer than the shortest TTL.
+      while (!steps.isEmpty() && steps.element().timeMs() <= getTimeMs()) {
+        steps.remove().action().run();
+      }
     }
     while (!steps.isEmpty()) {
       Step step = steps.remove();
