@@ -2,6 +2,7 @@ package io.epochstream.cli;
 
 import io.epochstream.server.backup.BackupStore;
 import io.epochstream.server.backup.BackupVerifier;
+import io.epochstream.server.backup.ConcurrentTasks;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
 import java.time.Instant;
@@ -26,8 +27,6 @@ final class BackupCommand {
       description =
           "Read every object of a backup. Exit with 0 only if it is complete and every checksum holds.")
   static final class Verify implements Callable<Integer> {
-    private static final int THREAD_COUNT = 8;
-
     @Mixin OutputOptions output = new OutputOptions();
 
     @Parameters(paramLabel = "URL", description = "The value of the nodes' --object-store.")
@@ -35,7 +34,7 @@ final class BackupCommand {
 
     @Override
     public Integer call() {
-      ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
+      ExecutorService threads = Executors.newFixedThreadPool(ConcurrentTasks.computeThreadCount());
       try (ObjectStore objects = ObjectStoreUrl.parse(url).openStore()) {
         BackupVerifier.Report report =
             new BackupVerifier(BackupStore.openExisting(objects), threads).verifyBackup();

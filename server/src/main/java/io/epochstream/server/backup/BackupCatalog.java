@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** What a backup can restore, as its heads and listings showed it. Every method blocks. */
@@ -13,7 +14,8 @@ final class BackupCatalog {
   final BackupStore store;
   final String url;
   final long untilMs;
-  final List<BaseId> bases;
+  final Executor executor;
+  final BaseIndex bases;
   private final NavigableMap<Integer, ShardHead> heads = new TreeMap<>();
 
   /**
@@ -21,16 +23,24 @@ final class BackupCatalog {
    *
    * @param url where the nodes find {@code store}
    * @param untilMs the time of the requested state, or {@link Long#MAX_VALUE} for the latest
+   * @param executor reads the objects of different shards concurrently
    */
-  BackupCatalog(BackupStore store, String url, long untilMs) {
+  BackupCatalog(BackupStore store, String url, long untilMs, Executor executor) {
+    this.executor = executor;
     this.url = url;
     this.store = store;
     this.untilMs = untilMs;
-    for (int shardId : store.listShardIds()) {
-      Optional.ofNullable(store.findIntactHead(shardId))
-          .ifPresent(head -> heads.put(shardId, head));
-    }
-    bases = store.listBases().stream().filter(base -> base.timeMs() <= untilMs).toList();
+    ConcurrentTasks.runInOrder(
+        executor,
+        store.listShardIds(),
+        shardId -> Optional.ofNullable(store.findIntactHead(shardId)),
+        found -> found.ifPresent(head -> heads.put(head.shardId(), head)));
+    bases =
+        new BaseIndex(store.listBases().stream().filter(base -> base.timeMs() <= untilMs).toList());
+  }
+
+  @Nullable ShardHead findHead(int shardId) {
+    return heads.get(shardId);
   }
 
   Collection<ShardHead> getHeads() {
@@ -48,11 +58,11 @@ final class BackupCatalog {
       throw new BackupException(
               "the log object of shard %d with index %d is missing"
                   .formatted(chain.shardId(), chain.getLastPosition().index() + 1))
-          .withLastIntactTime(chain.getTimeMs());
+          .withLastIntactTime(chain.timeMs());
     }
     Optional<String> lostSuccessor = describeLostSuccessor(chain);
     if (lostSuccessor.isPresent()) {
-      throw new BackupException(lostSuccessor.get()).withLastIntactTime(chain.getTimeMs());
+      throw new BackupException(lostSuccessor.get()).withLastIntactTime(chain.timeMs());
     }
   }
 
@@ -61,8 +71,8 @@ final class BackupCatalog {
     ShardHead head = heads.get(shardId);
     return head == null
         ? 0
-        : bases.stream()
-            .filter(base -> base.shardId() <= shardId && base.containsHash(head.startHash()))
+        : bases.listBases(head.startHash()).stream()
+            .filter(base -> base.shardId() <= shardId)
             .mapToLong(BaseId::index)
             .reduce(Long.MAX_VALUE, Math::min);
   }
@@ -75,12 +85,12 @@ final class BackupCatalog {
         head != null
             ? head.lastIndex() > lastIndex
             : chain.nextObject() != null || endsAtLostChild(chain);
-    return hasLaterEntries && !chain.endsAtGap() && chain.getTimeMs() < untilMs;
+    return hasLaterEntries && !chain.endsAtGap() && chain.timeMs() < untilMs;
   }
 
   /** Lists the heads again, because a running cluster may have split since they were read. */
   private boolean endsAtLostChild(LogChain chain) {
-    List<LogObject> objects = chain.objects();
+    List<LogObject> objects = chain.termBoundaries();
     return !objects.isEmpty()
         && objects.get(objects.size() - 1).childId() == chain.shardId()
         && !store.listShardIds().contains(chain.shardId());
@@ -89,7 +99,7 @@ final class BackupCatalog {
   /** Describes a rebuilt shard that has replaced the end of {@code chain}, and has no head. */
   Optional<String> describeLostSuccessor(LogChain chain) {
     ShardHead head = heads.get(chain.shardId());
-    if (head == null || chain.getTimeMs() >= untilMs) {
+    if (head == null || chain.timeMs() >= untilMs) {
       return Optional.empty();
     }
     // The listing is repeated, because a rebuild may have followed the first one.
@@ -108,17 +118,17 @@ final class BackupCatalog {
 
   /** Describes {@code chain} if no head confirms its end. */
   Optional<String> describeUnconfirmedChain(LogChain chain) {
-    return heads.containsKey(chain.shardId()) || chain.getTimeMs() >= untilMs
+    return heads.containsKey(chain.shardId()) || chain.timeMs() >= untilMs
         ? Optional.empty()
         : Optional.of(
             "the head of shard %d is missing or damaged, so its commits after %s may be missing too"
-                .formatted(chain.shardId(), Instant.ofEpochMilli(chain.getTimeMs())));
+                .formatted(chain.shardId(), Instant.ofEpochMilli(chain.timeMs())));
   }
 
   /** Returns whether the hashes of {@code chain} have later commits, which await a base. */
   boolean isStale(LogChain chain) {
     long lastIndex = chain.getLastPosition().index();
-    return chain.getTimeMs() < untilMs
+    return chain.timeMs() < untilMs
         && heads.tailMap(chain.shardId(), true).values().stream()
             .anyMatch(
                 head ->

@@ -2,7 +2,10 @@ package io.epochstream.server.backup;
 
 import com.google.common.collect.Comparators;
 import io.epochstream.server.backup.BackupStore.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * Deletes the expired objects of a backup. An object never becomes needed again, so passes may be
@@ -11,12 +14,18 @@ import java.util.List;
 final class BackupCollector {
   private final BackupStore store;
 
-  BackupCollector(BackupStore store) {
+  private final Executor executor;
+
+  BackupCollector(BackupStore store, Executor executor) {
+    this.executor = executor;
     this.store = store;
   }
 
-  /** Keeps the states from {@code horizonMs} on restorable. Blocks. */
-  void deleteExpiredObjects(long horizonMs) {
+  /**
+   * Keeps the states from {@code horizonMs} on restorable. Blocks. {@code rotation} selects the
+   * first shard, so that interrupted passes omit different ones.
+   */
+  void deleteExpiredObjects(long horizonMs, int rotation) {
     store.claimStore();
     List<BaseId> bases = store.listBases();
     if (bases.stream().allMatch(base -> base.timeMs() > horizonMs)) {
@@ -29,16 +38,21 @@ final class BackupCollector {
             .filter(horizon::isExpired)
             .map(base -> store.getKey(Kind.BASES, base.toPath()))
             .toList());
-    deletePages(horizon);
-    for (int shardId : store.listShardIds()) {
-      ShardHead head = store.findIntactHead(shardId);
-      long expiredIndex = head == null ? 0 : horizon.getExpiredIndex(head);
-      if (expiredIndex > 0) {
-        deleteLog(shardId, expiredIndex);
-      }
-      if (expiredIndex == Long.MAX_VALUE) {
-        store.objects.deleteObjects(List.of(store.getKey(Kind.HEADS, Integer.toString(shardId))));
-      }
+    List<Runnable> tasks = new ArrayList<>(List.of(() -> deletePages(horizon)));
+    List<Integer> shardIds = new ArrayList<>(store.listShardIds());
+    Collections.rotate(shardIds, rotation);
+    shardIds.forEach(shardId -> tasks.add(() -> deleteShardObjects(shardId, horizon)));
+    ConcurrentTasks.runAll(executor, tasks, Runnable::run);
+  }
+
+  private void deleteShardObjects(int shardId, RetentionHorizon horizon) {
+    ShardHead head = store.findIntactHead(shardId);
+    long expiredIndex = head == null ? 0 : horizon.getExpiredIndex(head);
+    if (expiredIndex > 0) {
+      deleteLog(shardId, expiredIndex);
+    }
+    if (expiredIndex == Long.MAX_VALUE) {
+      store.objects.deleteObjects(List.of(store.getKey(Kind.HEADS, Integer.toString(shardId))));
     }
   }
 

@@ -8,6 +8,7 @@ import io.epochstream.storage.object.ObjectStore;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param url the node's {@code --object-store}, or null if it writes no backup
  * @param storeOpener returns a client for a URL, without blocking
  * @param executor runs the requests to object stores, on at least {@link #THREAD_COUNT} threads
+ * @param shardExecutor lets an operation on {@code executor} handle several shards concurrently
  * @param offloadAfter the node's {@code --offload-after-ms}, or null if it offloads nothing
  * @param previousUrls the node's {@code --previous-object-store}
  */
@@ -26,6 +28,7 @@ public record BackupEnvironment(
     @Nullable String url,
     Function<String, ObjectStore> storeOpener,
     BlockingExecutor executor,
+    Executor shardExecutor,
     BackupSettings settings,
     @Nullable Duration offloadAfter,
     List<String> previousUrls) {

@@ -79,7 +79,11 @@ public final class BackupSearch implements BackupSourceFinder {
     try (PreviousStores previous = new PreviousStores(environment.storeOpener())) {
       ChainSelector selector =
           new ChainSelector(
-              new BackupCatalog(store, requireNonNull(environment.url()), Long.MAX_VALUE));
+              new BackupCatalog(
+                  store,
+                  requireNonNull(environment.url()),
+                  Long.MAX_VALUE,
+                  environment.shardExecutor()));
       selector.addPreviousPrefixes(previous, environment.previousUrls());
       return selectSources(selector, hashes, isUseful, filter);
     }
@@ -111,7 +115,7 @@ public final class BackupSearch implements BackupSourceFinder {
                 "the log of shard %d is usable only until %s, because the object with index %d is missing or damaged"
                     .formatted(
                         chain.shardId(),
-                        Instant.ofEpochMilli(chain.getTimeMs()),
+                        Instant.ofEpochMilli(chain.timeMs()),
                         chain.getLastPosition().index() + 1));
           } else {
             notes.addAll(selector.describeStaleChains(List.of(selection)));

@@ -5,6 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Ascii;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.Fields;
@@ -23,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,32 +135,45 @@ public final class BackupStore {
     return getKey(Kind.PAGES, base.toPath() + "." + objectIndex);
   }
 
+  /** Lists the keys after {@code startAfter} lazily, one page at a time. */
+  Iterable<String> iterateKeys(String prefix, String startAfter) {
+    Iterable<List<String>> pages = () -> streamPages(prefix, startAfter).iterator();
+    return Iterables.concat(pages);
+  }
+
+  private Stream<List<String>> streamPages(String prefix, String startAfter) {
+    return Stream.iterate(
+        objects.listNextKeys(prefix, startAfter),
+        page -> !page.isEmpty(),
+        page -> objects.listNextKeys(prefix, page.get(page.size() - 1)));
+  }
+
   /** Omits the keys for which {@code parser} returns null. */
   private <T> List<T> listObjects(
-      Kind kind, String directory, String startAfter, Function<String, @Nullable T> parser) {
-    return objects
-        .listKeys(getKey(kind, directory), startAfter.isEmpty() ? "" : getKey(kind, startAfter))
-        .stream()
+      Kind kind, String directory, Function<String, @Nullable T> parser) {
+    return Streams.stream(iterateKeys(getKey(kind, directory), ""))
         .map(key -> parser.apply(getPath(kind, key)))
         .filter(Objects::nonNull)
         .toList();
   }
 
   List<BaseId> listBases() {
-    return listObjects(Kind.BASES, "", "", BaseId::parsePath);
+    return listObjects(Kind.BASES, "", BaseId::parsePath);
   }
 
   List<BaseId> listBases(int shardId) {
-    return listObjects(Kind.BASES, shardId + "/", "", BaseId::parsePath);
+    return listObjects(Kind.BASES, shardId + "/", BaseId::parsePath);
   }
 
-  /** Returns the shard's objects that end after {@code afterIndex}, by ascending last index. */
-  List<LogObject> listLog(int shardId, long afterIndex) {
-    return listObjects(
-        Kind.LOG,
-        shardId + "/",
-        shardId + "/" + KeyFields.formatName(afterIndex + 1),
-        LogObject::parsePath);
+  /**
+   * Lazily lists the shard's objects that end after {@code afterIndex}, by ascending last index.
+   */
+  Iterable<LogObject> listLog(int shardId, long afterIndex) {
+    String prefix = getKey(Kind.LOG, shardId + "/");
+    return () ->
+        Streams.stream(iterateKeys(prefix, prefix + KeyFields.formatName(afterIndex + 1)))
+            .flatMap(key -> Stream.ofNullable(LogObject.parsePath(getPath(Kind.LOG, key))))
+            .iterator();
   }
 
   Set<String> listPageKeys(int shardId) {
@@ -164,11 +181,11 @@ public final class BackupStore {
   }
 
   List<Integer> listShardIds() {
-    return listObjects(Kind.HEADS, "", "", Ints::tryParse);
+    return listObjects(Kind.HEADS, "", Ints::tryParse);
   }
 
   Set<Integer> listProbeIds() {
-    return Set.copyOf(listObjects(Kind.PROBES, "", "", Ints::tryParse));
+    return Set.copyOf(listObjects(Kind.PROBES, "", Ints::tryParse));
   }
 
   void writeProbe(int nodeId) {
@@ -177,7 +194,7 @@ public final class BackupStore {
 
   /** Returns the highest limit on names, or 0 if the cluster has never lowered it. */
   int readHighestNameLimit() {
-    return listObjects(Kind.LIMITS, "", "", Ints::tryParse).stream().reduce(0, Math::max);
+    return listObjects(Kind.LIMITS, "", Ints::tryParse).stream().reduce(0, Math::max);
   }
 
   void writeNameLimit(int maxNameBytes) {
@@ -191,7 +208,7 @@ public final class BackupStore {
   }
 
   private List<Long> listHorizons() {
-    return listObjects(Kind.HORIZONS, "", "", Longs::tryParse);
+    return listObjects(Kind.HORIZONS, "", Longs::tryParse);
   }
 
   /** Each horizon has its own key, so that a late write cannot lower it. */
@@ -232,8 +249,11 @@ public final class BackupStore {
   }
 
   public BaseManifest readManifest(BaseId base) {
-    String key = getKey(Kind.BASES, base.toPath());
-    return decodeJson(key, readBlocks(key), BaseManifest.class);
+    return decodeManifest(base, readBlocks(getKey(Kind.BASES, base.toPath())));
+  }
+
+  BaseManifest decodeManifest(BaseId base, List<byte[]> blocks) {
+    return decodeJson(getKey(Kind.BASES, base.toPath()), blocks, BaseManifest.class);
   }
 
   /** Returns nothing if the manifest is damaged or has expired. */
@@ -248,19 +268,20 @@ public final class BackupStore {
   /** Returns those of the record objects {@code sortedNames} that this prefix lacks. */
   Set<String> listMissingRecords(List<String> sortedNames) {
     Set<String> missing = new LinkedHashSet<>(sortedNames);
-    if (sortedNames.isEmpty()) {
-      return missing;
-    }
     String prefix = getKey(Kind.RECORDS, "");
-    String firstName = sortedNames.get(0);
-    String startAfter = prefix + firstName.substring(0, firstName.length() - 1);
-    while (startAfter.compareTo(prefix + sortedNames.get(sortedNames.size() - 1)) < 0) {
-      List<String> keys = objects.listNextKeys(prefix, startAfter);
-      if (keys.isEmpty()) {
-        break;
+    String lastKey = "";
+    for (String name : sortedNames) {
+      String key = prefix + name;
+      while (lastKey.compareTo(key) < 0) {
+        // Skips the objects of the shards between two names.
+        String startAfter = Comparators.max(lastKey, key.substring(0, key.length() - 1));
+        List<String> keys = objects.listNextKeys(prefix, startAfter);
+        if (keys.isEmpty()) {
+          return missing;
+        }
+        keys.forEach(listed -> missing.remove(getPath(Kind.RECORDS, listed)));
+        lastKey = keys.get(keys.size() - 1);
       }
-      keys.forEach(key -> missing.remove(getPath(Kind.RECORDS, key)));
-      startAfter = keys.get(keys.size() - 1);
     }
     return missing;
   }

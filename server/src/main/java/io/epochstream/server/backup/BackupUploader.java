@@ -270,12 +270,14 @@ public final class BackupUploader {
     long horizonMs =
         control.replication().getCommittedLog(controllerId).getMajorityWallClockMs()
             - context.settings().retention().toMillis();
+    int rotation = control.loop().getRandom().nextInt();
     SuccessorRecorder successors = new SuccessorRecorder(context.store(), control.map());
     context.submit(
         () -> {
           context.store().objects.deleteAbandonedWrites(context.settings().getErasureStep());
           successors.recordSuccessors();
-          new BackupCollector(context.store()).deleteExpiredObjects(horizonMs);
+          new BackupCollector(context.store(), context.getShardExecutor())
+              .deleteExpiredObjects(horizonMs, rotation);
           return true;
         },
         unused -> {

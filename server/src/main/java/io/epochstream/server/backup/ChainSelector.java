@@ -7,7 +7,10 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +49,7 @@ final class ChainSelector {
         BackupStore store = stores.openStore(url);
         if (store.getClusterId().equals(catalogs.get(0).store.getClusterId())
             && store.readHorizonMs() <= untilMs) {
-          catalogs.add(new BackupCatalog(store, url, untilMs));
+          catalogs.add(new BackupCatalog(store, url, untilMs, catalogs.get(0).executor));
         }
       } catch (BackupException e) {
         // The prefix is deleted.
@@ -64,8 +67,12 @@ final class ChainSelector {
   /** Returns the chains within {@code [startHash, endHash)} in hash order. They may omit hashes. */
   List<Selection> listChains(long startHash, long endHash, LogChain.ObjectFilter filter) {
     List<Selection> selections = new ArrayList<>();
+    // Other filters download the objects, and are not thread-safe.
+    Map<Long, Selection> prefetched =
+        filter.equals(LogChain.ObjectFilter.ALL) ? prefetchChains(startHash, endHash) : Map.of();
     for (long hash = startHash; hash < endHash; ) {
-      Selection selection = selectChain(hash, filter);
+      Selection selection =
+          prefetched.containsKey(hash) ? prefetched.get(hash) : selectChain(hash, filter);
       if (selection == null) {
         hash = findNextBaseHash(catalogs, hash, 0, endHash);
       } else {
@@ -76,10 +83,25 @@ final class ChainSelector {
     return selections;
   }
 
+  /** Lists logs concurrently, because almost every chain starts at a boundary of some base. */
+  private Map<Long, Selection> prefetchChains(long startHash, long endHash) {
+    Map<Long, Selection> selections = new HashMap<>();
+    ConcurrentTasks.runInOrder(
+        catalogs.get(0).executor,
+        catalogs.stream()
+            .flatMap(catalog -> catalog.bases.listBoundaries(startHash, endHash).stream())
+            .distinct()
+            .toList(),
+        hash -> Optional.ofNullable(selectChain(hash, LogChain.ObjectFilter.ALL)),
+        found ->
+            found.ifPresent(selection -> selections.put(selection.chain.startHash(), selection)));
+    return selections;
+  }
+
   private @Nullable Selection selectChain(long hash, LogChain.ObjectFilter filter) {
     Selection latest = null;
     for (BackupCatalog catalog : catalogs) {
-      if (latest == null || latest.chain.getTimeMs() < untilMs) {
+      if (latest == null || latest.chain.timeMs() < untilMs) {
         LogChain chain = catalog.findChain(hash, filter);
         if (chain != null && (latest == null || STATE_ORDER.compare(chain, latest.chain) > 0)) {
           latest = new Selection(catalog, chain);
@@ -102,9 +124,9 @@ final class ChainSelector {
   private static long findNextBaseHash(
       List<BackupCatalog> searched, long hash, int shardId, long endHash) {
     return searched.stream()
-        .flatMap(catalog -> catalog.bases.stream())
-        .filter(base -> base.shardId() > shardId && base.startHash() > hash)
-        .mapToLong(BaseId::startHash)
+        .mapToLong(
+            catalog ->
+                catalog.bases.findNextStartHash(hash, endHash, base -> base.shardId() > shardId))
         .reduce(endHash, Math::min);
   }
 
@@ -148,7 +170,7 @@ final class ChainSelector {
                     .formatted(
                         chain.startHash(),
                         chain.endHash() - 1,
-                        Instant.ofEpochMilli(chain.getTimeMs())))
+                        Instant.ofEpochMilli(chain.timeMs())))
         .toList();
   }
 }

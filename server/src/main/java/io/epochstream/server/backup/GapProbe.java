@@ -73,7 +73,11 @@ final class GapProbe {
     }
     LogChain chain =
         LogChain.findChain(
-            store, bases, head.startHash(), Long.MAX_VALUE, LogChain.ObjectFilter.ALL);
+            store,
+            new BaseIndex(bases),
+            head.startHash(),
+            Long.MAX_VALUE,
+            LogChain.ObjectFilter.ALL);
     return chain != null
         && chain.shardId() == head.shardId()
         && chain.getLastPosition().index() >= head.gapIndex();

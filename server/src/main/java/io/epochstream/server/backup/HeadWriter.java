@@ -1,5 +1,6 @@
 package io.epochstream.server.backup;
 
+import com.google.common.collect.ImmutableList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +71,7 @@ final class HeadWriter {
 
   /** Returns whether the log continues after {@code index}, but not with the next entry. */
   boolean hasGapAfter(long index) {
-    List<LogObject> objects = store.listLog(shardId, index);
+    List<LogObject> objects = ImmutableList.copyOf(store.listLog(shardId, index));
     return !objects.isEmpty()
         && objects.stream().allMatch(object -> object.firstIndex() > index + 1);
   }

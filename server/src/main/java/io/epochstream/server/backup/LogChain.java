@@ -2,22 +2,24 @@ package io.epochstream.server.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.epochstream.controller.metadata.Rebuild;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.LogPosition;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A base and the contiguous log after it, for the hashes {@code [startHash, endHash)}. At a split
  * the chain continues with the shard that has those hashes. Indexes continue across a split.
  *
- * @param objects each has the entry that follows its predecessor, or the base
+ * @param termBoundaries the first and the last object of each term of a shard. All objects of all
+ *     shards would not fit in memory, so {@link #listObjects} lists them again
+ * @param timeMs the wall clock time before which the chain has all commits
  * @param shardId the shard in which the chain ends
  * @param nextObject the first object of that shard beyond the chain, if any
  */
@@ -25,7 +27,8 @@ public record LogChain(
     long startHash,
     long endHash,
     BaseId base,
-    List<LogObject> objects,
+    List<LogObject> termBoundaries,
+    long timeMs,
     int shardId,
     @Nullable LogObject nextObject) {
   /** Lets a chain avoid damaged objects. It is asked only about those that the chain would use. */
@@ -42,31 +45,57 @@ public record LogChain(
   }
 
   /**
-   * Follows the log from {@code base}, for {@code startHash}, until it has all commits before
-   * {@code untilMs}. Blocks.
+   * Returns the objects that follow {@code base} for {@code startHash}, up to the one with {@code
+   * index}. Each has the entry that follows its predecessor. Throws if the log ends earlier.
+   * Blocks.
    */
-  public static LogChain followLog(BackupStore store, BaseId base, long startHash, long untilMs) {
-    return followLog(store, base, startHash, untilMs, ObjectFilter.ALL);
+  public static List<LogObject> listObjects(
+      BackupStore store, BaseId base, long startHash, long index) {
+    List<LogObject> objects = new ArrayList<>();
+    if (index <= base.index()) {
+      return objects;
+    }
+    LogChain chain =
+        followLog(
+            store,
+            base,
+            startHash,
+            ObjectFilter.ALL,
+            object -> objects.add(object) && object.lastIndex() < index);
+    long lastIndex = chain.getLastPosition().index();
+    if (lastIndex < index) {
+      throw new BackupException(
+          "the log object of shard %d with index %d is missing"
+              .formatted(chain.shardId, lastIndex + 1));
+    }
+    return objects;
   }
 
+  /** {@code visitor} gets each object of the chain, and returns whether the chain continues. */
   private static LogChain followLog(
-      BackupStore store, BaseId base, long startHash, long untilMs, ObjectFilter filter) {
+      BackupStore store,
+      BaseId base,
+      long startHash,
+      ObjectFilter filter,
+      Predicate<LogObject> visitor) {
     long timeMs = base.timeMs();
-    List<LogObject> objects = new ArrayList<>();
+    List<LogObject> boundaries = new ArrayList<>();
     long endHash = base.endHash();
     int shardId = base.shardId();
     long index = base.index();
     LogObject nextObject = null;
+    boolean continues = true;
     for (Iterator<LogObject> listing = store.listLog(shardId, index).iterator();
-        listing.hasNext() && timeMs < untilMs; ) {
+        continues && listing.hasNext(); ) {
       LogObject object = listing.next();
       if (object.firstIndex() > index + 1) {
         // A later object may overlap this one, and start earlier.
         nextObject = requireNonNullElse(nextObject, object);
       } else if (object.lastIndex() > index && filter.isUsable(store, object)) {
-        objects.add(object);
+        addBoundary(boundaries, object);
+        continues = visitor.test(object);
         index = object.lastIndex();
-        timeMs = object.timeMs();
+        timeMs = Math.max(timeMs, object.timeMs());
         nextObject = null;
         if (object.childId() != 0 && object.splitHash() <= startHash) {
           shardId = object.childId();
@@ -76,41 +105,52 @@ public record LogChain(
         }
       }
     }
-    return new LogChain(startHash, endHash, base, objects, shardId, nextObject);
+    return new LogChain(startHash, endHash, base, boundaries, timeMs, shardId, nextObject);
   }
 
-  /** Returns the chain from the latest of {@code bases} that has {@code hash}, or null. Blocks. */
+  private static void addBoundary(List<LogObject> boundaries, LogObject object) {
+    LogObject first = boundaries.size() < 2 ? null : boundaries.get(boundaries.size() - 2);
+    if (first != null
+        && first.shardId() == object.shardId()
+        && first.lastTerm() == object.lastTerm()) {
+      boundaries.remove(boundaries.size() - 1);
+    }
+    boundaries.add(object);
+  }
+
+  /**
+   * Returns the chain from the latest of {@code bases} that has {@code hash}, or null. It ends once
+   * it has all commits before {@code untilMs}. Blocks.
+   */
   static @Nullable LogChain findChain(
-      BackupStore store, List<BaseId> bases, long hash, long untilMs, ObjectFilter filter) {
+      BackupStore store, BaseIndex bases, long hash, long untilMs, ObjectFilter filter) {
     BaseId base =
-        bases.stream()
-            .filter(other -> other.containsHash(hash))
-            .sorted(Comparator.reverseOrder())
+        Lists.reverse(bases.listBases(hash)).stream()
             .filter(other -> filter.isUsable(store, other))
             .findFirst()
             .orElse(null);
     if (base == null) {
       return null;
     }
-    LogChain chain = followLog(store, base, hash, untilMs, filter);
-    long endHash =
-        bases.stream()
-            .filter(later -> later.compareTo(base) > 0 && later.startHash() > hash)
-            .mapToLong(BaseId::startHash)
-            .reduce(chain.endHash, Math::min);
-    return chain.withEndHash(endHash);
+    LogChain chain =
+        base.timeMs() >= untilMs
+            ? new LogChain(
+                hash, base.endHash(), base, List.of(), base.timeMs(), base.shardId(), null)
+            : followLog(store, base, hash, filter, object -> object.timeMs() < untilMs);
+    return chain.withEndHash(
+        bases.findNextStartHash(hash, chain.endHash, later -> later.compareTo(base) > 0));
   }
 
   LogChain withEndHash(long hash) {
-    return new LogChain(startHash, hash, base, objects, shardId, nextObject);
+    return new LogChain(startHash, hash, base, termBoundaries, timeMs, shardId, nextObject);
   }
 
   /** Returns the position of the last entry. Its term is 0 if it is unknown. */
   LogPosition getLastPosition() {
-    if (objects.isEmpty()) {
+    if (termBoundaries.isEmpty()) {
       return new LogPosition(0, base.index());
     }
-    LogObject last = objects.get(objects.size() - 1);
+    LogObject last = termBoundaries.get(termBoundaries.size() - 1);
     return new LogPosition(last.shardId() == shardId ? last.lastTerm() : 0, last.lastIndex());
   }
 
@@ -118,7 +158,7 @@ public record LogChain(
   CommitHistory readHistory(BackupStore store) {
     CommitHistory history =
         base.shardId() == shardId ? store.readManifest(base).history() : CommitHistory.EMPTY;
-    for (LogObject object : objects) {
+    for (LogObject object : termBoundaries) {
       if (object.shardId() == shardId) {
         history =
             history
@@ -137,25 +177,6 @@ public record LogChain(
         getLastPosition(),
         history,
         new Rebuild.BackupLocation(url, base.toPath(), untilMs));
-  }
-
-  /** Returns the objects up to the one with {@code index}, or throws if the chain ends earlier. */
-  public List<LogObject> listObjectsThrough(long index) {
-    long lastIndex = getLastPosition().index();
-    if (lastIndex < index) {
-      throw new BackupException(
-          "the log object of shard %d with index %d is missing".formatted(shardId, lastIndex + 1));
-    }
-    int count =
-        index <= base.index()
-            ? 0
-            : Iterables.indexOf(objects, object -> object.lastIndex() >= index) + 1;
-    return objects.subList(0, count);
-  }
-
-  /** Returns the wall clock time before which the chain has all commits. */
-  long getTimeMs() {
-    return objects.stream().mapToLong(LogObject::timeMs).reduce(base.timeMs(), Math::max);
   }
 
   /** Returns whether the chain ends because no replica could upload the next entry. */

@@ -134,10 +134,11 @@ public final class NodeTier implements ObjectTier {
     if (nowNanos - collectionDueNanos >= 0) {
       collectionDueNanos = nowNanos + settings.getCheckInterval(MAX_COLLECTION_INTERVAL).toNanos();
       hasCopiedAll = false;
+      int rotation = control.loop().getRandom().nextInt();
       runCollector(
           uploads,
           collector -> {
-            collector.deleteExpiredObjects();
+            collector.deleteExpiredObjects(environment.shardExecutor(), rotation);
             return false;
           });
     } else if ((!hasCopiedAll || isShared != wasSharedAtCopy)

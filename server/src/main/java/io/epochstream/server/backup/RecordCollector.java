@@ -1,15 +1,23 @@
 package io.epochstream.server.backup;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.math.LongMath;
 import io.epochstream.core.tier.ObjectId;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.server.backup.BackupStore.Kind;
+import java.math.RoundingMode;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordCollector {
   private static final Logger LOG = LoggerFactory.getLogger(RecordCollector.class);
+  private static final int SHARDS_PER_SLICE = 64;
+  private static final int KEYS_PER_DELETION = 100;
 
   private final BackupStore store;
 
@@ -30,29 +40,51 @@ final class RecordCollector {
     this.shardRanges = shardRanges;
   }
 
-  /** Deletes the objects that no state from the stored horizon on can name. */
-  void deleteExpiredObjects() {
-    String prefix = store.getKey(Kind.RECORDS, "");
-    List<String> keys = store.objects.listNextKeys(prefix, "");
-    if (keys.isEmpty()) {
+  /**
+   * Deletes the objects that no state from the stored horizon on can name. {@code rotation} selects
+   * the first hashes, so that interrupted passes omit different ones.
+   */
+  void deleteExpiredObjects(Executor executor, int rotation) {
+    if (store.objects.listNextKeys(store.getKey(Kind.RECORDS, ""), "").isEmpty()) {
       return;
     }
     long horizonMs = store.readHorizonMs();
     List<BaseId> bases = store.listBases();
     RangeSet<Long> unknownHashes = findHashesWithoutBase(bases);
-    RecordRetention retention = new RecordRetention(store, new RetentionHorizon(bases, horizonMs));
-    for (; !keys.isEmpty(); keys = store.objects.listNextKeys(prefix, keys.get(keys.size() - 1))) {
-      store.objects.deleteObjects(
-          keys.stream()
-              .filter(
-                  key -> {
-                    ObjectId object = RecordObjects.parseName(store.getPath(Kind.RECORDS, key));
-                    return object != null
-                        && !unknownHashes.intersects(RecordRetention.getHashRange(object))
-                        && retention.isExpired(object);
-                  })
-              .toList());
-    }
+    RetentionHorizon horizon = new RetentionHorizon(bases, horizonMs);
+    int sliceCount = 1 + shardRanges.size() / SHARDS_PER_SLICE;
+    long sliceSize = LongMath.divide(StreamHash.END, sliceCount, RoundingMode.CEILING);
+    ConcurrentTasks.runAll(
+        executor,
+        IntStream.range(0, sliceCount)
+            .mapToObj(index -> sliceSize * Math.floorMod((long) index + rotation, sliceCount))
+            .toList(),
+        startHash ->
+            deleteSlice(
+                startHash,
+                LongMath.saturatedAdd(startHash, sliceSize),
+                unknownHashes,
+                new RecordRetention(store, horizon)));
+  }
+
+  /** Examines the objects whose first hash is in {@code [startHash, endHash)}. */
+  private void deleteSlice(
+      long startHash, long endHash, RangeSet<Long> unknownHashes, RecordRetention retention) {
+    String prefix = store.getKey(Kind.RECORDS, "");
+    String endKey = prefix + KeyFields.formatName(endHash);
+    Iterator<String> expiredKeys =
+        Streams.stream(store.iterateKeys(prefix, prefix + KeyFields.formatName(startHash)))
+            .takeWhile(key -> key.compareTo(endKey) < 0)
+            .filter(
+                key -> {
+                  ObjectId object = RecordObjects.parseName(store.getPath(Kind.RECORDS, key));
+                  return object != null
+                      && !unknownHashes.intersects(RecordRetention.getHashRange(object))
+                      && retention.isExpired(object);
+                })
+            .iterator();
+    Iterators.partition(expiredKeys, KEYS_PER_DELETION)
+        .forEachRemaining(store.objects::deleteObjects);
   }
 
   /** A rebuilt shard may have started from an older state than the bases of its range. */
@@ -90,6 +122,7 @@ final class RecordCollector {
   private void copyLaterObjects(
       RecordObjects objects, BackupStore previous, Map<BaseId, Long> shardTimesMs) {
     long origin = RecordObjects.computeOrigin(store.getClusterId());
+    BaseIndex bases = new BaseIndex(List.copyOf(shardTimesMs.keySet()));
     String prefix = previous.getKey(Kind.RECORDS, "");
     for (List<String> keys = previous.objects.listNextKeys(prefix, "");
         !keys.isEmpty();
@@ -99,20 +132,20 @@ final class RecordCollector {
           keys.stream()
               .map(key -> RecordObjects.parseName(previous.getPath(Kind.RECORDS, key)))
               .filter(Objects::nonNull)
-              .filter(object -> object.origin() == origin && mayFollowBase(object, shardTimesMs))
+              .filter(
+                  object -> object.origin() == origin && mayFollowBase(object, bases, shardTimesMs))
               .map(RecordObjects::formatName)
               .toList());
     }
   }
 
-  private static boolean mayFollowBase(ObjectId object, Map<BaseId, Long> shardTimesMs) {
-    return shardTimesMs.entrySet().stream()
-        .filter(entry -> entry.getKey().startHash() <= object.lastHash())
-        .filter(entry -> object.firstHash() < entry.getKey().endHash())
+  private static boolean mayFollowBase(
+      ObjectId object, BaseIndex bases, Map<BaseId, Long> shardTimesMs) {
+    return bases.listBases(RecordRetention.getHashRange(object)).stream()
         .anyMatch(
-            entry ->
-                entry.getKey().shardId() < object.shardId()
-                    || entry.getValue() <= object.deadlineMs());
+            base ->
+                base.shardId() < object.shardId()
+                    || shardTimesMs.getOrDefault(base, 0L) <= object.deadlineMs());
   }
 
   private void copyObjects(RecordObjects objects, List<String> sortedNames) {

@@ -31,7 +31,7 @@ final class RecordRetention {
 
   /** Calls in the order of the objects' names keep only the manifests of one range in memory. */
   boolean isExpired(ObjectId object) {
-    references.keySet().removeIf(base -> base.endHash() <= object.firstHash());
+    evictOtherRanges(object);
     String name = RecordObjects.formatName(object);
     return precedesStartingBases(object)
         && horizon.listRetainedBases(getHashRange(object)).stream()
@@ -41,6 +41,7 @@ final class RecordRetention {
 
   /** Returns whether {@code object}, which a retained log entry names, certainly must exist. */
   boolean isProtectedByLog(ObjectId object) {
+    evictOtherRanges(object);
     return !precedesStartingBases(object)
         && horizon.listStartingBases(getHashRange(object)).stream()
             .allMatch(base -> readReferences(base).isPresent());
@@ -61,6 +62,13 @@ final class RecordRetention {
                             && readReferences(base)
                                 .filter(found -> found.shardTimeMs() > object.deadlineMs())
                                 .isPresent()));
+  }
+
+  private void evictOtherRanges(ObjectId object) {
+    references
+        .keySet()
+        .removeIf(
+            base -> base.endHash() <= object.firstHash() || base.startHash() > object.lastHash());
   }
 
   private Optional<BaseReferences> readReferences(BaseId base) {

@@ -15,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
@@ -62,22 +61,19 @@ public final class RestorePlanner {
       Executor executor) {
     BackupStore store = BackupStore.openExisting(objects);
     try (PreviousStores previous = new PreviousStores(storeOpener)) {
-      ChainSelector selector = new ChainSelector(new BackupCatalog(store, url, untilMs));
+      ChainSelector selector = new ChainSelector(new BackupCatalog(store, url, untilMs, executor));
       selector.addPreviousPrefixes(previous, PreviousStores.readPredecessorUrls(store));
       List<Selection> selections = selector.listCompleteChains();
-      List<CompletableFuture<List<String>>> checks =
-          selections.stream()
-              .map(
-                  selection ->
-                      CompletableFuture.supplyAsync(
-                          () -> checkChain(selection, previous, readsObjects), executor))
-              .toList();
       Set<String> warnings = new LinkedHashSet<>(selector.describeUnreadablePrefixes());
       warnings.addAll(selector.describeStaleChains(selections));
-      checks.forEach(check -> warnings.addAll(BackupVerifier.joinRead(check)));
+      ConcurrentTasks.runInOrder(
+          executor,
+          selections,
+          selection -> checkChain(selection, previous, readsObjects),
+          warnings::addAll);
       long[] timesMs =
           selections.stream()
-              .mapToLong(selection -> Math.min(untilMs, selection.chain().getTimeMs()))
+              .mapToLong(selection -> Math.min(untilMs, selection.chain().timeMs()))
               .toArray();
       long latestTimeMs = Longs.max(timesMs);
       long laggingCount =
@@ -177,8 +173,9 @@ public final class RestorePlanner {
   private static Set<ObjectId> checkLog(BackupStore store, LogChain chain) {
     Set<ObjectId> recordObjects = new HashSet<>();
     long intactMs = chain.base().timeMs();
-    for (LogObject object : chain.objects()) {
-
+    for (LogObject object :
+        LogChain.listObjects(
+            store, chain.base(), chain.startHash(), chain.getLastPosition().index())) {
       try {
         store.readEntries(object).stream()
             .skip(Math.max(0, chain.base().index() + 1 - object.firstIndex()))

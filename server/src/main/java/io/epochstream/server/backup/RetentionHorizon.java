@@ -15,7 +15,7 @@ final class RetentionHorizon {
   /** For each hash, the base from which a restore to the horizon starts. */
   private final RangeMap<Long, BaseId> startingBases = TreeRangeMap.create();
 
-  private final List<BaseId> retainedBases;
+  private final BaseIndex retainedBases;
 
   /** {@code bases} are all complete bases of a backup. */
   RetentionHorizon(List<BaseId> bases, long horizonMs) {
@@ -24,7 +24,7 @@ final class RetentionHorizon {
         .filter(base -> base.timeMs() <= horizonMs)
         .sorted()
         .forEachOrdered(base -> startingBases.put(base.getHashRange(), base));
-    retainedBases = bases.stream().filter(base -> !isExpired(base)).toList();
+    retainedBases = new BaseIndex(bases.stream().filter(base -> !isExpired(base)).toList());
   }
 
   /**
@@ -56,13 +56,7 @@ final class RetentionHorizon {
 
   /** Returns the bases with any of {@code hashes} that are not expired, oldest first. */
   List<BaseId> listRetainedBases(Range<Long> hashes) {
-    return retainedBases.stream()
-        .filter(
-            base ->
-                base.startHash() < hashes.upperEndpoint()
-                    && hashes.lowerEndpoint() < base.endHash())
-        .sorted()
-        .toList();
+    return retainedBases.listBases(hashes);
   }
 
   /**
@@ -72,9 +66,9 @@ final class RetentionHorizon {
   long getExpiredIndex(ShardHead head) {
     // The first of these is the shard's oldest base, unless a parent's base leads to its log.
     BaseId oldest =
-        retainedBases.stream()
-            .filter(base -> base.shardId() <= head.shardId() && base.containsHash(head.startHash()))
-            .min(BaseId::compareTo)
+        retainedBases.listBases(head.startHash()).stream()
+            .filter(base -> base.shardId() <= head.shardId())
+            .findFirst()
             .orElse(null);
     if (oldest == null) {
       return startingBases.get(head.startHash()) != null ? Long.MAX_VALUE : 0;

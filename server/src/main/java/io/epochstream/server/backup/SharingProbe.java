@@ -15,19 +15,19 @@ import org.slf4j.LoggerFactory;
 final class SharingProbe {
   private static final Logger LOG = LoggerFactory.getLogger(SharingProbe.class);
   private static final int ATTEMPTS_PER_WARNING = 120;
+  private static final int LISTINGS_PER_TICK = 16;
 
   private final UploadContext context;
   private final int nodeId;
   private volatile ImmutableSet<Integer> memberIds = ImmutableSet.of();
   private Set<Integer> foundIds = Set.of();
   private int attemptCount;
-  private long nextProbeNanos;
+  private long lastProbeNanos;
   private boolean probing;
 
   SharingProbe(UploadContext context, int nodeId) {
     this.context = context;
     this.nodeId = nodeId;
-    nextProbeNanos = context.loop().nanoTime();
   }
 
   boolean isShared() {
@@ -37,11 +37,17 @@ final class SharingProbe {
   void runTick() {
     memberIds =
         context.map().streamMembers().map(NodeRecord::id).collect(ImmutableSet.toImmutableSet());
-    if (probing || (isShared() && context.loop().nanoTime() - nextProbeNanos < 0)) {
+    // While one probe is missing, every member repeats the listing.
+    long intervalNanos =
+        isShared()
+            ? context.settings().getCheckInterval().toNanos()
+            : context.getRetryNanos() * (memberIds.size() / LISTINGS_PER_TICK);
+    if (probing
+        || (!foundIds.isEmpty() && context.loop().nanoTime() - lastProbeNanos < intervalNanos)) {
       return;
     }
     probing = true;
-    nextProbeNanos = context.loop().nanoTime() + context.settings().getCheckInterval().toNanos();
+    lastProbeNanos = context.loop().nanoTime();
     context.submit(
         this::exchangeProbes,
         ids -> {

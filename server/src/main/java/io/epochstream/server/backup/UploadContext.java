@@ -4,6 +4,7 @@ import io.epochstream.controller.ControlContext;
 import io.epochstream.controller.metadata.ClusterMap;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.shard.state.ShardCounters;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -46,6 +47,10 @@ final class UploadContext {
 
   BackupSettings settings() {
     return environment.settings();
+  }
+
+  Executor getShardExecutor() {
+    return environment.shardExecutor();
   }
 
   BackupStore store() {

@@ -8,9 +8,14 @@ import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.server.backup.BackupEnvironment;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.storage.object.ObjectStoreUrl;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,6 +24,7 @@ import picocli.CommandLine.Option;
  * same values.
  */
 final class BackupOptions {
+  private static final int SHARD_THREAD_COUNT = 8;
   private static final int STREAM_MEMORY_BYTES_PER_OBJECT_BYTE = 128;
   private static final int MIN_OBJECT_BYTES = 1 << 20;
 
@@ -82,6 +88,7 @@ final class BackupOptions {
         url,
         text -> ObjectStoreUrl.parse(text).openStore(isStoreUsed && text.equals(url)),
         executor,
+        createShardExecutor(),
         new BackupSettings(
             defaults.uploadInterval(),
             (int) objectBytes,
@@ -90,5 +97,19 @@ final class BackupOptions {
             Duration.ofMillis(erasureDeadlineMs)),
         offloadAfterMs == null ? null : Duration.ofMillis(offloadAfterMs),
         List.copyOf(previousUrls));
+  }
+
+  /** Its threads end when they are idle, so it needs no shutdown. */
+  private static Executor createShardExecutor() {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            SHARD_THREAD_COUNT,
+            SHARD_THREAD_COUNT,
+            /* keepAliveTime= */ 1,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("store-object-shard", /* daemon= */ true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 }

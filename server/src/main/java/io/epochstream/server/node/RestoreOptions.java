@@ -2,6 +2,7 @@ package io.epochstream.server.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochstream.server.backup.ConcurrentTasks;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.storage.object.ObjectStore;
 import io.epochstream.storage.object.ObjectStoreUrl;
@@ -15,8 +16,6 @@ import picocli.CommandLine.Option;
 
 /** The options that the commands which found a cluster from a backup share. */
 public final class RestoreOptions {
-  private static final int READ_THREAD_COUNT = 8;
-
   @Option(
       names = "--until",
       paramLabel = "TIME",
@@ -54,7 +53,7 @@ public final class RestoreOptions {
 
   /** Calls {@link RestorePlanner#planRestore}, and prints the restore's effects. */
   public RestoredState planRestore(String url) {
-    ExecutorService threads = Executors.newFixedThreadPool(READ_THREAD_COUNT);
+    ExecutorService threads = Executors.newFixedThreadPool(ConcurrentTasks.computeThreadCount());
     try (ObjectStore objects = ObjectStoreUrl.parse(url).openStore()) {
       RestorePlanner.Plan plan =
           RestorePlanner.planRestore(

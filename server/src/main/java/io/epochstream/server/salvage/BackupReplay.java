@@ -134,8 +134,7 @@ final class BackupReplay {
     return new Contents(
         store,
         store.readManifest(base).objectCount(),
-        LogChain.followLog(store, base, group.startHash(), Long.MAX_VALUE)
-            .listObjectsThrough(group.source().last().index()));
+        LogChain.listObjects(store, base, group.startHash(), group.source().last().index()));
   }
 
   private void loadBase(Contents contents, KeyValueStore store) {

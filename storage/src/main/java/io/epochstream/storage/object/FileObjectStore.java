@@ -5,19 +5,18 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SeekableByteChannel;
+import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
@@ -33,6 +32,8 @@ public final class FileObjectStore implements ObjectStore {
 
   /** The JDK keeps a native buffer of the largest transfer for each thread. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private static final int MIN_PAGE_KEYS = 10_000;
 
   private final Path root;
   private volatile boolean hasSeenContents;
@@ -172,42 +173,56 @@ public final class FileObjectStore implements ObjectStore {
     }
   }
 
-  /** A directory has no order, so one result has all the keys. */
+  /** A directory has no order, so a result has all keys of the directories that it reaches. */
   @Override
   public List<String> listNextKeys(String prefix, String startAfter) {
     List<String> keys = new ArrayList<>();
     try {
-      Files.walkFileTree(
-          root.resolve(prefix),
-          new SimpleFileVisitor<>() {
-            @Override
-            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-              String key = root.relativize(file).toString().replace(File.separatorChar, '/');
-              // NFS renames an open file to ".nfsN" instead of deleting it.
-              if (key.compareTo(startAfter) > 0 && !key.contains("/.")) {
-                keys.add(key);
-              }
-              return FileVisitResult.CONTINUE;
-            }
-
-            @Override
-            public FileVisitResult visitFileFailed(Path file, IOException e) throws IOException {
-              return e instanceof NoSuchFileException
-                  ? FileVisitResult.CONTINUE
-                  : super.visitFileFailed(file, e);
-            }
-          });
+      addKeys(prefix, startAfter, keys);
       checkRoot();
     } catch (IOException e) {
       throw createFailure("list", prefix, e);
     }
-    keys.sort(null);
     return keys;
   }
 
-  @Override
-  public List<String> listKeys(String prefix, String startAfter) {
-    return listNextKeys(prefix, startAfter);
+  /** Returns false if it has omitted a subdirectory, because {@code keys} is long enough. */
+  private boolean addKeys(String prefix, String startAfter, List<String> keys) throws IOException {
+    List<String> entries = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(root.resolve(prefix))) {
+      for (Path file : files) {
+        String key = prefix + file.getFileName();
+        boolean mayFollow = startAfter.startsWith(key) || key.compareTo(startAfter) > 0;
+        // NFS renames an open file to ".nfsN" instead of deleting it.
+        if (mayFollow && !key.contains("/.")) {
+          entries.add(isDirectory(file) ? key + "/" : key);
+        }
+      }
+    } catch (NoSuchFileException e) {
+      return true;
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
+    }
+    entries.sort(null);
+    for (String entry : entries) {
+      if (!entry.endsWith("/")) {
+        if (entry.compareTo(startAfter) > 0) {
+          keys.add(entry);
+        }
+      } else if (keys.size() >= MIN_PAGE_KEYS || !addKeys(entry, startAfter, keys)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Unlike {@link Files#isDirectory}, it reports a failure. */
+  private static boolean isDirectory(Path file) throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException e) {
+      return false;
+    }
   }
 
   @Override

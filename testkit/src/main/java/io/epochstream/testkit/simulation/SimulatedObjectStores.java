@@ -167,6 +167,7 @@ final class SimulatedObjectStores {
         url,
         storeUrl -> new FaultyStore(getStore(storeUrl)),
         executor,
+        Runnable::run,
         settings,
         offloadAfter,
         previousUrls);
@@ -179,6 +180,7 @@ final class SimulatedObjectStores {
             null,
             this::getStore,
             executor,
+            Runnable::run,
             settings,
             null,
             stores.keySet().stream().sorted().toList());
