@@ -17,6 +17,9 @@ can be old, and so can the plan of a shard's leader. A group could add the node 
 in its descriptor. The controller finishes a removal when every group has published its current plan's version, and no descriptor names the node.
 A controller that has lost a plan issues one with a later version.
 
-**Cost.** One log entry per changed plan. A shard without a quorum whose plan has changed delays every removal.
+**Cost.** One log entry per changed plan.
 
-**Test.** `RemovalTest`. The random simulation checks after each record that no removed node is a member.
+**Second fix.** A shard without a quorum whose plan had changed delayed every removal. The controller's leader now remembers the voters of the plans that it has replaced, and
+such a shard delays only their removal. A leader that is elected after the change lacks that history, and still waits for the shard.
+
+**Test.** `RemovalTest` and `PlannerTest`. The random simulation checks after each record that no removed node is a member.

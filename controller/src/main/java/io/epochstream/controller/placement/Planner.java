@@ -59,6 +59,12 @@ public final class Planner {
   /** The nodes that are down but not expired, oldest first. */
   private final Map<PlacedNode, Long> downSinceNanos = new LinkedHashMap<>();
 
+  /**
+   * By shard, the voters of the replaced plans that its group may still execute. A shard is absent
+   * if it has committed no plan that this planner has seen as the latest.
+   */
+  private final Map<Integer, Set<Integer>> replacedVoterIdsByShard = new HashMap<>();
+
   private int lastNodeId;
   private long nowNanos;
   private long firstChangeNanos;
@@ -352,6 +358,7 @@ public final class Planner {
           version = group.planVersion();
         }
         if (!shard.toPlan(version).equals(shard.issuedPlan) || version.predatesGeneration(term)) {
+          recordReplacedPlan(shard);
           shard.issuedPlan = shard.toPlan(version.createSuccessor(term));
           records.add(shard.issuedPlan);
         }
@@ -461,9 +468,21 @@ public final class Planner {
         && !requireNonNull(shard.issuedPlan).version().isAfter(group.planVersion());
   }
 
+  private void recordReplacedPlan(PlacedShard shard) {
+    ShardPlan plan = shard.issuedPlan;
+    ShardDescriptor group = map.findShard(shard.id);
+    if (plan == null || group == null || executesUnknownPlan(group)) {
+      replacedVoterIdsByShard.remove(shard.id);
+    } else if (hasCommittedPlan(shard)) {
+      replacedVoterIdsByShard.put(shard.id, new HashSet<>(plan.voters()));
+    } else if (replacedVoterIdsByShard.containsKey(shard.id)) {
+      replacedVoterIdsByShard.get(shard.id).addAll(plan.voters());
+    }
+  }
+
   /**
-   * A descriptor can be arbitrarily old. It proves that its group will never add a node only if it
-   * has the version of the current plan, because the group executes no earlier one after that.
+   * A descriptor can be arbitrarily old, but its group executes no plan before the one that it
+   * names. So the group can add only the voters of that plan and of later ones.
    */
   private void finishRemovals() {
     // A plan that is not issued yet may replace a committed one that still names the node.
@@ -471,10 +490,16 @@ public final class Planner {
       mapChanged = !removingNodes.isEmpty();
       return;
     }
-    if (!placement.shards.values().stream().allMatch(this::hasCommittedPlan)) {
-      return;
-    }
     Set<Integer> memberIds = new HashSet<>();
+    for (PlacedShard shard : placement.shards.values()) {
+      if (!hasCommittedPlan(shard)) {
+        Set<Integer> voterIds = replacedVoterIdsByShard.get(shard.id);
+        if (voterIds == null) {
+          return;
+        }
+        memberIds.addAll(voterIds);
+      }
+    }
     map.getShards().forEach(shard -> memberIds.addAll(shard.membership().getMembers()));
     for (PlacedNode node : List.copyOf(removingNodes)) {
       if (node.shards.isEmpty() && !memberIds.contains(node.getId())) {

@@ -28,6 +28,10 @@ final class PlannerFixture {
   final ClusterMap map;
   Planner planner;
   int copiedReplicaCount;
+
+  /** The shards without a quorum, which fulfill no plan. */
+  final Set<Integer> unavailableShardIds = new HashSet<>();
+
   private final int nodesPerMachine;
   private final int zoneCount;
   private int nodeCount;
@@ -88,7 +92,7 @@ final class PlannerFixture {
       assertThat(planner.runSteps(nowNanos, 1_000_000)).as("the search has more steps").isFalse();
       for (MetadataRecord record : planner.collectChanges()) {
         assertThat(map.mergeRecord(record)).isTrue();
-        if (record instanceof ShardPlan plan) {
+        if (record instanceof ShardPlan plan && !unavailableShardIds.contains(plan.id())) {
           fulfillPlan(plan);
         }
         planner.onRecordChanged(record);

@@ -18,8 +18,10 @@ import io.epochstream.protocol.NodeInfo;
 import io.epochstream.protocol.StreamHash;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.testsupport.KnownIssues;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -278,6 +280,38 @@ final class PlannerTest {
     cluster.planner.addNode(removed);
     cluster.runForSeconds(10);
     assertThat(cluster.map.streamMembers().map(NodeRecord::id)).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void unavailableShardDelaysOnlyTheRemovalOfNodesThatItsPlansHaveNamed() {
+    PlannerFixture cluster = new PlannerFixture(12, 1, 1);
+    cluster.runForSeconds(30);
+    ShardPlan original = requireNonNull(cluster.map.findPlan(1));
+    cluster.unavailableShardIds.add(original.id());
+    Set<Integer> namedIds = new HashSet<>(original.voters());
+    // The second removal is of the replacement, which only an uncommitted plan has named.
+    int removedId = original.voters().get(0);
+    for (int round = 0; round < 2; round++) {
+      assertThat(cluster.planner.setNodeState(List.of(removedId), State.REMOVING)).isNull();
+      cluster.runForSeconds(30);
+      assertThat(requireNonNull(cluster.map.findNode(removedId)).state()).isEqualTo(State.REMOVING);
+      List<Integer> voterIds = requireNonNull(cluster.map.findPlan(original.id())).voters();
+      removedId = voterIds.stream().filter(id -> !namedIds.contains(id)).findFirst().orElseThrow();
+      namedIds.addAll(voterIds);
+    }
+    int unrelatedId =
+        cluster
+            .map
+            .streamMembers()
+            .map(NodeRecord::id)
+            .filter(id -> !namedIds.contains(id))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(cluster.planner.setNodeState(List.of(unrelatedId), State.REMOVING)).isNull();
+    cluster.runForSeconds(30);
+
+    assertThat(requireNonNull(cluster.map.findNode(unrelatedId)).state()).isEqualTo(State.REMOVED);
   }
 
   @ParameterizedTest
