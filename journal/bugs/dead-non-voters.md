@@ -9,7 +9,7 @@ committed.
 **Fix.** A leader promotes only a learner that a committed entry marks as promotable, and removes that mark when the learner fails.
 Recovery awaits no other learner. A replica stores its commit index as soon as a membership entry commits.
 
-**What remains.** The wait is still needed if all voters crash while the mark is set, or within one fsync of a removal's commit.
+**What remains.** Without [boot witnesses](../running-majority.md), the wait is still needed if all voters crash while the mark is set, or within one fsync of a removal's commit.
 `RecoveryModel` has counterexamples for not awaiting a promotable learner, and for promoting an unmarked one.
 
 **Cost.** One more entry for each move.

@@ -11,7 +11,7 @@ which are fixed: [dead non-voters](dead-non-voters.md), and a [reinstatement tha
 | The same, with a lease after which A and C may continue | B could then vouch only for a C that was away for less than the lease. That moves the outage to long restarts, and rests a write's durability on clocks |
 | One of five voters restarts just after another failed | The missing voter may be a candidate that holds the forgotten vote. The other three keep serving, and the suspension ends the wait |
 
-`SuspensionTest` has the first two as expected failures.
+A [boot witness and an arbiter](../running-majority.md) later ended the first two in most cases.
 
 Two more limits were examined, and no fix was attempted:
 

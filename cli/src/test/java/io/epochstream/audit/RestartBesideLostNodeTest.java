@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.epochstream.testkit.cluster.LocalCluster;
 import io.epochstream.testkit.cluster.NodeProcess;
+import io.epochstream.testsupport.BootWitnessFiles;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -23,15 +24,15 @@ class RestartBesideLostNodeTest {
       cluster.backUpDisk(first);
       load.startHttpWorkflow("workflow");
       AuditCluster.eraseDisk(cluster.getNodes().get(0));
-      await().atMost(HttpApi.TIMEOUT).until(() -> hasSuspensionInEveryGroup(second));
       StreamLoad.awaitProgress(List.of(load), TASKS_PER_PHASE);
 
       first.kill();
       startAndAwaitProgress(first, load);
-      second.stop();
-      startAndAwaitProgress(second, load);
       AuditCluster.rollBackDisk(first);
       startAndAwaitProgress(first, load);
+      second.stop();
+      BootWitnessFiles.deleteWitnesses(directory);
+      startAndAwaitProgress(second, load);
 
       await()
           .atMost(HttpApi.TIMEOUT)
@@ -45,14 +46,5 @@ class RestartBesideLostNodeTest {
     node.start();
     LocalCluster.waitUntilReady(node);
     StreamLoad.awaitProgress(List.of(load), TASKS_PER_PHASE);
-  }
-
-  private static boolean hasSuspensionInEveryGroup(NodeProcess node) {
-    return new HttpApi(List.of(node.getUrl()))
-        .get("/v1/node")
-        .requireSuccess()
-        .getField("replicas")
-        .valueStream()
-        .noneMatch(replica -> replica.path("suspendedNodeIds").isEmpty());
   }
 }

@@ -11,6 +11,7 @@ import io.epochstream.server.node.LoopbackNodes;
 import io.epochstream.server.node.NodeServer;
 import io.epochstream.server.node.RuntimeDecorator;
 import io.epochstream.server.node.ServerOptions;
+import io.epochstream.testsupport.BootWitnessFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -81,8 +82,9 @@ final class ClusterCommandsTest {
     stopNode(0);
     await().atMost(Duration.ofMinutes(1)).until(startNode(directory, 0).join()::isReady);
 
-    // Only the second node is suspended, so it cannot return without the third.
+    // After a reboot, the second node cannot return without the third.
     stopNode(2);
+    BootWitnessFiles.deleteWitnesses(directory);
     NodeServer restarted = startNode(directory, 1).join();
     String restartedUrlOption = "--url=http://" + nodes.get(1).address();
     String lostOption =

@@ -26,6 +26,9 @@ public enum Feature {
   /** The incarnation in the position of a plain producer, which then ends with that incarnation. */
   SCOPED_PRODUCER_POSITIONS(3),
 
+  /** A node's boot witness, which 0.4.0 would not advance, and the arbiters of suspensions. */
+  BOOT_WITNESS(3),
+
   /** The row field that distinguishes a requested close from an expiry or a fork. */
   REQUESTED_CLOSES(3),
 

@@ -5,9 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.net.HostAndPort;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.ShardLeader;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.balance.LeadershipTransferScheduler;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.ChangeResult;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
@@ -26,6 +28,7 @@ import io.epochstream.replication.load.StarvationDetector;
 import io.epochstream.replication.log.CatchUpThrottle;
 import io.epochstream.replication.log.GroupMetadata.State;
 import io.epochstream.replication.log.ReplicaLog;
+import io.epochstream.replication.peer.ArbiterExchange;
 import io.epochstream.replication.peer.FailureDetector;
 import io.epochstream.replication.peer.PeerMessage;
 import io.epochstream.replication.peer.PeerTransport;
@@ -99,6 +102,7 @@ public final class ReplicationService {
   private Supplier<Pressure> pressureSource = () -> Pressure.NONE;
   private IntFunction<CommittedVoters> publishedVoterSource = groupId -> CommittedVoters.NONE;
   private IntFunction<List<Integer>> publishedLearnerSource = groupId -> List.of();
+  private IntFunction<String> machineNameSource = String::valueOf;
   private LongSupplier operationCountSource = () -> 0;
   private long previousOperationCount;
   private long lastTickNanos;
@@ -129,6 +133,7 @@ public final class ReplicationService {
       Network network,
       WriteAheadLog wal,
       LostLog lostLog,
+      BootWitness witness,
       Consumer<Runnable> storeFlusher,
       String clusterId,
       int localNodeId,
@@ -146,6 +151,7 @@ public final class ReplicationService {
             localNodeId,
             addresses,
             settings.failureTimeout(),
+            witness,
             new Dispatcher());
     node =
         new NodeContext(
@@ -165,6 +171,9 @@ public final class ReplicationService {
             groupId -> publishedLearnerSource.apply(groupId),
             new HashMap<>(),
             lostLog,
+            witness,
+            new ArbiterExchange(localNodeId, loop, transport),
+            nodeId -> machineNameSource.apply(nodeId),
             settings);
     lastTickNanos = loop.nanoTime();
     catchUpDeadlineNanos = lastTickNanos;
@@ -200,6 +209,10 @@ public final class ReplicationService {
    */
   public void setFeatureLevels(VersionRange levels) {
     node.transport().setFeatureLevels(levels);
+    if (Feature.BOOT_WITNESS.isEnabledAt(levels.lowest()) && !node.witness().isEnabled()) {
+      node.witness().enable();
+      forEachReplica(Replica::resetWitnessBound);
+    }
   }
 
   /**
@@ -342,7 +355,8 @@ public final class ReplicationService {
           .getLog()
           .reset(
               new LogPosition(term, splitIndex),
-              new Configuration(membership, inherited.suspendedIds())
+              new Configuration(membership)
+                  .withSuspensions(inherited.suspendedIds(), inherited.arbiter())
                   .withGeneration(inherited.generation()),
               State.COMPLETE);
       child.getLog().saveTerm(term, node.nodeId());
@@ -387,6 +401,7 @@ public final class ReplicationService {
   }
 
   private ReplicaLog removeReplica(int shardId) {
+    node.witness().removeBound(shardId);
     Replica replica = replicas.remove(shardId);
     if (replica == null) {
       return new ReplicaLog(node.wal(), shardId);
@@ -458,6 +473,11 @@ public final class ReplicationService {
   /** Sets the source of each group's published learners, which a restored replica awaits. */
   public void setPublishedLearnerSource(IntFunction<List<Integer>> source) {
     publishedLearnerSource = source;
+  }
+
+  /** Sets the source of each node's machine. By default, every node has its own. */
+  public void setMachineNameSource(IntFunction<String> source) {
+    machineNameSource = source;
   }
 
   /** Sets the receiver of each local replica's shard id and latest committed membership. */
@@ -707,6 +727,10 @@ public final class ReplicationService {
         checkpointer.answerCatchUpQuery(peerId);
       } else if (message instanceof PeerMessage.CatchUpReport) {
         checkpointer.recordCatchUpReport(peerId);
+      } else if (message instanceof PeerMessage.ArbiterRequest request) {
+        node.arbiters().handleRequest(peerId, request);
+      } else if (message instanceof PeerMessage.ArbiterReply reply) {
+        node.arbiters().handleReply(peerId, reply);
       } else if (message instanceof PeerMessage.PressureReport report) {
         node.pressure().recordReport(peerId, report.pressure());
       } else if (message instanceof PeerMessage.DelayReport report) {
@@ -736,6 +760,7 @@ public final class ReplicationService {
 
     @Override
     public void onRollback() {
+      node.arbiters().revokeLocalToken();
       forEachReplica(Replica::restartRecovery);
     }
   }

@@ -165,6 +165,26 @@ class FailoverTest {
     cluster.awaitPreferredLeaders();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeWhoseAddressBreaksAfterItsStartHandsOver(boolean endsSessions) {
+    cluster.proposalIntervalNanos = 100 * MILLISECOND;
+    cluster.start().runMillis(70_000);
+    assertThat(checker.getElectionCount()).isOne();
+    cluster.undialableIds.add(1);
+    if (endsSessions) {
+      cluster.network.closeConnections(1);
+    }
+    cluster.runMillis(endsSessions ? 4000 : 67_000);
+    for (int second = 0; second < 30; second++) {
+      assertThat(cluster.findLeader(0).orElseThrow().id).isNotEqualTo(1);
+      cluster.runMillis(1000);
+    }
+
+    cluster.undialableIds.clear();
+    cluster.awaitPreferredLeaders();
+  }
+
   @Test
   void shutdownHandsOverLeadership() {
     cluster.start().runMillis(500);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipChangeTest {
-  private final TestCluster cluster = new TestCluster(1, 3, 1).start();
+  private TestCluster cluster = new TestCluster(1, 3, 1).start();
 
   @Test
   void replacesADeadVoterAndRestartsWithoutIt() {
@@ -243,6 +243,17 @@ class MembershipChangeTest {
     cluster.runMillis(3000);
     assertThat(cluster.getNode(1).getStatus(0).awaitedNodeIds()).containsExactly(4);
     cluster.getNode(4).boot();
+    cluster.awaitProgress();
+  }
+
+  @Test
+  void coldStartWithBootWitnessesDoesNotWaitForAPromotableLearner() {
+    cluster = new TestCluster(1, 3, 1);
+    cluster.hasBootWitnesses = true;
+    cluster.start();
+    addRunningLearner().crash();
+    List.of(1, 2, 3).forEach(cluster::restartNode);
+
     cluster.awaitProgress();
   }
 

@@ -39,7 +39,7 @@ final class MemoryImage {
     getField(PeerTransport.class, "bootId").setLong(getTransport(), bootId);
     getField(PeerTransport.class, "handshakeCount").setLong(getTransport(), handshakeCount);
     for (Map.Entry<Integer, RollbackDetector.FrameCounts> entry : countsByPeer.entrySet()) {
-      RollbackDetector detector = new RollbackDetector();
+      RollbackDetector detector = new RollbackDetector(0);
       getField(RollbackDetector.class, "sentCount").setLong(detector, entry.getValue().sentCount());
       getField(RollbackDetector.class, "receivedCount")
           .setLong(detector, entry.getValue().receivedCount());

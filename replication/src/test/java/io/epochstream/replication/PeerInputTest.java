@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Range;
 import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
@@ -45,7 +46,7 @@ class PeerInputTest {
   private static final LogPosition POSITION = new LogPosition(7, 300);
   private static final Membership MEMBERS = new Membership(List.of(3, 1, 2), List.of(900));
   private static final Configuration CONFIGURATION =
-      new Configuration(MEMBERS, List.of(2)).withGeneration(4);
+      new Configuration(MEMBERS).withSuspensions(List.of(2), new Arbiter(7, -2)).withGeneration(4);
   private static final List<LogEntry> ENTRIES =
       List.of(new LogEntry(301, 8, ReplicaLog.MEMBERSHIP_ENTRY, new byte[] {1, 2, 3}));
   private static final List<PeerMessage> MESSAGES =
@@ -55,6 +56,8 @@ class PeerInputTest {
           new PeerMessage.RollbackNotice(),
           new PeerMessage.ClockReport(900, -60_000),
           new PeerMessage.DialBackRequest(),
+          new PeerMessage.ArbiterRequest(-1, -2),
+          new PeerMessage.ArbiterReply(-1, -2),
           new PeerMessage.DelayReport(300, true, false, true),
           new AppendReply(8, 9, 301, true, 60),
           new AppendRejection(8, 9, POSITION),

@@ -24,6 +24,7 @@ class RandomFaultTest {
   private SplittableRandom random;
   private boolean retainsWholeLog;
   private Duration suspensionDelay = ReplicationSettings.DEFAULTS.suspensionDelay();
+  private boolean hasBootWitnesses;
   private int minoritySize;
   private List<Integer> targetVoters = List.of(1, 2, 3);
   private boolean movingVoters = true;
@@ -97,6 +98,19 @@ class RandomFaultTest {
     }
   }
 
+  /** The nodes outside a group are its arbiters, and suspensions become final after 3 s. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("getSeeds")
+  void keepsOneHistoryWithBootWitnessesAndArbiters(long seed) {
+    hasBootWitnesses = true;
+    suspensionDelay = Duration.ofMillis(100);
+    if (seed % 2 == 0) {
+      keepsOneHistoryWhileVotersMove(seed);
+    } else {
+      keepsOneHistoryAndResumes(seed);
+    }
+  }
+
   private static void reportSeed(long seed, Runnable simulation) {
     try {
       simulation.run();
@@ -114,7 +128,9 @@ class RandomFaultTest {
   }
 
   private void startCluster(long seed, int voterCount, int groupCount) {
-    cluster = new TestCluster(seed, voterCount, groupCount);
+    boolean hasArbiters = hasBootWitnesses && groupCount > 1 && seed % 4 == 1;
+    cluster = new TestCluster(seed, voterCount, groupCount, voterCount + (hasArbiters ? 1 : 0));
+    cluster.hasBootWitnesses = hasBootWitnesses;
     if (retainsWholeLog) {
       cluster.settings = ReplicationSettings.DEFAULTS;
     }
@@ -138,7 +154,12 @@ class RandomFaultTest {
   }
 
   private void injectFault(TestNode node) {
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(hasBootWitnesses ? 16 : 14)) {
+      case 14 -> node.cutPower();
+      case 15 -> {
+        node.cutPower();
+        rollBackDisk(node);
+      }
       case 0 -> node.crash();
       case 1 -> cluster.restartNode(node.id);
       case 2 -> oldDisks.put(node.id, node.copyDisk());

@@ -10,7 +10,6 @@ import io.epochstream.replication.log.SalvagedLog;
 import io.epochstream.replication.replica.OutageTracker;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.wal.ScannedLog;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -59,15 +58,13 @@ class RecoveryTest {
   }
 
   @Test
-  void suspendedReplicaTakesItsSnapshotFromANodeWithState() throws Exception {
+  void replicaAfterALongOutageTakesItsSnapshotFromANodeWithState() {
     TestCluster cluster = new TestCluster(1, 3, 1);
+    cluster.hasBootWitnesses = true;
     replaceLeaderWithLaggingVoter(cluster);
     cluster.runMillis(30_000);
 
-    KnownIssues.expectFailure(
-        "A suspended node cannot replace a second failed node",
-        "Optional to contain a value",
-        () -> assertThat(cluster.findLeader(0)).isPresent());
+    assertThat(cluster.findLeader(0)).isPresent();
   }
 
   /** Node 1 has the best log but no state, and node 2 cannot lead without node 3. */
@@ -266,7 +263,7 @@ class RecoveryTest {
   }
 
   @Test
-  void bestLogWithoutAUsableStateWaitsForAnOperator() throws Exception {
+  void bestLogWithoutAUsableStateWaitsForAnOperator() {
     TestCluster cluster = new TestCluster(5, 3, 1).start();
     List<TestNode> staleNodes = cluster.nodes.subList(1, 3);
     List<TestNode.DiskImage> images = staleNodes.stream().map(TestNode::copyDisk).toList();
@@ -284,14 +281,11 @@ class RecoveryTest {
     cluster.runMillis(30_000);
 
     assertThat(cluster.findLeader(0)).isEmpty();
-    KnownIssues.expectFailure(
-        "A rebuild waits indefinitely for a shard whose best log has no usable state",
-        "not to be empty",
-        () ->
-            assertThat(
-                    cluster.nodes.stream()
-                        .flatMap(node -> node.getStatus(0).lostNodeIds().stream()))
-                .isNotEmpty());
+    assertThat(staleNodes).allMatch(node -> node.getStatus(0).lostNodeIds().equals(List.of(1)));
+
+    cluster.isolateNode(1);
+    cluster.runMillis(30_000);
+    assertThat(staleNodes).allMatch(node -> node.getStatus(0).lostNodeIds().isEmpty());
   }
 
   /** With a replication factor of 3, the two nodes could have removed a third voter. */

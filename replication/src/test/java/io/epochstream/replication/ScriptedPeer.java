@@ -1,5 +1,6 @@
 package io.epochstream.replication;
 
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
@@ -38,6 +39,7 @@ final class ScriptedPeer implements PeerTransport.Listener {
             nodeId,
             TestNetwork::getAddress,
             cluster.settings.failureTimeout(),
+            BootWitness.createEmpty(),
             this);
     runTick();
   }

@@ -2,6 +2,7 @@ package io.epochstream.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.LogPosition;
@@ -34,7 +35,8 @@ class StoredFormatTest {
                 List.of(4),
                 List.of(),
                 0,
-                PlanVersion.INITIAL));
+                PlanVersion.INITIAL,
+                Arbiter.NONE));
   }
 
   @Test
@@ -44,11 +46,34 @@ class StoredFormatTest {
   }
 
   @Test
+  void onlyAnArbiterNeedsTheNewVersions() {
+    Configuration suspended = CONFIGURATION.withSuspensions(List.of(2), Arbiter.NONE);
+    Configuration revocable = CONFIGURATION.withSuspensions(List.of(2), new Arbiter(5, -7));
+    GroupMetadata metadata = new GroupMetadata(State.COMPLETE, revocable, 9, LogPosition.ORIGIN);
+
+    assertThat(MembershipEntry.encode(suspended))
+        .asHexString()
+        .isEqualTo("070303010201040102010400000000");
+    assertThat(new GroupMetadata(State.COMPLETE, suspended, 9, LogPosition.ORIGIN).encode())
+        .startsWith(6);
+    assertThat(MembershipEntry.encode(revocable)).startsWith(8);
+    assertThat(MembershipEntry.decode(MembershipEntry.encode(revocable))).isEqualTo(revocable);
+    assertThat(metadata.encode()).startsWith(7);
+    assertThat(GroupMetadata.decode(metadata.encode())).isEqualTo(metadata);
+  }
+
+  @Test
   void readsGroupMetadataOfVersion4() {
     byte[] encoded = HexFormat.of().parseHex("0408434f4d504c455445030301020104010206090207");
     Configuration expected =
         new Configuration(
-            CONFIGURATION.membership(), List.of(2), List.of(4), List.of(), 0, PlanVersion.INITIAL);
+            CONFIGURATION.membership(),
+            List.of(2),
+            List.of(4),
+            List.of(),
+            0,
+            PlanVersion.INITIAL,
+            Arbiter.NONE);
 
     assertThat(GroupMetadata.decode(encoded))
         .isEqualTo(new GroupMetadata(State.COMPLETE, expected, 9, new LogPosition(2, 7)));

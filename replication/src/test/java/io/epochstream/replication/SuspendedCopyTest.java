@@ -13,6 +13,7 @@ import io.epochstream.testsupport.KnownIssues;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -61,7 +62,7 @@ class SuspendedCopyTest {
             LogPosition.ORIGIN, Configuration.NONE, Configuration.NONE, LogLoss.Cause.ERASED));
     replies.put(3, createReply(new LogPosition(TERM, 5), ACTIVE, ACTIVE, cause));
     ProbeReply localReply = replies.remove(localId);
-    return new ProbeReplies(localId, localReply, replies, CommittedVoters.NONE)
+    return new ProbeReplies(localId, localReply, replies, CommittedVoters.NONE, Set.of())
         .listBlockingLossIds(3);
   }
 

@@ -14,7 +14,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 3 fails in each test. {@link GroupChecker} verifies that no committed entry is lost. */
+/**
+ * Node 3 fails in each test, by default without boot witnesses. {@link GroupChecker} verifies that
+ * no committed entry is lost.
+ */
 class SuspensionTest {
   private static final long SUSPENSION_MILLIS =
       ReplicationSettings.DEFAULTS.suspensionDelay().toMillis() + 1000;
@@ -206,26 +209,51 @@ class SuspensionTest {
   }
 
   @Test
-  void runningMajorityWithASuspendedVoterElectsALeader() throws Exception {
+  void runningMajorityWithASuspendedVoterElectsALeader() {
+    startClusterWithArbiter();
     suspendThirdNode();
     cluster.getNode(1).crash();
     cluster.network.heal();
     cluster.runMillis(SUSPENSION_MILLIS);
 
+    assertThat(cluster.findLeader(0)).isPresent();
+  }
+
+  @Test
+  void runningMajorityWithAFinalSuspensionElectsALeader() throws Exception {
+    startClusterWithArbiter();
+    cluster.proposing = false;
+    cluster.isolateNode(3);
+    cluster.runMillis(30 * SUSPENSION_MILLIS);
+    cluster.getNode(1).crash();
+    cluster.network.heal();
+    cluster.runMillis(SUSPENSION_MILLIS);
+
     KnownIssues.expectFailure(
-        "A suspended node cannot replace a second failed node",
+        "A node that was away for over 5 minutes cannot replace a second failed node",
         "Optional to contain a value",
         () -> assertThat(cluster.findLeader(0)).isPresent());
   }
 
   @Test
-  void intactMajorityElectsALeaderAfterAColdStart() throws Exception {
+  void intactMajorityElectsALeaderAfterAColdStart() {
+    startClusterWithArbiter();
     cluster.nodes.forEach(TestNode::crash);
     List.of(1, 2).forEach(cluster::restartNode);
     cluster.runMillis(SUSPENSION_MILLIS);
 
+    assertThat(cluster.findLeader(0)).isPresent();
+  }
+
+  @Test
+  void intactMajorityElectsALeaderAfterAPowerLoss() throws Exception {
+    startClusterWithArbiter();
+    cluster.nodes.forEach(TestNode::cutPower);
+    List.of(1, 2).forEach(cluster::restartNode);
+    cluster.runMillis(SUSPENSION_MILLIS);
+
     KnownIssues.expectFailure(
-        "A restart waits for a node that failed just before it",
+        "A rebooted machine waits for a node that failed shortly before it",
         "Optional to contain a value",
         () -> assertThat(cluster.findLeader(0)).isPresent());
   }
@@ -288,6 +316,13 @@ class SuspensionTest {
     cluster.waitUntil("the replacement", () -> TestController.reconcile(cluster, 0, targetIds));
     cluster.awaitProgress();
     return replaced;
+  }
+
+  /** The nodes have boot witnesses, and node 4 shares only other groups with the voters. */
+  private void startClusterWithArbiter() {
+    cluster = new TestCluster(1, 3, 3, 4);
+    cluster.hasBootWitnesses = true;
+    cluster.start();
   }
 
   private void failLeaderDuringSuspension() {

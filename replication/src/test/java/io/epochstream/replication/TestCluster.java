@@ -31,6 +31,7 @@ final class TestCluster {
   long proposalIntervalNanos = 5 * MILLISECOND;
   int entryBytes = 64;
   boolean proposing = true;
+  boolean hasBootWitnesses;
   final int voterCount;
   private final Map<Integer, GroupChecker> checkers = new TreeMap<>();
 

@@ -1,7 +1,10 @@
 package io.epochstream.replication;
 
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.DigestStateMachine.State;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
@@ -11,6 +14,7 @@ import io.epochstream.runtime.Network;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +37,7 @@ final class TestNode {
   WriteAheadLog wal;
   ReplicationService service;
   boolean running;
+  ByteBuffer witnessMemory = ByteBuffer.allocate(BootWitness.MEMORY_BYTES);
   private LogLoss loss = LogLoss.NONE;
   private final TestCluster cluster;
   private MemoryDisk disk = new MemoryDisk();
@@ -62,6 +67,7 @@ final class TestNode {
             createNetwork(loop),
             wal,
             new SingleGroupLostLog(),
+            cluster.hasBootWitnesses ? new BootWitness(witnessMemory) : BootWitness.createEmpty(),
             this::flushStore,
             clusterId,
             id,
@@ -72,6 +78,10 @@ final class TestNode {
               leaders.put(leader.shardId(), leader);
               cluster.getChecker(leader.shardId()).recordLeader(leader);
             });
+    if (cluster.hasBootWitnesses) {
+      int level = Feature.BOOT_WITNESS.getLevel();
+      service.setFeatureLevels(new VersionRange(level, level));
+    }
     service.setOperationCountSource(
         () -> stateMachines.values().stream().mapToLong(machine -> machine.state.index()).sum());
   }
@@ -109,6 +119,12 @@ final class TestNode {
         durableStates.putAll(captureStates());
       }
     }
+  }
+
+  /** Like {@link #crash}, but also loses the boot witness. */
+  void cutPower() {
+    crash();
+    witnessMemory = ByteBuffer.allocate(BootWitness.MEMORY_BYTES);
   }
 
   DiskImage copyDisk() {

@@ -4,6 +4,7 @@ import io.epochstream.protocol.Fields;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
  *     names it, unlike a voter that has yet to apply the split that created the group
  * @param generation rises with each change of the set of voters; see {@link CommittedVoters}
  * @param planVersion the plan that later changes of {@code membership} follow
+ * @param arbiter can revoke the suspensions
  */
 public record Configuration(
     Membership membership,
@@ -24,19 +26,31 @@ public record Configuration(
     List<Integer> promotableIds,
     List<Integer> promotedIds,
     long generation,
-    PlanVersion planVersion) {
+    PlanVersion planVersion,
+    Arbiter arbiter) {
   public static final Configuration NONE = new Configuration(Membership.NONE);
+
+  /** No node has this id. It ends the encoded {@code suspendedIds} if an arbiter follows them. */
+  private static final int ARBITER_MARK = 0;
 
   /** Drops the {@code suspendedIds} that are not voters, and sorts the others in voter order. */
   public Configuration {
     suspendedIds = membership.voters().stream().filter(suspendedIds::contains).toList();
     promotableIds = membership.learners().stream().filter(promotableIds::contains).toList();
     promotedIds = membership.voters().stream().filter(promotedIds::contains).toList();
+    arbiter = suspendedIds.isEmpty() ? Arbiter.NONE : arbiter;
   }
 
   /** Creates a configuration of generation 0, in which every learner is promotable. */
   public Configuration(Membership membership, List<Integer> suspendedIds) {
-    this(membership, suspendedIds, membership.learners(), List.of(), 0, PlanVersion.INITIAL);
+    this(
+        membership,
+        suspendedIds,
+        membership.learners(),
+        List.of(),
+        0,
+        PlanVersion.INITIAL,
+        Arbiter.NONE);
   }
 
   public Configuration(Membership membership) {
@@ -52,22 +66,33 @@ public record Configuration(
         promotableIds,
         Stream.concat(promotedIds.stream(), membership.learners().stream()).toList(),
         sameVoters ? generation : generation + 1,
-        planVersion);
+        planVersion,
+        arbiter);
+  }
+
+  public Configuration withSuspensions(List<Integer> nodeIds, Arbiter nextArbiter) {
+    return new Configuration(
+        membership, nodeIds, promotableIds, promotedIds, generation, planVersion, nextArbiter);
+  }
+
+  /** Drops the suspensions if they have an arbiter that does not meet {@code isValid}. */
+  public Configuration filterSuspensions(Predicate<Arbiter> isValid) {
+    return arbiter.isNone() || isValid.test(arbiter) ? this : withSuspensions(List.of(), arbiter);
   }
 
   public Configuration withPromotableIds(List<Integer> nodeIds) {
     return new Configuration(
-        membership, suspendedIds, nodeIds, promotedIds, generation, planVersion);
+        membership, suspendedIds, nodeIds, promotedIds, generation, planVersion, arbiter);
   }
 
   public Configuration withPlanVersion(PlanVersion version) {
     return new Configuration(
-        membership, suspendedIds, promotableIds, promotedIds, generation, version);
+        membership, suspendedIds, promotableIds, promotedIds, generation, version, arbiter);
   }
 
   public Configuration withGeneration(long value) {
     return new Configuration(
-        membership, suspendedIds, promotableIds, promotedIds, value, planVersion);
+        membership, suspendedIds, promotableIds, promotedIds, value, planVersion, arbiter);
   }
 
   public boolean isSuspended(int nodeId) {
@@ -76,7 +101,14 @@ public record Configuration(
 
   public void write(ByteBuf output) {
     membership.write(output);
-    Membership.writeNodeIds(output, suspendedIds);
+    if (arbiter.isNone()) {
+      Membership.writeNodeIds(output, suspendedIds);
+    } else {
+      Membership.writeNodeIds(
+          output, Stream.concat(suspendedIds.stream(), Stream.of(ARBITER_MARK)).toList());
+      Fields.writeVarLong(output, arbiter.nodeId());
+      Fields.writeVarLong(output, arbiter.token());
+    }
     Membership.writeNodeIds(output, promotableIds);
     Membership.writeNodeIds(output, promotedIds);
     Fields.writeVarLong(output, generation);
@@ -85,12 +117,19 @@ public record Configuration(
   }
 
   public static Configuration read(ByteBuf input) {
+    Membership membership = Membership.read(input);
+    List<Integer> suspendedIds = Membership.readNodeIds(input);
+    Arbiter arbiter =
+        suspendedIds.contains(ARBITER_MARK)
+            ? new Arbiter(Fields.readVarInt(input), Fields.readVarLong(input))
+            : Arbiter.NONE;
     return new Configuration(
-        Membership.read(input),
-        Membership.readNodeIds(input),
+        membership,
+        suspendedIds,
         Membership.readNodeIds(input),
         Membership.readNodeIds(input),
         Fields.readVarLong(input),
-        new PlanVersion(Fields.readVarLong(input), Fields.readVarLong(input)));
+        new PlanVersion(Fields.readVarLong(input), Fields.readVarLong(input)),
+        arbiter);
   }
 }

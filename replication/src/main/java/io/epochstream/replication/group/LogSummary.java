@@ -8,7 +8,7 @@ import java.util.function.IntPredicate;
  * The end of one log of a group, by which a rebuild compares its sources.
  *
  * @param latest the last membership in the log, which is {@code committed} or its successor
- * @param suspendedIds the voters with a committed suspension that the log does not end
+ * @param suspendedIds the voters with a committed, final suspension that the log does not end
  * @param promotedIds the voters of {@code latest} that joined as learners
  * @param generation that of {@code latest}
  */
@@ -25,7 +25,9 @@ public record LogSummary(
         last,
         quorum.latest().membership(),
         quorum.committed().membership(),
-        quorum.committed().suspendedIds().stream().filter(quorum::hasCommittedSuspension).toList(),
+        quorum.committed().suspendedIds().stream()
+            .filter(quorum.filterSuspensions(arbiter -> false)::hasCommittedSuspension)
+            .toList(),
         quorum.latest().promotedIds(),
         quorum.latest().generation(),
         quorum.committed().generation());

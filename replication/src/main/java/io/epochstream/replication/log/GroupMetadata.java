@@ -29,7 +29,8 @@ public record GroupMetadata(
     int divergedNodeId,
     CommitHistory termJumps,
     boolean sealed) {
-  private static final int FORMAT_VERSION = 6;
+  private static final int FORMAT_VERSION = 7;
+  private static final int VERSION_WITHOUT_ARBITER = 6;
   private static final int VERSION_WITHOUT_PLAN = 5;
   private static final int VERSION_WITHOUT_GENERATION = 4;
   private static final int VERSION_WITHOUT_SUSPENSIONS = 3;
@@ -49,7 +50,9 @@ public record GroupMetadata(
   }
 
   public byte[] encode() {
-    ByteBuf output = Unpooled.buffer().writeByte(FORMAT_VERSION);
+    ByteBuf output =
+        Unpooled.buffer()
+            .writeByte(configuration.arbiter().isNone() ? VERSION_WITHOUT_ARBITER : FORMAT_VERSION);
     Fields.writeString(output, state.name());
     configuration.write(output);
     Fields.writeVarLong(output, commitIndex);
@@ -80,7 +83,7 @@ public record GroupMetadata(
         Fields.readVarLong(input),
         new LogPosition(Fields.readVarLong(input), Fields.readVarLong(input)),
         version >= VERSION_WITHOUT_PLAN ? Fields.readVarInt(input) : 0,
-        version == FORMAT_VERSION ? CommitHistory.read(input) : CommitHistory.EMPTY,
-        version == FORMAT_VERSION && input.readBoolean());
+        version >= VERSION_WITHOUT_ARBITER ? CommitHistory.read(input) : CommitHistory.EMPTY,
+        version >= VERSION_WITHOUT_ARBITER && input.readBoolean());
   }
 }

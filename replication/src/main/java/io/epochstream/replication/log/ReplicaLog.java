@@ -3,6 +3,7 @@ package io.epochstream.replication.log;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.CommitHistory;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
@@ -16,9 +17,11 @@ import io.epochstream.storage.wal.HardState;
 import io.epochstream.storage.wal.LogEntry;
 import io.epochstream.storage.wal.SnapshotMarker;
 import io.epochstream.storage.wal.WriteAheadLog;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -47,6 +50,7 @@ public final class ReplicaLog {
   private final TreeMap<Long, Configuration> configurations = new TreeMap<>();
 
   private final EntryCache cache = new EntryCache();
+  private final Set<Arbiter> revokedArbiters = new HashSet<>();
   private State state;
   private long commitIndex;
 
@@ -248,7 +252,17 @@ public final class ReplicaLog {
   public Quorum getQuorum() {
     Map.Entry<Long, Configuration> latest = configurations.lastEntry();
     Configuration committed = getConfigurationAt(Math.max(commitIndex, latest.getKey() - 1));
-    return new Quorum(committed, latest.getValue());
+    Quorum quorum = new Quorum(committed, latest.getValue());
+    return revokedArbiters.isEmpty()
+        ? quorum
+        : quorum.filterSuspensions(arbiter -> !revokedArbiters.contains(arbiter));
+  }
+
+  /** Makes {@link #getQuorum} count the voters whose suspensions name {@code arbiter}. */
+  public void recordRevocation(Arbiter arbiter) {
+    revokedArbiters.retainAll(
+        configurations.values().stream().map(Configuration::arbiter).toList());
+    revokedArbiters.add(arbiter);
   }
 
   public void append(LogEntry entry) {

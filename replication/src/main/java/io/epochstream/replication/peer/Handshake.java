@@ -12,7 +12,7 @@ import io.netty.buffer.ByteBuf;
  * <p>Every wire version must start the frame with the fields up to {@code sequence}, so that a
  * refusal can name the node.
  *
- * @param bootId random for each start of the sender, and after each rollback
+ * @param bootId random for each start without a {@code BootWitness}, and after each rollback
  * @param sequence rises with each handshake that this boot sends, from 1
  * @param featureLevels the levels at which the sender can run. Peers need one in common
  */

@@ -98,6 +98,8 @@ public final class MessageCodec {
   private static final int CATCH_UP_QUERY = 37;
   private static final int CATCH_UP_REPORT = 38;
   private static final int DIAL_BACK_REQUEST = 60;
+  private static final int ARBITER_REQUEST = 61;
+  private static final int ARBITER_REPLY = 62;
 
   /** Indexed by wire code. */
   private static final List<Pressure> PRESSURES =
@@ -162,6 +164,10 @@ public final class MessageCodec {
       Fields.writeZigZag(output, report.offsetMs());
     } else if (message instanceof PeerMessage.DialBackRequest) {
       writeNumbers(output, DIAL_BACK_REQUEST);
+    } else if (message instanceof PeerMessage.ArbiterRequest request) {
+      writeNumbers(output, ARBITER_REQUEST, request.nonce(), request.revokedToken());
+    } else if (message instanceof PeerMessage.ArbiterReply reply) {
+      writeNumbers(output, ARBITER_REPLY, reply.nonce(), reply.token());
     } else if (message instanceof LeadershipOffer) {
       writeNumbers(output, LEADERSHIP_OFFER);
     } else if (message instanceof SheddingOffer offer) {
@@ -287,6 +293,9 @@ public final class MessageCodec {
       case CLOCK_REPORT ->
           new PeerMessage.ClockReport(Fields.readVarInt(input), Fields.readZigZag(input));
       case DIAL_BACK_REQUEST -> new PeerMessage.DialBackRequest();
+      case ARBITER_REQUEST ->
+          new PeerMessage.ArbiterRequest(readVarLong(input), readVarLong(input));
+      case ARBITER_REPLY -> new PeerMessage.ArbiterReply(readVarLong(input), readVarLong(input));
       case LEADERSHIP_OFFER -> new LeadershipOffer();
       case SHEDDING_OFFER -> new SheddingOffer(readBoolean(input));
       case LEADERSHIP_REQUEST -> new LeadershipRequest(Fields.readVarInt(input));

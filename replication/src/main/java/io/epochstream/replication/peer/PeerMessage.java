@@ -113,6 +113,11 @@ public sealed interface PeerMessage {
   /** Asks the recipient to connect to the sender's address, for its {@link AddressVerifier}. */
   record DialBackRequest() implements PeerMessage {}
 
+  /** Asks for the recipient's token as an arbiter, which must no longer be {@code revokedToken}. */
+  record ArbiterRequest(long nonce, long revokedToken) implements PeerMessage {}
+
+  record ArbiterReply(long nonce, long token) implements PeerMessage {}
+
   /** The state of the sending node, for all its groups. */
   record PressureReport(Pressure pressure) implements PeerMessage {}
 

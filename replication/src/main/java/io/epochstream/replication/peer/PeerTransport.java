@@ -5,6 +5,7 @@ import com.google.common.net.HostAndPort;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.VersionRange;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.load.CpuTimes;
 import io.epochstream.replication.log.ReplicaLog;
 import io.epochstream.replication.peer.RollbackDetector.FrameCounts;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ public final class PeerTransport {
   private final int localId;
   private final IntFunction<@Nullable HostAndPort> addresses;
   private final Duration failureTimeout;
+  private final BootWitness witness;
   private final Listener listener;
   private final Map<Integer, Peer> peers = new LinkedHashMap<>();
 
@@ -72,8 +75,7 @@ public final class PeerTransport {
   private final PeerLatency.Series localDelays = new PeerLatency.Series();
   private final CongestionMeter congestion = new CongestionMeter();
   private final TickInterval tickInterval;
-  private final AddressVerifier addressVerifier =
-      new AddressVerifier(() -> broadcast(new PeerMessage.DialBackRequest()));
+  private final AddressVerifier addressVerifier = new AddressVerifier(this::requestDialBacks);
 
   /** Also read by the watchdog's loop. */
   private volatile VersionRange featureLevels = Feature.SUPPORTED_LEVELS;
@@ -92,6 +94,7 @@ public final class PeerTransport {
       int localId,
       IntFunction<@Nullable HostAndPort> addresses,
       Duration failureTimeout,
+      BootWitness witness,
       Listener listener) {
     this.loop = loop;
     this.network = network;
@@ -99,9 +102,12 @@ public final class PeerTransport {
     this.localId = localId;
     this.addresses = addresses;
     this.failureTimeout = failureTimeout;
+    this.witness = witness;
     this.listener = listener;
     tickInterval = new TickInterval(failureTimeout);
-    bootId = loop.getRandom().nextLong();
+    witness.recordStart(loop.getRandom()::nextLong);
+    bootId = witness.getBootId();
+    handshakeCount = witness.getInitialCount();
     nextRefusalLogNanos = loop.nanoTime();
     lastTickNanos = loop.nanoTime();
   }
@@ -217,6 +223,10 @@ public final class PeerTransport {
 
   public CongestionMeter getCongestion() {
     return congestion;
+  }
+
+  public Stream<Integer> streamPeerIds() {
+    return peers.keySet().stream();
   }
 
   public boolean isAlive(int peerId) {
@@ -355,7 +365,8 @@ public final class PeerTransport {
         }
       }
     }
-    if (!addressVerifier.isVerified() && peers.keySet().stream().anyMatch(this::isAlive)) {
+    if (addressVerifier.isCheckDue(loop.nanoTime())
+        && peers.keySet().stream().anyMatch(this::isAlive)) {
       addressVerifier.runTick();
     }
     tickInterval.recordTick(peersResponsive);
@@ -376,6 +387,7 @@ public final class PeerTransport {
           "Node {} remembers a later state of this node, which must have resumed from an old memory image. All replicas recover from their peers",
           peerId);
       bootId = loop.getRandom().nextLong();
+      witness.startBoot(bootId);
       closeSessions();
       listener.onRollback();
     } else if (envelope.message() instanceof PeerMessage.ClockReport report) {
@@ -405,6 +417,13 @@ public final class PeerTransport {
 
   public PeerClock getClock(int nodeId) {
     return clocks.computeIfAbsent(nodeId, unused -> new PeerClock(loop));
+  }
+
+  private void requestDialBacks(int maxPeerCount) {
+    streamPeerIds()
+        .filter(this::isAlive)
+        .limit(maxPeerCount)
+        .forEach(peerId -> notifyPeer(peerId, new PeerMessage.DialBackRequest()));
   }
 
   /** Sends one heartbeat on a new connection, which closes at the handshake timeout. */
@@ -459,7 +478,9 @@ public final class PeerTransport {
     Peer(int id) {
       this.id = id;
       clock = getClock(id);
-      rollbackDetector = rollbackDetectors.computeIfAbsent(id, unused -> new RollbackDetector());
+      rollbackDetector =
+          rollbackDetectors.computeIfAbsent(
+              id, unused -> new RollbackDetector(witness.getInitialCount()));
     }
 
     void dialIfDue() {
@@ -621,7 +642,7 @@ public final class PeerTransport {
         return;
       }
       if (peer == null) {
-        addressVerifier.recordInboundConnection();
+        addressVerifier.recordInboundConnection(loop.nanoTime());
       }
       if (handshake.sequence() == Handshake.WATCHDOG_SEQUENCE) {
         fromWatchdog = true;
@@ -635,6 +656,7 @@ public final class PeerTransport {
       Peer sender = usePeer(handshake.senderId());
       if (sender.dial == this) {
         sender.dial = null;
+        addressVerifier.recordOutboundSession(loop.nanoTime());
       } else if (sender.admitInbound(handshake)) {
         sender.sendHandshake(established);
       } else {

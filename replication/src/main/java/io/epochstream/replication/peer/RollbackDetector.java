@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class RollbackDetector {
   private static final int MAX_ENDED_BOOT_COUNT = 64;
 
-  /** The frames that a node has exchanged with one peer, in all sessions since its start. */
+  /** The frames that a node has exchanged with one peer, in all sessions of its boot. */
   public record FrameCounts(long sentCount, long receivedCount) {
     static final FrameCounts ZERO = new FrameCounts(0, 0);
 
@@ -37,6 +37,11 @@ public final class RollbackDetector {
   // The latest frame of the peer.
   private long peerBootId;
   private @Nullable FrameCounts peerCounts;
+
+  public RollbackDetector(long initialCount) {
+    sentCount = initialCount;
+    receivedCount = initialCount;
+  }
 
   public FrameCounts getLocalCounts() {
     return new FrameCounts(sentCount, receivedCount);

@@ -43,7 +43,8 @@ final class TickInterval {
     return message instanceof PeerMessage.Append
         || message instanceof PeerMessage.AppendReply
         || message instanceof PeerMessage.CommitNotice
-        || message instanceof PeerMessage.FollowerReport;
+        || message instanceof PeerMessage.FollowerReport
+        || message instanceof PeerMessage.DialBackRequest;
   }
 
   /** Chooses the interval until the next tick. It is long only if {@code peersResponsive}. */

@@ -190,7 +190,7 @@ final class Election {
   }
 
   private void castVote(long term, int candidateId) {
-    log.saveTerm(term, candidateId);
+    node.saveTerm(log, term, candidateId);
     unsyncedVoteCount++;
     log.whenDurable(() -> unsyncedVoteCount--);
     preVotes.clear();

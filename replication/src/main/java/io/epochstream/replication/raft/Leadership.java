@@ -466,12 +466,13 @@ public final class Leadership {
     }
     List<Integer> responsiveIds =
         current.membership().voters().stream().filter(this::isResponsive).toList();
-    Configuration next =
-        current.createSuccessor(
-            current.membership(),
-            suspensionPolicy.selectSuspendedIds(current, responsiveIds, reportsByVoter));
+    Configuration next = suspensionPolicy.selectSuspensions(current, responsiveIds, reportsByVoter);
     if (!next.equals(current)) {
-      LOG.info("Shard {} sets its suspended voters to {}", log.getGroupId(), next.suspendedIds());
+      LOG.info(
+          "Shard {} sets its suspended voters to {}{}",
+          log.getGroupId(),
+          next.suspendedIds(),
+          next.arbiter().isNone() ? "" : ", with node " + next.arbiter().nodeId() + " as arbiter");
       appendConfiguration(next);
     }
   }
@@ -605,6 +606,7 @@ public final class Leadership {
     long index = computeQuorumValue(durableIndex, FollowerProgress::getMatchIndex);
     // Counting replicas commits only entries of the leader's own term.
     if (index >= firstIndex && index > log.getCommitIndex()) {
+      node.witness().advancePosition(log.getGroupId(), term, index);
       log.advanceCommitIndex(index);
       scheduleFlush();
       listener.onCommit();

@@ -1,5 +1,6 @@
 package io.epochstream.replication.raft;
 
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.LogLoss;
@@ -8,6 +9,7 @@ import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.replication.log.CatchUpThrottle;
 import io.epochstream.replication.log.ReplicaLog;
+import io.epochstream.replication.peer.ArbiterExchange;
 import io.epochstream.replication.peer.PeerTransport;
 import io.epochstream.replication.peer.PressureExchange;
 import io.epochstream.replication.peer.SlowNodeDetector;
@@ -31,7 +33,11 @@ public record NodeContext(
     IntFunction<List<Integer>> publishedLearners,
     Map<Integer, CommittedVoters> reportedVotersByGroup,
     LostLog lostLog,
+    BootWitness witness,
+    ArbiterExchange arbiters,
+    IntFunction<String> machineNames,
     ReplicationSettings settings) {
+  private static final int SHORT_DELAY_DIVISOR = 10;
 
   /** Returns the latest voters of {@code groupId} that the cluster map or a peer has reported. */
   public CommittedVoters getLatestVoters(int groupId) {
@@ -51,12 +57,22 @@ public record NodeContext(
     return getLatestVoters(log.getGroupId()).supersedes(log.getConfiguration().generation());
   }
 
+  /** Stores the term of {@code log}, and lets the witness cover its vote. */
+  void saveTerm(ReplicaLog log, long term, int votedFor) {
+    witness.advanceTerm(log.getGroupId(), term);
+    log.saveTerm(term, votedFor);
+  }
+
   public boolean isCopied(int groupId) {
     return lostLog.getLoss(groupId).cause().mayBeCopy();
   }
 
   public boolean isRestored(int groupId) {
     return lostLog.getLoss(groupId).cause() == LogLoss.Cause.RESTORED;
+  }
+
+  boolean sharesMachine(int firstId, int secondId) {
+    return machineNames.apply(firstId).equals(machineNames.apply(secondId));
   }
 
   public boolean isDiskStalled() {
@@ -71,8 +87,20 @@ public record NodeContext(
     return memberId == nodeId || transport.isMutuallyReachable(memberId);
   }
 
-  boolean hasFailed(int memberId) {
+  public boolean hasFailed(int memberId) {
     return transport.getUnreachableNanos(memberId) > settings.failureTimeout().toNanos();
+  }
+
+  /**
+   * A node that has exited loses little by an early suspension, because it must recover before it
+   * can replace anyone. A shutdown is the last chance to suspend before a restart.
+   */
+  boolean isSuspensionDue(int voterId, boolean shuttingDown) {
+    long delayNanos = settings.suspensionDelay().toNanos();
+    if (shuttingDown || transport.hasExited(voterId)) {
+      delayNanos /= SHORT_DELAY_DIVISOR;
+    }
+    return transport.getUnreachableNanos(voterId) > delayNanos;
   }
 
   public List<Integer> listUnreachableVoters(Membership membership) {

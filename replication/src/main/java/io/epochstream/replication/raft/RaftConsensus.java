@@ -2,8 +2,11 @@ package io.epochstream.replication.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.GroupStatus.Role;
 import io.epochstream.replication.group.LogPosition;
+import io.epochstream.replication.group.Membership;
+import io.epochstream.replication.group.Quorum;
 import io.epochstream.replication.log.CatchUpQuota;
 import io.epochstream.replication.log.EntryCache;
 import io.epochstream.replication.log.GroupMetadata;
@@ -46,6 +49,9 @@ public final class RaftConsensus implements Leadership.Listener {
   /** A report is repeated, because a new leader or session starts without one. */
   private static final long REPORT_INTERVAL_NANOS = 250_000_000;
 
+  /** Lets a normal election end first, and spaces the repeated requests. */
+  private static final long REVOCATION_DELAY_NANOS = 250_000_000;
+
   /** Receives the events of the consensus. Any call may stop it. */
   public interface Listener {
     /** The commit index, the role or the known leader may have changed. */
@@ -69,6 +75,7 @@ public final class RaftConsensus implements Leadership.Listener {
   private int leaderId;
   private @Nullable Resignation relayedResignation;
   private long leaderSilenceNanos;
+  private long revocationWaitNanos;
 
   /**
    * The last index that is durable here and known to match the log of the current term's leader.
@@ -139,6 +146,7 @@ public final class RaftConsensus implements Leadership.Listener {
   public void runTick() {
     reads.runTick();
     reportReachability();
+    revokeSuspensionsIfDue();
     if (leadership != null) {
       leadership.runTick(isSuitableLeader());
     } else if (leaderId != 0) {
@@ -242,6 +250,25 @@ public final class RaftConsensus implements Leadership.Listener {
     forgetLeader(successorId);
   }
 
+  /** Lets a suspended voter that has returned complete the majority of a group without a leader. */
+  private void revokeSuspensionsIfDue() {
+    revocationWaitNanos = leaderId == 0 ? revocationWaitNanos + FailureDetector.TICK_NANOS : 0;
+    if (revocationWaitNanos < REVOCATION_DELAY_NANOS) {
+      return;
+    }
+    revocationWaitNanos = 0;
+    Quorum quorum = log.getQuorum();
+    Membership membership = log.getMembership();
+    if (isVoter()
+        && membership.hasQuorum(node::isReachable)
+        && membership.voters().stream()
+            .anyMatch(id -> node.isReachable(id) && !quorum.isActiveVoter(id))) {
+      for (Arbiter arbiter : quorum.listArbiters()) {
+        node.arbiters().revokeToken(arbiter, () -> log.recordRevocation(arbiter));
+      }
+    }
+  }
+
   private void reportReachability() {
     sinceReportNanos += FailureDetector.TICK_NANOS;
     if (leaderId == 0
@@ -251,6 +278,10 @@ public final class RaftConsensus implements Leadership.Listener {
       return;
     }
     List<Integer> unreachableIds = node.listUnreachableVoters(log.getMembership());
+    if (unreachableIds.isEmpty()
+        || unreachableIds.stream().anyMatch(id -> node.isSuspensionDue(id, retired))) {
+      node.witness().setFailedVoter(log.getGroupId(), !unreachableIds.isEmpty());
+    }
     if (unreachableIds.equals(reportedUnreachableIds) && sinceReportNanos < REPORT_INTERVAL_NANOS) {
       return;
     }
@@ -395,13 +426,16 @@ public final class RaftConsensus implements Leadership.Listener {
   }
 
   private void acknowledgeWhenDurable(int peerId, AppendReply reply) {
-    node.transport().sendWhenDurable(peerId, log, reply);
+    long matchTerm = log.getTerm(reply.durableIndex());
     log.whenDurable(
         () -> {
+          node.witness().advancePosition(log.getGroupId(), matchTerm, reply.durableIndex());
           if (log.getCurrentTerm() == reply.term()) {
             durableMatchIndex = Math.max(durableMatchIndex, reply.durableIndex());
           }
         });
+    // Callbacks run in order, so the witness covers the reply before it is sent.
+    node.transport().sendWhenDurable(peerId, log, reply);
   }
 
   private void rejectAppend(Append append) {
@@ -422,7 +456,7 @@ public final class RaftConsensus implements Leadership.Listener {
 
   private void adoptTerm(long term) {
     endLeadership(0);
-    log.saveTerm(term, HardState.NO_VOTE);
+    node.saveTerm(log, term, HardState.NO_VOTE);
     durableMatchIndex = 0;
     leaderId = 0;
     election.restartTimer();

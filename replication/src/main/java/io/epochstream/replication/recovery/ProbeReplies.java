@@ -1,5 +1,7 @@
 package io.epochstream.replication.recovery;
 
+import io.epochstream.replication.group.Arbiter;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
@@ -27,14 +29,19 @@ import java.util.stream.Stream;
  * well: either may be a candidate under a membership that this replica has lost. A learner is not
  * awaited while the group has an {@linkplain #hasEstablishedLeader established leader}.
  *
+ * <p>A replica whose {@link BootWitness} has a bound knows what it has forgotten, and needs only
+ * replies that {@linkplain #coversBound cover} it.
+ *
  * @param localReply the answer that the recovering replica on node {@code localId} would give
  * @param latestVoters the latest committed voters that the node knows from outside its log
+ * @param confirmedArbiters the arbiters whose tokens the replica has read since its restart
  */
 public record ProbeReplies(
     int localId,
     ProbeReply localReply,
     Map<Integer, ProbeReply> repliesByPeer,
-    CommittedVoters latestVoters) {
+    CommittedVoters latestVoters,
+    Set<Arbiter> confirmedArbiters) {
   static final Comparator<ProbeReply> BY_LOG =
       Comparator.comparing(ProbeReply::last)
           .thenComparing(ProbeReply::hasState)
@@ -143,10 +150,17 @@ public record ProbeReplies(
       return false;
     }
     ProbeReply best = findBestReply();
-    return !best.getQuorum().hasCommittedSuspension(nodeId)
+    return !isSuspended(nodeId)
         || isSuperseded(best)
         || lacksOriginalVoter(best.membership())
         || best.membership().voters().stream().anyMatch(this::isGroupUnknownTo);
+  }
+
+  private boolean isSuspended(int nodeId) {
+    return findBestReply()
+        .getQuorum()
+        .filterSuspensions(confirmedArbiters::contains)
+        .hasCommittedSuspension(nodeId);
   }
 
   /** Returns whether a voter that has answered runs on copied files, and none on original ones. */
@@ -174,6 +188,19 @@ public record ProbeReplies(
         && membership.voters().size() % 2 == 1
         && membership.hasQuorum(
             nodeId -> repliesByPeer.containsKey(nodeId) && getReply(nodeId).hasState());
+  }
+
+  /**
+   * Returns whether the best log replaces every entry that the local replica has acknowledged. With
+   * that log and the term of {@code bound}, the replica has lost nothing that Raft relies on. The
+   * majority is not needed for that: it lets a peer report a stale witness or a lost log.
+   */
+  boolean coversBound(BootWitness.Bound bound) {
+    ProbeReply best = findBestReply();
+    return best.last().isAtLeast(bound.position())
+        && !isSuperseded(best)
+        && best.membership().hasQuorum(this::hasAnswered)
+        && streamAnsweredIds().anyMatch(nodeId -> getReply(nodeId).hasState());
   }
 
   /**
@@ -254,7 +281,7 @@ public record ProbeReplies(
   private boolean isUnsuspendedCopy(int nodeId) {
     return getLoss(nodeId).cause().mayBeCopy()
         && getLoss(nodeId).cause() != LogLoss.Cause.RESTORED
-        && !findBestReply().getQuorum().hasCommittedSuspension(nodeId);
+        && !isSuspended(nodeId);
   }
 
   /** The directories of a declared restore may differ in age, and its shards log their own loss. */

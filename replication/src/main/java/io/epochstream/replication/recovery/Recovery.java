@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import io.epochstream.replication.group.Arbiter;
+import io.epochstream.replication.group.BootWitness;
+import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.log.GroupMetadata.State;
@@ -18,6 +21,7 @@ import io.epochstream.replication.peer.PeerMessage.TransferReply;
 import io.epochstream.replication.raft.NodeContext;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -53,13 +57,14 @@ public final class Recovery {
   private List<Integer> seedNodeIds;
   private final Runnable callback;
   private final Map<Integer, ProbeReply> replies = new TreeMap<>();
+  private final Set<Arbiter> confirmedArbiters = new HashSet<>();
 
   /** The nodes of the latest complete round of probes, if none of them had a state. */
   private List<Integer> nodeIdsWithoutState = List.of();
 
   /**
-   * After a restore, the node with the best log but no state whose latest transfer has failed, or
-   * 0. The tombstone of a replica that moved between two snapshots names entries that no node has.
+   * The node with the best log but no state that has refused the latest transfer, or 0. It may have
+   * lost its store. After a restore, it may be a tombstone that names entries which no node has.
    */
   private int unusableSourceId;
 
@@ -140,6 +145,11 @@ public final class Recovery {
             .send(nodeId, log.getGroupId(), new Probe(nonce, provenPosition, provenCommitIndex));
       }
     }
+    for (Arbiter arbiter : getReplies().findBestReply().getQuorum().listArbiters()) {
+      if (!confirmedArbiters.contains(arbiter)) {
+        node.arbiters().readToken(arbiter.nodeId(), confirmedArbiters::add);
+      }
+    }
     evaluateReplies();
   }
 
@@ -168,6 +178,9 @@ public final class Recovery {
   }
 
   public void onSessionChange(int peerId) {
+    if (peerId == unusableSourceId) {
+      unusableSourceId = 0;
+    }
     if (transfer != null) {
       transfer.onSessionChange(peerId);
     } else {
@@ -315,7 +328,8 @@ public final class Recovery {
         node.nodeId(),
         TransferSource.answerProbe(node, new Probe(nonce), log, driver.hasState(), false),
         replies,
-        node.getLatestVoters(log.getGroupId()));
+        node.getLatestVoters(log.getGroupId()),
+        confirmedArbiters);
   }
 
   private boolean isRoundTimedOut() {
@@ -327,9 +341,20 @@ public final class Recovery {
     if (awaited.isEmpty()) {
       return true;
     }
-    return mayHaveLostState
-        ? getReplies().isConfirmedLearner()
-        : isRoundTimedOut() || awaited.stream().noneMatch(node.transport()::isAlive);
+    if (!mayHaveLostState) {
+      return isRoundTimedOut() || awaited.stream().noneMatch(node.transport()::isAlive);
+    }
+    ProbeReplies received = getReplies();
+    // Voters that lose their logs together must hear of each other, and wait for an operator.
+    boolean mayOmitVoters =
+        received.localReply().loss().cause() == LogLoss.Cause.NONE
+            || node.witness().hasFailedVoter(log.getGroupId());
+    BootWitness.Bound bound = node.witness().findBound(log.getGroupId());
+    return received.isConfirmedLearner()
+        || (bound != null
+            && mayOmitVoters
+            && received.coversBound(bound)
+            && (isRoundTimedOut() || awaited.stream().allMatch(node::hasFailed)));
   }
 
   private void evaluateReplies() {
@@ -368,8 +393,13 @@ public final class Recovery {
       discardReplies();
       return;
     }
+    if (sourceId != unusableSourceId || received.getReply(sourceId).hasState()) {
+      unusableSourceId = 0;
+    }
     if (mayHaveLostState) {
-      log.saveTerm(received.getHighestTerm(), node.nodeId());
+      BootWitness.Bound bound = node.witness().findBound(log.getGroupId());
+      log.saveTerm(
+          Math.max(received.getHighestTerm(), bound == null ? 0 : bound.term()), node.nodeId());
     }
     transfer =
         new StateTransfer(
@@ -441,13 +471,13 @@ public final class Recovery {
    * best log of all members holds every committed entry, so later probes tell them.
    */
   private void recordProvenCommit(LogPosition best) {
+    // No peer may hold the end of the best log, if that is this replica's own.
+    boolean isInLog = requiredIndex >= log.getBaseIndex() && requiredIndex <= log.getCommitIndex();
     if (!driver.hasState()
         && best.index() >= requiredIndex
-        && getAwaitedNodeIds().isEmpty()
-        && seedNodeIds.stream().noneMatch(getReplies()::isReplyMissing)) {
-      // No peer may hold the end of the best log, if that is this replica's own.
-      boolean isInLog =
-          requiredIndex >= log.getBaseIndex() && requiredIndex <= log.getCommitIndex();
+        && (isInLog
+            || (getAwaitedNodeIds().isEmpty()
+                && seedNodeIds.stream().noneMatch(getReplies()::isReplyMissing)))) {
       provenPosition = isInLog ? log.getPosition(requiredIndex) : best;
       provenCommitIndex = requiredIndex;
     }
@@ -501,7 +531,7 @@ public final class Recovery {
     } else if (result == StateTransfer.Result.DIVERGED) {
       handleDivergence(sourceId);
     } else if (transfer != null) {
-      recordFailedSource(sourceId);
+      recordFailedSource(sourceId, result);
       transferTimeoutNanos = transfer.getRetryTimeoutNanos();
       failedSourceId =
           elapsedNanos - progressNanos > StateTransfer.INITIAL_TIMEOUT_NANOS ? sourceId : 0;
@@ -510,9 +540,11 @@ public final class Recovery {
     discardReplies();
   }
 
-  private void recordFailedSource(int sourceId) {
+  private void recordFailedSource(int sourceId, StateTransfer.Result result) {
     boolean isUnusable =
-        node.isRestored(log.getGroupId()) && !getReplies().getReply(sourceId).hasState();
+        result == StateTransfer.Result.REFUSED
+            && !getReplies().getReply(sourceId).hasState()
+            && getAwaitedNodeIds().isEmpty();
     if (!isUnusable || sourceId != unusableSourceId) {
       unusableSinceNanos = elapsedNanos;
     }

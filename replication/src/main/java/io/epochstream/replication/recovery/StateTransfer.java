@@ -58,6 +58,8 @@ public final class StateTransfer {
   enum Result {
     COMPLETED,
     FAILED,
+    /** The source has answered that it can serve neither the entries nor a snapshot. */
+    REFUSED,
     /** The logs differ at an applied index, so the state may belong to either of them. */
     STATE_IN_DOUBT,
     /** The source's log contradicts entries that this replica knows to be committed. */
@@ -235,7 +237,7 @@ public final class StateTransfer {
       remainingSnapshotBytes = page.remainingDiskBytes();
       requireNonNull(download).addPage(page.page());
     } else {
-      finish(Result.FAILED);
+      finish(answered instanceof OpenSnapshot ? Result.REFUSED : Result.FAILED);
     }
   }
 

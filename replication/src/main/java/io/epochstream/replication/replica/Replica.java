@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Longs;
 import io.epochstream.protocol.ShardLeader;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.GroupStatus.Role;
@@ -490,7 +491,9 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
                 id ->
                     node.isReachable(id)
                         ? quorum.isActiveVoter(id)
-                        : quorum.hasCommittedSuspension(id));
+                        : quorum
+                            .filterSuspensions(arbiter -> arbiter.nodeId() != node.nodeId())
+                            .hasCommittedSuspension(id));
   }
 
   /** Returns whether the group has a live quorum, but no other node is known to lead it yet. */
@@ -610,6 +613,7 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
     boolean isColdStart = recovery == null || recovery.isColdStart();
     recovery = null;
     consensus = new RaftConsensus(node, log, driver, this);
+    resetWitnessBound();
     if (isColdStart) {
       consensus.skipTerms();
     }
@@ -618,6 +622,15 @@ public final class Replica implements ReplicaGroup, RaftConsensus.Listener {
       consensus.retire();
     }
     consensus.start();
+  }
+
+  /** Gives the witness a bound, if this replica has recovered. */
+  public void resetWitnessBound() {
+    if (consensus != null) {
+      node.witness()
+          .resetBound(
+              log.getGroupId(), new BootWitness.Bound(log.getCurrentTerm(), log.getLastPosition()));
+    }
   }
 
   private void leaveConsensus() {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param restartableIds the nodes that may crash, or return with a disk whose loss they cannot
  *     detect
  * @param erasableIds the nodes that may lose their disks and report that
+ * @param tokenCount the number of tokens that an arbiter may have in turn, or 0 without one
  */
 record ModelScenario(
     int nodeCount,
@@ -24,7 +25,9 @@ record ModelScenario(
     List<Integer> candidateIds,
     List<Integer> restartableIds,
     List<Integer> erasableIds,
-    Budget budget) {
+    Budget budget,
+    boolean hasBootWitnesses,
+    int tokenCount) {
   /** Otherwise each learner is promotable from the start, which leaves more changes for moves. */
   boolean variesPromotability() {
     return !initial.promotableIds().equals(initial.membership().learners());

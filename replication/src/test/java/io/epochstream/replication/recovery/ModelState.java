@@ -3,6 +3,9 @@ package io.epochstream.replication.recovery;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import com.google.common.collect.Maps;
+import io.epochstream.replication.group.Arbiter;
+import io.epochstream.replication.group.BootWitness.Bound;
 import io.epochstream.replication.group.LogLoss;
 import io.epochstream.replication.group.LogPosition;
 import io.epochstream.replication.group.Quorum;
@@ -10,7 +13,10 @@ import io.epochstream.replication.peer.PeerMessage.ProbeReply;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One state of the {@link RecoveryModel}.
@@ -19,10 +25,18 @@ import java.util.stream.Stream;
  * @param committed the longest log that any leader has committed
  * @param ledTerms the term of every election that was won
  * @param remaining the actions that may still occur
+ * @param bounds the content of each node's boot witness
+ * @param token the current token of the one arbiter. All lower ones are revoked
  */
 record ModelState(
-    List<ReplicaState> replicas, ModelLog committed, List<Long> ledTerms, Budget remaining) {
+    List<ReplicaState> replicas,
+    ModelLog committed,
+    List<Long> ledTerms,
+    Budget remaining,
+    Map<Integer, Bound> bounds,
+    int token) {
   private static final Interner<ReplicaState> REPLICA_STATES = Interners.newStrongInterner();
+  private static final Interner<Map<Integer, Bound>> BOUND_MAPS = Interners.newStrongInterner();
 
   /** The limits that make the model finite. */
   record Budget(int campaignCount, int proposalCount, int changeCount, int restartCount) {
@@ -51,7 +65,12 @@ record ModelState(
     ERASED
   }
 
-  record Recovering(DiskState disk, Map<Integer, Reply> replies) implements Role {}
+  record Recovering(DiskState disk, Map<Integer, Reply> replies, Set<Arbiter> confirmedArbiters)
+      implements Role {
+    Recovering(DiskState disk) {
+      this(disk, Map.of(), Set.of());
+    }
+  }
 
   /** A former member whose disk was erased. It only answers probes. */
   record Absent() implements Role {}
@@ -112,7 +131,9 @@ record ModelState(
         Collections.nCopies(nodeCount, REPLICA_STATES.intern(replica)),
         replica.log(),
         List.of(),
-        budget);
+        budget,
+        Map.of(),
+        1);
   }
 
   static <V> Map<Integer, V> copyWith(Map<Integer, V> valuesByNode, int nodeId, V value) {
@@ -129,18 +150,30 @@ record ModelState(
   ModelState withReplica(int nodeId, ReplicaState replica) {
     ReplicaState[] next = replicas.toArray(new ReplicaState[0]);
     next[nodeId - 1] = REPLICA_STATES.intern(replica);
-    return new ModelState(List.of(next), committed, ledTerms, remaining);
+    return new ModelState(List.of(next), committed, ledTerms, remaining, bounds, token);
+  }
+
+  ModelState withBound(int nodeId, @Nullable Bound bound) {
+    Map<Integer, Bound> next =
+        bound == null
+            ? Map.copyOf(Maps.filterKeys(bounds, id -> id != nodeId))
+            : copyWith(bounds, nodeId, bound);
+    return new ModelState(replicas, committed, ledTerms, remaining, BOUND_MAPS.intern(next), token);
+  }
+
+  ModelState revokeToken() {
+    return new ModelState(replicas, committed, ledTerms, remaining, bounds, token + 1);
   }
 
   ModelState withCommitted(ModelLog log) {
     return log.getLastIndex() > committed.getLastIndex()
-        ? new ModelState(replicas, log, ledTerms, remaining)
+        ? new ModelState(replicas, log, ledTerms, remaining, bounds, token)
         : this;
   }
 
   ModelState withLedTerm(long term) {
     List<Long> terms = Stream.concat(ledTerms.stream(), Stream.of(term)).sorted().toList();
-    return new ModelState(replicas, committed, terms, remaining);
+    return new ModelState(replicas, committed, terms, remaining, bounds, token);
   }
 
   ModelState consumeBudget(Budget cost) {
@@ -152,13 +185,17 @@ record ModelState(
             remaining.campaignCount - cost.campaignCount,
             remaining.proposalCount - cost.proposalCount,
             remaining.changeCount - cost.changeCount,
-            remaining.restartCount - cost.restartCount));
+            remaining.restartCount - cost.restartCount),
+        bounds,
+        token);
   }
 
   /** Hashes the interned replicas by identity, because their own hash codes often collide. */
   @Override
   public int hashCode() {
-    int hash = 31 * committed.hashCode() + remaining.hashCode();
+    int hash =
+        Objects.hash(
+            committed, remaining, bounds.isEmpty() ? 0 : System.identityHashCode(bounds), token);
     for (ReplicaState replica : replicas) {
       hash = 31 * hash + System.identityHashCode(replica);
     }
@@ -167,7 +204,8 @@ record ModelState(
 
   @Override
   public String toString() {
-    StringBuilder text = new StringBuilder("committed " + committed);
+    StringBuilder text =
+        new StringBuilder("committed " + committed + ", token " + token + ", bounds " + bounds);
     replicas.forEach(replica -> text.append("\n  ").append(replica));
     return text.toString();
   }

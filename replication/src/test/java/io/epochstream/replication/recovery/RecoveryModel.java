@@ -2,6 +2,10 @@ package io.epochstream.replication.recovery;
 
 import static io.epochstream.replication.recovery.ModelState.copyWith;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Sets;
+import io.epochstream.replication.group.Arbiter;
+import io.epochstream.replication.group.BootWitness.Bound;
 import io.epochstream.replication.group.CommittedVoters;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.LogPosition;
@@ -36,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An action is one request with its reply, between any two nodes, so every partition is covered.
  * A leader may suspend any other voter at any time. Candidates and leaders keep the replies of
  * nodes that have since forgotten them. An old disk holds any prefix of the replica's log. Only a
- * minority has old disks at a time, but any number of disks may be erased.
+ * minority has old disks at a time, but any number of disks may be erased. Each restart may keep or
+ * lose the boot witness, and the arbiter may revoke its token at any time.
  *
  * <p>The model omits snapshots, splits, reads and the cluster map, and copies a log in one action.
  * {@code RandomFaultTest} and the scripted tests cover those.
@@ -59,8 +64,16 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     ERASED_DISKS_ARE_IGNORED,
     ONLY_AN_ERASED_MAJORITY_WAITS,
     REBUILD_TRUSTS_EVERY_DISK,
-    REBUILD_IGNORES_LATER_MEMBERSHIPS
+    REBUILD_IGNORES_LATER_MEMBERSHIPS,
+    WITNESSED_TERM_IS_IGNORED,
+    WITNESSED_POSITION_IS_IGNORED,
+    LEADER_DOES_NOT_ADVANCE_ITS_BOUND,
+    ARBITER_IS_NOT_READ,
+    REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION
   }
+
+  /** The arbiter has no replica of its own. Its restart is a revocation. */
+  static final int ARBITER_ID = 9;
 
   private final ModelScenario scenario;
   private final Defect defect;
@@ -75,8 +88,27 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
   public ModelState getInitialState() {
     ModelLog log = emptyLog.appendEntry(1, scenario.initial());
     ReplicaState follower = new ReplicaState(1, true, log, 1, new Follower());
-    return ModelState.createUniform(scenario.nodeCount(), follower, scenario.budget())
-        .withReplica(1, follower.withRole(new Leader(Map.of())));
+    ModelState state = ModelState.createUniform(scenario.nodeCount(), follower, scenario.budget());
+    for (int nodeId = 1; nodeId <= scenario.nodeCount(); nodeId++) {
+      state = resetBound(state, nodeId, follower);
+    }
+    return state.withReplica(1, follower.withRole(new Leader(Map.of())));
+  }
+
+  private ModelState resetBound(ModelState state, int nodeId, ReplicaState replica) {
+    return scenario.hasBootWitnesses()
+        ? state.withBound(nodeId, new Bound(replica.term(), replica.log().last))
+        : state;
+  }
+
+  private static ModelState advanceBound(
+      ModelState state, int nodeId, long term, LogPosition position) {
+    Bound bound = state.bounds().get(nodeId);
+    return bound == null
+        ? state
+        : state.withBound(
+            nodeId,
+            new Bound(Math.max(bound.term(), term), Comparators.max(bound.position(), position)));
   }
 
   @Override
@@ -117,7 +149,11 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         intactLogEnds.put(nodeId, replica.log().last);
       }
     }
-    LogSummary log = LogSummary.create(source.log().last, source.createReply().getQuorum());
+    Quorum quorum = source.createReply().getQuorum();
+    LogSummary log =
+        LogSummary.create(
+            source.log().last,
+            defect == Defect.REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION ? dropArbiters(quorum) : quorum);
     return defect == Defect.REBUILD_IGNORES_LATER_MEMBERSHIPS
         ? !log.latest().voters().isEmpty()
             && !log.latest().hasQuorum(nodeId -> !intactLogEnds.containsKey(nodeId))
@@ -129,6 +165,15 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     for (int nodeId = 1; nodeId <= scenario.nodeCount(); nodeId++) {
       new Actions(state, nodeId, consumer).runAll();
     }
+    if (state.token() < scenario.tokenCount()) {
+      consumer.accept("revoke", state.revokeToken());
+    }
+  }
+
+  private static Quorum dropArbiters(Quorum quorum) {
+    return new Quorum(
+        quorum.committed().withSuspensions(quorum.committed().suspendedIds(), Arbiter.NONE),
+        quorum.latest().withSuspensions(quorum.latest().suspendedIds(), Arbiter.NONE));
   }
 
   private int getMinoritySize() {
@@ -149,8 +194,12 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     };
   }
 
-  private Quorum getQuorum(ReplicaState replica) {
-    Quorum quorum = replica.createReply().getQuorum();
+  private Quorum getQuorum(ModelState state, ReplicaState replica) {
+    Quorum quorum =
+        replica
+            .createReply()
+            .getQuorum()
+            .filterSuspensions(arbiter -> arbiter.token() == state.token());
     Configuration latest = quorum.latest();
     return switch (defect) {
       case SUSPENSION_STARTS_AT_COMMIT ->
@@ -164,18 +213,26 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     Quorum quorum = reply.getQuorum();
     Configuration latest = quorum.latest();
     return reply.toMessage(
-        defect == Defect.UNCOMMITTED_SUSPENSION_IS_TRUSTED ? new Quorum(latest, latest) : quorum);
+        switch (defect) {
+          case UNCOMMITTED_SUSPENSION_IS_TRUSTED -> new Quorum(latest, latest);
+          case ARBITER_IS_NOT_READ -> dropArbiters(quorum);
+          default -> quorum;
+        });
   }
 
-  private boolean hasEnoughReplies(ProbeReplies replies) {
+  private boolean hasEnoughReplies(ProbeReplies replies, @Nullable Bound bound) {
     ProbeReply best = replies.findBestReply();
     List<Integer> awaitedIds = replies.listAwaitedIds(scenario.initial().membership().voters());
-    if (awaitedIds.isEmpty() || replies.isConfirmedLearner()) {
+    if (awaitedIds.isEmpty()
+        || replies.isConfirmedLearner()
+        || (bound != null && replies.coversBound(bound))) {
       return true;
     }
     return switch (defect) {
       case MAJORITY_OF_REPLIES_SUFFICES ->
           best.membership().hasQuorum(nodeId -> !awaitedIds.contains(nodeId));
+      case WITNESSED_POSITION_IS_IGNORED ->
+          bound != null && replies.coversBound(new Bound(bound.term(), LogPosition.ORIGIN));
       case LEARNERS_ARE_NOT_AWAITED -> best.membership().learners().containsAll(awaitedIds);
       case SUSPENSION_IS_TRUSTED_BESIDE_AN_EMPTY_DISK ->
           awaitedIds.stream().allMatch(best.getQuorum()::hasCommittedSuspension);
@@ -203,6 +260,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         forEachPeer(peerId -> replicateEntries(leader, peerId));
       } else if (local.role() instanceof Recovering recovering) {
         forEachPeer(peerId -> probePeer(recovering, peerId));
+        readArbiter(recovering);
       } else if (local.isInConsensus() && scenario.candidateIds().contains(localId)) {
         startCampaign();
       }
@@ -218,7 +276,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         restartWithOldDisk();
       }
       if (state.remaining().restartCount() > 0 && scenario.erasableIds().contains(localId)) {
-        Recovering role = new Recovering(DiskState.ERASED, Map.of());
+        Recovering role = new Recovering(DiskState.ERASED);
         restartAs("empty disk", new ReplicaState(0, true, emptyLog, 0, role));
       }
     }
@@ -253,13 +311,16 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       boolean eligible =
           defect == Defect.SUSPENDED_VOTER_CAMPAIGNS
               ? getMembership().voters().contains(localId)
-              : getQuorum(local).isActiveVoter(localId);
+              : getQuorum(state, local).isActiveVoter(localId);
       if (eligible && state.remaining().campaignCount() > 0) {
         Candidate role = new Candidate(1 << localId);
         ReplicaState candidate =
             new ReplicaState(local.term() + 1, true, local.log(), local.commitIndex(), role);
         consumer.accept(
-            "campaign", state.consumeBudget(Budget.CAMPAIGN).withReplica(localId, candidate));
+            "campaign",
+            advanceBound(state, localId, candidate.term(), LogPosition.ORIGIN)
+                .consumeBudget(Budget.CAMPAIGN)
+                .withReplica(localId, candidate));
       }
     }
 
@@ -277,7 +338,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
           new ReplicaState(local.term(), granted, peer.log(), peer.commitIndex(), new Follower());
       consumer.accept(
           "vote",
-          state
+          advanceBound(state, peerId, local.term(), LogPosition.ORIGIN)
               .withReplica(peerId, voter)
               .withReplica(localId, local.withRole(new Candidate(voteMask))));
     }
@@ -287,7 +348,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       IntPredicate hasVoted = nodeId -> (candidate.voteMask() & (1 << nodeId)) != 0;
       if (defect == Defect.SUSPENDED_VOTE_COUNTS
           ? getMembership().hasQuorum(hasVoted)
-          : getQuorum(local).isMetBy(hasVoted)) {
+          : getQuorum(state, local).isMetBy(hasVoted)) {
         ReplicaState leader = appendEntry(local.log().configuration).withRole(new Leader(Map.of()));
         consumer.accept("win", state.withLedTerm(local.term()).withReplica(localId, leader));
       }
@@ -324,8 +385,9 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         if (!toggledIds.remove(nodeId)) {
           toggledIds.add(nodeId);
         }
-        configurations.add(current.createSuccessor(members, toggledIds));
+        addSuspensions(configurations, toggledIds);
       }
+      addSuspensions(configurations, suspendedIds);
       for (int nodeId : scenario.movableIds()) {
         boolean promotable = current.promotableIds().contains(nodeId);
         if (!members.contains(nodeId)) {
@@ -346,9 +408,20 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       return configurations;
     }
 
+    private void addSuspensions(List<Configuration> configurations, List<Integer> nodeIds) {
+      Configuration current = local.log().configuration;
+      configurations.add(current.withSuspensions(nodeIds, Arbiter.NONE));
+      if (scenario.tokenCount() > 0) {
+        configurations.add(
+            current.withSuspensions(nodeIds, new Arbiter(ARBITER_ID, state.token())));
+      }
+    }
+
     private boolean isValidChange(Configuration next) {
-      Quorum quorum = new Quorum(local.log().configuration, next);
-      return !next.equals(quorum.committed())
+      Quorum quorum =
+          new Quorum(local.log().configuration, next)
+              .filterSuspensions(arbiter -> arbiter.token() == state.token());
+      return !next.equals(local.log().configuration)
           && next.membership().voters().size() >= scenario.nodeCount() - 1
           && quorum.isActiveVoter(localId)
           && quorum.isMetBy(nodeId -> true);
@@ -368,12 +441,18 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         ReplicaState follower =
             new ReplicaState(local.term(), voted, sent, commitIndex, new Follower());
         ReplicaState acknowledged = recordAcknowledgement(leader, peerId, sent);
+        ModelLog committed = local.log().prefixes.get(acknowledged.commitIndex());
+        ModelState witnessed = advanceBound(state, peerId, local.term(), sent.last);
+        if (acknowledged.commitIndex() > local.commitIndex()
+            && defect != Defect.LEADER_DOES_NOT_ADVANCE_ITS_BOUND) {
+          witnessed = advanceBound(witnessed, localId, local.term(), committed.last);
+        }
         consumer.accept(
             "replicate",
-            state
+            witnessed
                 .withReplica(peerId, follower)
                 .withReplica(localId, acknowledged)
-                .withCommitted(local.log().prefixes.get(acknowledged.commitIndex())));
+                .withCommitted(committed));
       }
     }
 
@@ -385,7 +464,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       Map<Integer, Integer> matchIndexes = new TreeMap<>(leader.matchIndexes());
       matchIndexes.merge(peerId, matched.getLastIndex(), Math::max);
       long quorumIndex =
-          getQuorum(local)
+          getQuorum(state, local)
               .computeValue(
                   id ->
                       id == localId
@@ -407,7 +486,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
             || (local.role() instanceof Leader
                 && log.getLastIndex() >= local.commitIndex()
                 && local.log().prefixes.get(log.getLastIndex() + 1).last.term() == local.term())) {
-          Recovering role = new Recovering(DiskState.INTACT, Map.of());
+          Recovering role = new Recovering(DiskState.INTACT);
           for (int commitIndex : List.of(1, local.commitIndex())) {
             restartAs("crash", new ReplicaState(local.term(), true, log, commitIndex, role));
           }
@@ -421,7 +500,7 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
         return;
       }
       for (ModelLog log : local.log().prefixes) {
-        Recovering role = new Recovering(DiskState.OLD, Map.of());
+        Recovering role = new Recovering(DiskState.OLD);
         restartAs(
             "old disk", new ReplicaState(log.last.term(), true, log, local.commitIndex(), role));
       }
@@ -431,7 +510,23 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
     }
 
     private void restartAs(String action, ReplicaState replica) {
-      consumer.accept(action, state.consumeBudget(Budget.RESTART).withReplica(localId, replica));
+      ModelState restarted = state.consumeBudget(Budget.RESTART).withReplica(localId, replica);
+      consumer.accept(action, restarted);
+      if (restarted.bounds().containsKey(localId)) {
+        consumer.accept(action + " and reboot", restarted.withBound(localId, null));
+      }
+    }
+
+    private void readArbiter(Recovering recovering) {
+      if (scenario.tokenCount() > 0) {
+        Set<Arbiter> arbiters =
+            Set.copyOf(
+                Sets.union(
+                    recovering.confirmedArbiters(),
+                    Set.of(new Arbiter(ARBITER_ID, state.token()))));
+        Recovering role = new Recovering(recovering.disk(), recovering.replies(), arbiters);
+        consumer.accept("read arbiter", state.withReplica(localId, local.withRole(role)));
+      }
     }
 
     private void probePeer(Recovering recovering, int peerId) {
@@ -441,15 +536,25 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       replies.forEach((nodeId, reply) -> messages.put(nodeId, toMessage(reply)));
       Reply localReply = local.createReply();
       ProbeReplies received =
-          new ProbeReplies(localId, toMessage(localReply), messages, CommittedVoters.NONE);
-      if (!hasEnoughReplies(received)
+          new ProbeReplies(
+              localId,
+              toMessage(localReply),
+              messages,
+              CommittedVoters.NONE,
+              recovering.confirmedArbiters());
+      Bound bound = state.bounds().get(localId);
+      if (!hasEnoughReplies(received, bound)
           || !received.findBestReply().hasState()
           || waitsForOperator(received)) {
-        Recovering role = new Recovering(recovering.disk(), replies);
+        Recovering role =
+            new Recovering(recovering.disk(), replies, recovering.confirmedArbiters());
         consumer.accept("probe", state.withReplica(localId, local.withRole(role)));
         return;
       }
       long term = defect == Defect.TERM_IS_NOT_ADOPTED ? local.term() : received.getHighestTerm();
+      if (bound != null && defect != Defect.WITNESSED_TERM_IS_IGNORED) {
+        term = Math.max(term, bound.term());
+      }
       Reply source =
           defect == Defect.LOG_IS_NOT_COPIED
               ? localReply
@@ -458,7 +563,8 @@ final class RecoveryModel implements ModelChecker.Model<ModelState> {
       int commitIndex = log == local.log() ? local.commitIndex() : source.commitIndex();
       ReplicaState recovered =
           new ReplicaState(Math.max(term, log.last.term()), true, log, commitIndex, new Follower());
-      consumer.accept("recover", state.withReplica(localId, recovered));
+      consumer.accept(
+          "recover", resetBound(state, localId, recovered).withReplica(localId, recovered));
     }
   }
 }

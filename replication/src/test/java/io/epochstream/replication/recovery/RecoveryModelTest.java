@@ -2,6 +2,8 @@ package io.epochstream.replication.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.CharMatcher;
+import io.epochstream.replication.group.Arbiter;
 import io.epochstream.replication.group.Configuration;
 import io.epochstream.replication.group.Membership;
 import io.epochstream.replication.recovery.ModelState.Budget;
@@ -18,7 +20,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Checks every state of each {@link ModelScenario}, and that the same scenario exposes the wrong
  * rules in its last column. Each digit of a set of nodes is a node id. The digits of a budget are
  * the numbers of campaigns, data entries, configuration changes and restarts. Learners in
- * parentheses are not promotable at first.
+ * parentheses are not promotable at first. A budget can end in W for boot witnesses, and in one A
+ * for each token of an arbiter, which can then revoke the initial suspensions.
  */
 class RecoveryModelTest {
   private static final int FIRST_DEFECT_COLUMN = 10;
@@ -43,6 +46,12 @@ class RecoveryModelTest {
           4, 123,   4, -,  -,   24, -,   -, 14,   0022, ONLY_AN_ERASED_MAJORITY_WAITS, \
             REBUILD_IGNORES_LATER_MEMBERSHIPS
           3, 12,    3, -,  -,   3,  2,   -, 123,  1112, ONLY_AN_ERASED_MAJORITY_WAITS
+          3, 123,   -, -,  -,   -,  123, 123, -, 2101W, WITNESSED_TERM_IS_IGNORED, WITNESSED_POSITION_IS_IGNORED, \
+            LEADER_DOES_NOT_ADVANCE_ITS_BOUND
+          3, 123,   -, -,  -,   -,  2,   -, 123, 1102W
+          3, 123,   -, 3,  -,   -,  123, 123, -, 2101AA, ARBITER_IS_NOT_READ, REBUILD_TRUSTS_A_REVOCABLE_SUSPENSION
+          3, 123,   -, 3,  3,   -,  3,   12,  -, 1021AA
+          4, 123,   4, 3,  -,   34, -,   1,   -, 0021WAA
           """)
   void productionRulesAreSafeAndWrongRulesAreNot(ArgumentsAccessor row) {
     ModelScenario scenario = parseScenario(row);
@@ -73,6 +82,9 @@ class RecoveryModelTest {
           4, 123,   4, -,  -,   24, 3,     -,     14, 1022
           4, 123, (4), -,  -,   4,  24,    1,     -, 2031
           4, 123, (4), 3,  -,   34, 24,    12,    -, 1031
+          3, 123,   -, -,  3,   -,  2,     12,    -, 1112W
+          4, 123,   4, -,  -,   34, 2,     1,     -, 1021W
+          4, 123,   4, 3,  -,   34, 2,     1,     -, 1011AA
           """)
   void productionRulesAreSafeInLargerScenarios(ArgumentsAccessor row) {
     assertSafe(parseScenario(row));
@@ -89,15 +101,21 @@ class RecoveryModelTest {
     List<Integer> counts = parseDigits(row, 9);
     List<Integer> promotableIds =
         row.getString(2).startsWith("(") ? List.of() : membership.learners();
+    int tokenCount = CharMatcher.is('A').countIn(row.getString(9));
+    Arbiter arbiter = tokenCount == 0 ? Arbiter.NONE : new Arbiter(RecoveryModel.ARBITER_ID, 1);
     return new ModelScenario(
         row.getInteger(0),
-        new Configuration(membership, parseDigits(row, 3)).withPromotableIds(promotableIds),
+        new Configuration(membership)
+            .withSuspensions(parseDigits(row, 3), arbiter)
+            .withPromotableIds(promotableIds),
         parseDigits(row, 4),
         parseDigits(row, 5),
         parseDigits(row, 6),
         parseDigits(row, 7),
         parseDigits(row, 8),
-        new Budget(counts.get(0), counts.get(1), counts.get(2), counts.get(3)));
+        new Budget(counts.get(0), counts.get(1), counts.get(2), counts.get(3)),
+        row.getString(9).contains("W"),
+        tokenCount);
   }
 
   private static List<Integer> parseDigits(ArgumentsAccessor row, int column) {

@@ -7,7 +7,9 @@ import io.epochstream.controller.metadata.ClusterMapFile;
 import io.epochstream.controller.network.ControlClient;
 import io.epochstream.gateway.http.connection.RefusalCounts;
 import io.epochstream.gateway.session.ShardDirectory;
+import io.epochstream.protocol.Feature;
 import io.epochstream.replication.ReplicationService;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.runtime.BlockingExecutor;
 import io.epochstream.runtime.DeferrableWork;
 import io.epochstream.runtime.LatencyBuckets;
@@ -57,6 +59,7 @@ public final class Node {
   public Node(
       NodeEnvironment environment,
       MachineClock machineClock,
+      BootWitness witness,
       NodeSettings settings,
       NodeIdentity identity,
       SalvageFiles salvageFiles,
@@ -80,12 +83,16 @@ public final class Node {
     shardContext.setClusterId(identity.clusterId());
     shardContext.setRestoreId(ClusterIds.getRestoreId(identity.clusterId()));
     log.setDelayShareSource(shardContext::getDelayShare);
+    if (!Feature.BOOT_WITNESS.isEnabledAt(map.getFeatureLevel().level())) {
+      witness.clearBounds();
+    }
     replication =
         new ReplicationService(
             environment.loop(),
             environment.network(),
             log,
             lostLog,
+            witness,
             callback ->
                 runBlocking(environment.storeFlushExecutor(), environment.store()::flush, callback),
             identity.clusterId(),
@@ -101,6 +108,11 @@ public final class Node {
                 () -> environment.store().write(List.of(mutation)),
                 () -> {}));
 
+    replication.setMachineNameSource(
+        nodeId ->
+            Optional.ofNullable(map.findNode(nodeId))
+                .map(node -> node.info().machine())
+                .orElse(""));
     new PeerClockFile(environment, machineClock, replication).start();
     replication.setPressureSource(() -> Admission.getNodePressure(shardContext));
     // A lightly loaded node has no packets to merge, and is not the cause.

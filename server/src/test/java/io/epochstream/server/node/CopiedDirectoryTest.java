@@ -152,7 +152,8 @@ class CopiedDirectoryTest {
   @Test
   void upgradeWithoutASuspendedVoterNeedsNoOperator() throws IOException {
     List<Path> nodes = listNodeDirectories(directory, 3);
-    try (EmbeddedCluster cluster = EmbeddedCluster.start(directory, 3, "--io-threads=1")) {
+    try (EmbeddedCluster cluster =
+        EmbeddedCluster.start(directory, 3, "--io-threads=1", "--max-feature-level=1")) {
       List<URI> urls = cluster.getUrls().subList(0, 2);
       DirectoryFixtures.createStream(urls.get(0), STREAM_PATH, "first");
       cluster.stopNode(2);

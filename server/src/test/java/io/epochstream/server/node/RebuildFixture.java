@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochstream.controller.rebuild.RebuildReport;
 import io.epochstream.storage.CorruptionMarker;
 import io.epochstream.storage.FileDisk;
+import io.epochstream.testsupport.BootWitnessFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpResponse;
@@ -26,10 +27,13 @@ final class RebuildFixture implements AutoCloseable {
   private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
   private final URI url;
 
-  /** Starts {@code nodes}, of which the first gets the requests. */
+  /** Starts {@code nodes} as after a reboot, of which the first gets the requests. */
   RebuildFixture(List<Path> nodes) throws IOException {
     url =
         URI.create("http://" + NodeIdentity.readFrom(new FileDisk(nodes.get(0))).node().address());
+    for (Path node : nodes) {
+      BootWitnessFiles.deleteWitnesses(node.resolve(".."));
+    }
     for (Path node : nodes) {
       int port = NodeIdentity.readFrom(new FileDisk(node)).node().address().getPort();
       servers.add(

@@ -15,6 +15,7 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.VersionRange;
 import io.epochstream.replication.ReplicationService;
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.runtime.EventLoop;
 import io.epochstream.runtime.Network;
@@ -38,6 +39,7 @@ import io.epochstream.storage.wal.WriteAheadLog;
 import io.epochstream.testsupport.simulation.ProcessKilledException;
 import io.epochstream.testsupport.simulation.Scheduler;
 import io.epochstream.testsupport.simulation.SimulatedProcess;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -53,6 +55,7 @@ final class SimulatedNode {
   private final Scheduler scheduler;
   private final NodeInfo info;
   private int powerLossCount;
+  private ByteBuffer witnessMemory = ByteBuffer.allocate(BootWitness.MEMORY_BYTES);
   private NodeStorage storage = NodeStorage.createEmpty();
   private NodeSettings settings;
   private SimulatedProcess process;
@@ -240,6 +243,7 @@ final class SimulatedNode {
   /** Stops the machine silently. Unsynced writes are dropped or torn. */
   void cutPower() {
     powerLossCount++;
+    witnessMemory = ByteBuffer.allocate(BootWitness.MEMORY_BYTES);
     cluster.network.setPoweredOn(getHost(), false);
     cluster.network.discardConnections(getHost());
     kill();
@@ -376,6 +380,7 @@ final class SimulatedNode {
       return new Node(
           environment,
           machineClock,
+          openWitness(),
           settings,
           identity,
           new SimulatedSalvageFiles(cluster, storage),
@@ -389,12 +394,19 @@ final class SimulatedNode {
       return new Node(
           createEnvironment(loop, network),
           machineClock,
+          openWitness(),
           settings,
           identity,
           new SimulatedSalvageFiles(cluster, storage),
           cluster.objectStores.createEnvironment(process, loop),
           new SimulatedSalvageFiles(cluster, storage));
     }
+  }
+
+  private BootWitness openWitness() {
+    return cluster.settings.hasBootWitnesses()
+        ? new BootWitness(witnessMemory)
+        : BootWitness.createEmpty();
   }
 
   private NodeEnvironment createEnvironment(EventLoop loop, Network network) {

@@ -22,7 +22,8 @@ record SimulationSettings(
     int shardCount,
     long networkDelayNanos,
     long diskLatencyNanos,
-    NodeSettings node) {
+    NodeSettings node,
+    boolean hasBootWitnesses) {
   static final ControllerSettings FIXED_PLACEMENT =
       new ControllerSettings(
           new PlannerSettings(0, Duration.ofDays(1), Duration.ZERO),
@@ -30,6 +31,26 @@ record SimulationSettings(
           Long.MAX_VALUE,
           Long.MAX_VALUE,
           List.of());
+
+  /** Creates the settings of machines without shared memory, whose suspensions are final. */
+  SimulationSettings(
+      int nodeCount,
+      int nodesPerMachine,
+      int replicationFactor,
+      int shardCount,
+      long networkDelayNanos,
+      long diskLatencyNanos,
+      NodeSettings node) {
+    this(
+        nodeCount,
+        nodesPerMachine,
+        replicationFactor,
+        shardCount,
+        networkDelayNanos,
+        diskLatencyNanos,
+        node,
+        /* hasBootWitnesses= */ false);
+  }
 
   static SimulationSettings drawSettings(Scheduler scheduler) {
     RandomGenerator random = scheduler.getRandom();
@@ -100,7 +121,8 @@ record SimulationSettings(
         new NodeSettings(
                 replica, replication, controller, scheduler.drawLogUniform(1 << 10, 32 << 10))
             // A simulated sync takes no time within its operation, so only 0 enables block copies.
-            .withSlowSyncNanos(variesTiming && retainedLogBytes % 3 == 0 ? 0 : Long.MAX_VALUE));
+            .withSlowSyncNanos(variesTiming && retainedLogBytes % 3 == 0 ? 0 : Long.MAX_VALUE),
+        /* hasBootWitnesses= */ checkpointBytes % 5 != 0);
   }
 
   /**
@@ -132,6 +154,18 @@ record SimulationSettings(
         /* tombstoneGraceMs= */ scheduler.drawLogUniform(100, 5_000),
         defaults.maxFutureStartMs(),
         ShardSettings.DEFAULT.maxClockErrorMs());
+  }
+
+  SimulationSettings withBootWitnesses() {
+    return new SimulationSettings(
+        nodeCount,
+        nodesPerMachine,
+        replicationFactor,
+        shardCount,
+        networkDelayNanos,
+        diskLatencyNanos,
+        node,
+        /* hasBootWitnesses= */ true);
   }
 
   boolean changesPlacement() {

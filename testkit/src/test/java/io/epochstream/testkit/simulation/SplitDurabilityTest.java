@@ -10,10 +10,8 @@ import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.node.NodeSettings;
 import io.epochstream.shard.ShardReplica;
 import io.epochstream.shard.state.ReplicaSettings;
-import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -80,21 +78,15 @@ class SplitDurabilityTest {
   }
 
   @Test
-  void suspendedVoterReplacesTheVoterThatAcknowledgedASplit() throws Exception {
-    AtomicLong tailOffset = new AtomicLong();
-    runScript(
-        1,
-        cluster -> {
-          ScriptedClient client = new ScriptedClient(cluster);
-          swapFollowersAfterSplit(cluster, client);
-          tailOffset.set(client.readTailOffset());
-          return true;
-        });
+  void returningVoterReplacesTheVoterThatAcknowledgedASplit() {
+    SimulationSettings settings = createSettings(3, DEFAULT_SUSPENSION_DELAY).withBootWitnesses();
+    try (SimulatedCluster cluster = ClusterFixture.startCluster(1, settings)) {
+      cluster.runFor(Duration.ofSeconds(3));
+      ScriptedClient client = new ScriptedClient(cluster);
+      swapFollowersAfterSplit(cluster, client);
 
-    KnownIssues.expectFailure(
-        "A suspended node cannot replace a second failed node",
-        "AtomicLong(-1) to have value",
-        () -> assertThat(tailOffset).hasValue(RECORD_COUNT));
+      assertThat(client.readTailOffset()).isEqualTo(RECORD_COUNT);
+    }
   }
 
   @Test
@@ -188,6 +180,14 @@ class SplitDurabilityTest {
 
   private static boolean runScript(
       long seed, int replicaCount, Duration suspensionDelay, Predicate<SimulatedCluster> script) {
+    try (SimulatedCluster cluster =
+        ClusterFixture.startCluster(seed, createSettings(replicaCount, suspensionDelay))) {
+      cluster.runFor(Duration.ofSeconds(3));
+      return script.test(cluster);
+    }
+  }
+
+  private static SimulationSettings createSettings(int replicaCount, Duration suspensionDelay) {
     NodeSettings node =
         new NodeSettings(
             ReplicaSettings.DEFAULT,
@@ -196,12 +196,6 @@ class SplitDurabilityTest {
                 .withSuspensionDelay(suspensionDelay),
             SimulationSettings.FIXED_PLACEMENT,
             2 << 10);
-    try (SimulatedCluster cluster =
-        ClusterFixture.startCluster(
-            seed,
-            new SimulationSettings(replicaCount, 1, replicaCount, 1, 250_000, 2_000_000, node))) {
-      cluster.runFor(Duration.ofSeconds(3));
-      return script.test(cluster);
-    }
+    return new SimulationSettings(replicaCount, 1, replicaCount, 1, 250_000, 2_000_000, node);
   }
 }
