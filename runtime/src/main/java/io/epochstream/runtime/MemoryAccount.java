@@ -37,6 +37,11 @@ public interface MemoryAccount {
    */
   default void setCredentialHash(long credentialHash) {}
 
+  /** Returns 0 until {@link #setCredentialHash} is called. */
+  default long getCredentialHash() {
+    return 0;
+  }
+
   static long hashCredential(String credential) {
     return Hashing.farmHashFingerprint64().hashUnencodedChars(credential).asLong();
   }

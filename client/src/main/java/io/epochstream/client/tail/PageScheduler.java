@@ -10,6 +10,7 @@ import io.epochstream.protocol.wire.LogLabels;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.DelayLog;
 import io.epochstream.runtime.EventLoop;
+import io.epochstream.runtime.RoundRobinQueue;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -93,15 +94,16 @@ public final class PageScheduler {
 
   /**
    * Runs {@code starter}, now or later, once a page of {@code expectedBytes} may be read. It calls
-   * {@link #sendQuery}, unless the page is no longer needed.
+   * {@link #sendQuery}, unless the page is no longer needed. The values of {@code credentialHash}
+   * take turns.
    */
-  public void scheduleRead(Query query, long expectedBytes, Runnable starter) {
+  public void scheduleRead(Query query, long expectedBytes, long credentialHash, Runnable starter) {
     ReadQueue queue = getQueue(expectedBytes);
     if (expectedBytes <= ResponseSize.MAX_SMALL_BYTES
         || (queue.reads.isEmpty() && queue.hasCapacity())) {
       starter.run();
     } else {
-      queue.reads.add(new QueuedRead(query, loop.nanoTime(), starter));
+      queue.reads.add(credentialHash, new QueuedRead(query, loop.nanoTime(), starter));
       scheduleTick();
     }
   }
@@ -235,9 +237,9 @@ public final class PageScheduler {
     }
   }
 
-  /** The reads of one size class, in arrival order. */
+  /** The reads of one size class. */
   private final class ReadQueue {
-    final ArrayDeque<QueuedRead> reads = new ArrayDeque<>();
+    final RoundRobinQueue<QueuedRead> reads = new RoundRobinQueue<>();
     final long limitBytes;
     long runningBytes;
 
@@ -252,15 +254,15 @@ public final class PageScheduler {
 
     void startReads() {
       while (!reads.isEmpty() && hasCapacity()) {
-        reads.remove().starter().run();
+        reads.removeNext().starter().run();
       }
     }
 
     void checkProgress(long nowNanos) {
-      QueuedRead oldest = reads.peek();
-      if (oldest == null) {
+      if (reads.isEmpty()) {
         return;
       }
+      QueuedRead oldest = reads.getNext();
       delayLog.reportWait(
           nowNanos,
           nowNanos - oldest.startNanos(),

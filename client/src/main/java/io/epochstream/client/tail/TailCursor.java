@@ -628,7 +628,11 @@ public final class TailCursor implements Cancellable {
       feed.readPage(query, expectedBytes, this::onPage);
     } else {
       feed.getPageScheduler()
-          .scheduleRead(query, expectedBytes, () -> startRead(query, expectedBytes));
+          .scheduleRead(
+              query,
+              expectedBytes,
+              listener.getCredentialHash(),
+              () -> startRead(query, expectedBytes));
     }
   }
 

@@ -32,6 +32,11 @@ public interface TailListener {
   /** Adds what a provisional event reads to {@code objects}, for a {@link WorkingSet}. */
   default void listWorkingSet(List<Object> objects) {}
 
+  /** Identifies the reader's token, by which queued reads take turns. */
+  default long getCredentialHash() {
+    return 0;
+  }
+
   /**
    * Returns the size up to which a feed's attempts and strings need no {@link #tryAddFeedBytes}.
    */

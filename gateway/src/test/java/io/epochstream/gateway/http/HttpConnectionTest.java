@@ -216,7 +216,7 @@ class HttpConnectionTest extends HttpConnectionFixture {
 
   @Test
   void oversizedHeadersCloseTheConnection() {
-    assertThat(sendText("GET / HTTP/1.1\r\nCookie: " + "x".repeat(100_000) + "\r\n\r\n"))
+    assertThat(sendText("GET / HTTP/1.1\r\nCookie: " + "x".repeat(200_000) + "\r\n\r\n"))
         .contains("LIMIT_EXCEEDED");
     assertThat(socket.isOpen()).isFalse();
   }

@@ -16,6 +16,7 @@ import io.epochstream.protocol.StreamChange;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.wire.ResponseSize;
 import io.epochstream.runtime.CpuPressure;
+import io.epochstream.runtime.netty.ConnectionBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -50,6 +51,7 @@ class OutputBudgetTest {
           cluster,
           cluster,
           HttpSettings.withLimits(Limits.DEFAULT).withMaxOutputBytes(LIMIT_BYTES));
+  private final ConnectionBudget accounts = new ConnectionBudget(1 << 30, 1 << 30, () -> 0);
   private final List<Reader> readers = new ArrayList<>();
   private String contentType = "application/json";
 
@@ -76,6 +78,26 @@ class OutputBudgetTest {
 
     assertThat(stalled.socket.isOpen()).isFalse();
     assertThat(waiting.readAllRecordBytes()).isEqualTo(LARGE_RECORD_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {EVENTS, PLAIN_READ})
+  void manyQueuedReadsOfOneTokenDelayAnotherTokenByOnePage(String target) {
+    List<Reader> queued = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      queued.add(openReader(PLAIN_READ + "&access_token=first", 1));
+      answerReads(LARGE_RECORD_BYTES);
+    }
+    Reader other = openReader(target + "&access_token=second", 1);
+    answerReads(LARGE_RECORD_BYTES);
+
+    for (int i = 0; i < 4 && other.readAllRecordBytes() == 0; i++) {
+      queued.forEach(Reader::readAllRecordBytes);
+      answerReads(LARGE_RECORD_BYTES);
+    }
+
+    assertThat(other.readAllRecordBytes()).isEqualTo(LARGE_RECORD_BYTES);
+    assertThat(queued).anyMatch(reader -> reader.readAllRecordBytes() == 0);
   }
 
   @Test
@@ -164,9 +186,10 @@ class OutputBudgetTest {
   private Reader openReader(String target, long nextOffset) {
     Reader reader = new Reader();
     readers.add(reader);
+    accounts.addChannel(reader.socket);
     gateway.installHandlers(reader.socket.pipeline());
     reader.socket.writeInbound(Unpooled.copiedBuffer("GET " + target + " HTTP/1.1\r\n\r\n", UTF_8));
-    if (!target.equals(PLAIN_READ)) {
+    if (!target.split("&access_token", 2)[0].equals(PLAIN_READ)) {
       StreamInfo stream = createStreamInfo(nextOffset);
       cluster.subscribers.get(0).onChange(new StreamChange.Snapshot(stream, List.of()));
       cluster.sendResponse(new Response.Described(stream));

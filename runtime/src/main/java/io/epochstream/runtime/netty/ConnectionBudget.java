@@ -374,6 +374,11 @@ public final class ConnectionBudget {
     }
 
     @Override
+    public long getCredentialHash() {
+      return credentialHash;
+    }
+
+    @Override
     public void setCredentialHash(long hash) {
       if (hash != credentialHash) {
         synchronized (ConnectionBudget.this) {

@@ -1,14 +1,14 @@
 package io.epochstream.runtime.netty;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import io.epochstream.runtime.RoundRobinQueue;
 
 /**
  * Bounds the memory of the messages that many connections are receiving. Thread-safe.
  *
  * <p>A connection reserves a whole message at once and holds one reservation at a time, so a holder
- * never waits for the budget. Each size class has its own pool and serves it in arrival order:
- * large messages neither delay small ones nor starve behind them. See journal/receive-budget.md.
+ * never waits for the budget. Each size class has its own pool, so large messages neither delay
+ * small ones nor starve behind them. A pool serves the tokens in turn, and each one's claims in
+ * arrival order. See journal/receive-budget.md.
  */
 public final class ReceiveBudget {
   /** A connection may buffer this much of a message without a reservation. */
@@ -37,6 +37,8 @@ public final class ReceiveBudget {
   interface Claim {
     int getByteCount();
 
+    long getCredentialHash();
+
     /** Reports the grant of a queued claim, on any thread and under the pool's lock. */
     void onGranted();
   }
@@ -45,7 +47,7 @@ public final class ReceiveBudget {
     private final long capacityBytes;
 
     /** Holds at most one claim per connection. */
-    private final Set<Claim> queuedClaims = new LinkedHashSet<>();
+    private final RoundRobinQueue<Claim> queuedClaims = new RoundRobinQueue<>();
 
     private long reservedBytes;
 
@@ -58,22 +60,17 @@ public final class ReceiveBudget {
       if (queuedClaims.isEmpty() && tryReserve(claim)) {
         return true;
       }
-      queuedClaims.add(claim);
+      queuedClaims.add(claim.getCredentialHash(), claim);
       return false;
     }
 
     /** Ends a queued or granted claim. */
     synchronized void removeClaim(Claim claim) {
-      if (!queuedClaims.remove(claim)) {
+      if (!queuedClaims.remove(claim.getCredentialHash(), claim)) {
         reservedBytes -= claim.getByteCount();
       }
-      for (var claims = queuedClaims.iterator(); claims.hasNext(); ) {
-        Claim next = claims.next();
-        if (!tryReserve(next)) {
-          return;
-        }
-        claims.remove();
-        next.onGranted();
+      while (!queuedClaims.isEmpty() && tryReserve(queuedClaims.getNext())) {
+        queuedClaims.removeNext().onGranted();
       }
     }
 

@@ -31,11 +31,17 @@ public final class ReceiveReservation {
       ReceiveBudget budget, int byteCount, Channel channel, Runnable onDelayedGrant) {
     this.pool = budget.getPool(byteCount);
     this.channel = channel;
+    long credentialHash = ConnectionBudget.getAccount(channel).getCredentialHash();
     this.claim =
         new ReceiveBudget.Claim() {
           @Override
           public int getByteCount() {
             return byteCount;
+          }
+
+          @Override
+          public long getCredentialHash() {
+            return credentialHash;
           }
 
           @Override

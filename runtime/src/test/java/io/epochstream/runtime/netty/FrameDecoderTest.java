@@ -3,6 +3,7 @@ package io.epochstream.runtime.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -64,6 +65,31 @@ class FrameDecoderTest {
 
     aboveCapacity.close();
     assertThat(selectReading(last)).hasSize(1);
+  }
+
+  @Test
+  void tokensTakeTurns() {
+    ConnectionBudget accounts = new ConnectionBudget(MEBIBYTE, MEBIBYTE, () -> 0);
+    List<ReceiveReservation> reservations = new ArrayList<>();
+    List<EmbeddedChannel> channels = new ArrayList<>();
+    List<Long> grantedTokens = new ArrayList<>();
+    for (long token : new long[] {1, 1, 1, 1, 2}) {
+      EmbeddedChannel channel = new EmbeddedChannel();
+      channels.add(channel);
+      accounts.addChannel(channel);
+      ConnectionBudget.getAccount(channel).setCredentialHash(token);
+      reservations.add(
+          new ReceiveReservation(budget, 2 * MEBIBYTE, channel, () -> grantedTokens.add(token)));
+    }
+
+    while (!reservations.isEmpty()) {
+      ReceiveReservation granted = Iterables.find(reservations, ReceiveReservation::isGranted);
+      reservations.remove(granted);
+      granted.release();
+      channels.forEach(EmbeddedChannel::runPendingTasks);
+    }
+
+    assertThat(grantedTokens).containsExactly(1L, 2L, 1L, 1L);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.net.HostAndPort;
 import io.epochstream.gateway.http.connection.Access;
 import io.epochstream.gateway.http.connection.HttpExchange;
+import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.gateway.http.request.IncomingRequest;
 import io.epochstream.gateway.session.ForkAuthorizer.ForkRead;
 import io.epochstream.protocol.ErrorCode;
@@ -25,6 +26,7 @@ final class HttpAccessPolicy implements Access.Policy {
 
   private final @Nullable Function<String, TokenPermissions> verifier;
   private final AdmittedConnections admittedConnections;
+  private final ConnectionLimits limits;
   private final List<String> allowedOrigins;
   private @Nullable Verification lastVerification;
 
@@ -34,7 +36,9 @@ final class HttpAccessPolicy implements Access.Policy {
   HttpAccessPolicy(
       @Nullable Function<String, TokenPermissions> verifier,
       AdmittedConnections admittedConnections,
+      ConnectionLimits limits,
       List<String> allowedOrigins) {
+    this.limits = limits;
     this.admittedConnections = admittedConnections;
     this.verifier = verifier;
     this.allowedOrigins = allowedOrigins;
@@ -79,6 +83,11 @@ final class HttpAccessPolicy implements Access.Policy {
     Response.Refused failure = permissions.findAuthenticationFailure(nowMs);
     if (failure != null) {
       return failure;
+    }
+    if (!limits.tryAssignToken(exchange.getChannel(), permissions.getTokenHash())) {
+      exchange.getRequest().disableKeepAlive();
+      exchange.getResponseHeaders().set("Request-Executed", "false");
+      return new Response.Refused(ErrorCode.UNAVAILABLE, HttpSettings.CONNECTION_LIMIT_DETAIL);
     }
     admittedConnections.addConnection(exchange.getChannel(), permissions);
     if (access.action() == Access.Action.READ) {

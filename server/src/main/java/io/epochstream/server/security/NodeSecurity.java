@@ -9,7 +9,9 @@ import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import io.epochstream.gateway.http.connection.Access;
+import io.epochstream.gateway.http.connection.HttpSettings;
 import io.epochstream.gateway.session.Permissions;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.runtime.netty.PortListener;
 import io.epochstream.runtime.netty.TransportSecurity;
 import io.netty.channel.Channel;
@@ -118,6 +120,7 @@ public final class NodeSecurity implements AutoCloseable {
     return new HttpAccessPolicy(
         options.hasTokenKeys() ? this::verifyToken : null,
         admittedConnections,
+        limits,
         options.allowedOrigins);
   }
 
@@ -126,6 +129,11 @@ public final class NodeSecurity implements AutoCloseable {
     return options.hasTokenKeys() && !PortListener.isAuthenticatedNode(socket)
         ? token -> {
           TokenPermissions permissions = verifyToken(token);
+          if (permissions.getSigningKey() != null
+              && !limits.tryAssignToken(socket, permissions.getTokenHash())) {
+            return TokenPermissions.ofRefusal(
+                ErrorCode.UNAVAILABLE, HttpSettings.CONNECTION_LIMIT_DETAIL);
+          }
           admittedConnections.addConnection(socket, permissions);
           return permissions;
         }

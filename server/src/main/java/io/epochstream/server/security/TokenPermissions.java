@@ -20,33 +20,38 @@ final class TokenPermissions implements Permissions {
   private final long expiresAtMs;
   private final Response.Refused expiryRefusal;
   private final @Nullable Key signingKey;
+  private final long tokenHash;
 
   private TokenPermissions(
       List<Grant> grants,
       long expiresAtMs,
       Response.Refused expiryRefusal,
-      @Nullable Key signingKey) {
+      @Nullable Key signingKey,
+      long tokenHash) {
+    this.tokenHash = tokenHash;
     this.signingKey = signingKey;
     this.grants = grants;
     this.expiresAtMs = expiresAtMs;
     this.expiryRefusal = expiryRefusal;
   }
 
-  static TokenPermissions ofGrants(List<Grant> grants, Instant expiresAt, Key signingKey) {
+  static TokenPermissions ofGrants(
+      List<Grant> grants, Instant expiresAt, Key signingKey, long tokenHash) {
     return new TokenPermissions(
         grants,
         expiresAt.toEpochMilli(),
         new Response.Refused(ErrorCode.UNAUTHENTICATED, "the access token expired at " + expiresAt),
-        signingKey);
+        signingKey,
+        tokenHash);
   }
 
   static TokenPermissions ofInvalidToken(String detail) {
     return ofRefusal(ErrorCode.UNAUTHENTICATED, detail);
   }
 
-  private static TokenPermissions ofRefusal(ErrorCode code, String detail) {
+  static TokenPermissions ofRefusal(ErrorCode code, String detail) {
     return new TokenPermissions(
-        List.of(), Long.MIN_VALUE, new Response.Refused(code, detail), null);
+        List.of(), Long.MIN_VALUE, new Response.Refused(code, detail), null, /* tokenHash= */ 0);
   }
 
   /**
@@ -64,7 +69,7 @@ final class TokenPermissions implements Permissions {
           "the node cannot check the token's expiry until it has compared its clock with its peers'");
     }
     return new TokenPermissions(
-        grants, expiresAtMs - Math.max(0, lagMs.getAsLong()), expiryRefusal, signingKey);
+        grants, expiresAtMs - Math.max(0, lagMs.getAsLong()), expiryRefusal, signingKey, tokenHash);
   }
 
   @Override
@@ -75,6 +80,10 @@ final class TokenPermissions implements Permissions {
   /** Returns the key that verified the token, or null for an invalid token. */
   @Nullable Key getSigningKey() {
     return signingKey;
+  }
+
+  long getTokenHash() {
+    return tokenHash;
   }
 
   Response.Refused getExpiryRefusal() {

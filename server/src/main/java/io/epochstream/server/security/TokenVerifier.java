@@ -20,6 +20,7 @@ import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.epochstream.client.token.AccessTokens;
 import io.epochstream.client.token.Grant;
+import io.epochstream.runtime.MemoryAccount;
 import java.security.Key;
 import java.text.ParseException;
 import java.util.HashSet;
@@ -89,7 +90,8 @@ final class TokenVerifier {
           token.length() <= AccessTokens.MAX_TOKEN_LENGTH,
           "it has over %s characters",
           AccessTokens.MAX_TOKEN_LENGTH);
-      permissions = verifyWithMatchingKeys(SignedJWT.parse(token));
+      permissions =
+          verifyWithMatchingKeys(SignedJWT.parse(token), MemoryAccount.hashCredential(token));
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       // The parser reports some malformed headers with unchecked exceptions.
       return TokenPermissions.ofInvalidToken("the access token is invalid: " + e.getMessage());
@@ -98,7 +100,7 @@ final class TokenVerifier {
     return permissions;
   }
 
-  private TokenPermissions verifyWithMatchingKeys(SignedJWT token)
+  private TokenPermissions verifyWithMatchingKeys(SignedJWT token, long tokenHash)
       throws ParseException, BadJOSEException, JOSEException {
     List<? extends Key> keys =
         token.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)
@@ -122,7 +124,8 @@ final class TokenVerifier {
       return TokenPermissions.ofGrants(
           claims.getListClaim(AccessTokens.GRANTS_CLAIM).stream().map(Grant::parseClaim).toList(),
           claims.getExpirationTime().toInstant(),
-          key);
+          key,
+          tokenHash);
     }
     throw failure;
   }

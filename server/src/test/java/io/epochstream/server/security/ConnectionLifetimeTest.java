@@ -117,6 +117,31 @@ class ConnectionLifetimeTest {
   }
 
   @Test
+  void tokenThatHoldsAllConnectionsYieldsOneToAnother() throws Exception {
+    startNode(TestKeys.TOKEN_SECRET, "--max-connections=4");
+    JWSSigner signer = new MACSigner(TestKeys.TOKEN_SECRET);
+    long expirySeconds = Instant.now().plusSeconds(600).getEpochSecond();
+    String token = createToken(signer, expirySeconds);
+    List<Socket> tails = new ArrayList<>();
+    while (tails.size() < 4) {
+      tails.add(openTail(token));
+    }
+
+    assertThat(sendRead("/v1/streams", token).getInputStream())
+        .asString(UTF_8)
+        .startsWith("HTTP/1.1 503")
+        .contains("Request-Executed: false", "--max-connections");
+    assertThat(tails).noneMatch(ConnectionLifetimeTest::isClosed);
+
+    String otherToken = createToken(signer, expirySeconds + 1);
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> readStatus(sendRead("/v1/events?stream=s", otherToken)) == 200);
+    await().atMost(TIMEOUT).until(() -> isClosed(tails.get(0)));
+  }
+
+  @Test
   void expiryThatOverflowsInMillisecondsIsRefused() throws Exception {
     startNode(TestKeys.TOKEN_SECRET);
     JWSSigner signer = new MACSigner(TestKeys.TOKEN_SECRET);

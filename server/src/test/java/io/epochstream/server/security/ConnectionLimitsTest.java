@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.runtime.MemoryAccount;
 import io.epochstream.runtime.netty.ConnectionBudget;
-import io.epochstream.testsupport.KnownIssues;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConnectionLimitsTest {
@@ -14,6 +15,7 @@ class ConnectionLimitsTest {
   private final ConnectionLimits limits =
       new ConnectionLimits(MAX_CONNECTIONS, /* requiresTokens= */ true);
   private final ConnectionBudget budget = new ConnectionBudget(1 << 20, 1 << 20, () -> 0);
+  private final List<EmbeddedChannel> sockets = new ArrayList<>();
 
   @Test
   void connectionsOfOneTokenLeaveAPermitForAnother() throws Exception {
@@ -21,10 +23,22 @@ class ConnectionLimitsTest {
       assertThat(tryConnect("first")).isTrue();
     }
 
-    KnownIssues.expectFailure(
-        "One token can take a node's whole capacity",
-        "the second token is admitted",
-        () -> assertThat(tryConnect("second")).as("the second token is admitted").isTrue());
+    assertThat(tryConnect("first")).isFalse();
+    assertThat(sockets).hasSize(MAX_CONNECTIONS).allMatch(EmbeddedChannel::isOpen);
+
+    assertThat(tryConnect("second")).isTrue();
+    assertThat(sockets.get(0).isOpen()).isFalse();
+    assertThat(limits.getConnectionCount()).isEqualTo(MAX_CONNECTIONS);
+  }
+
+  @Test
+  void tokensDoNotEvictEachOtherInTurn() {
+    for (int i = 0; i < 100; i++) {
+      boolean unused = tryConnect(i < MAX_CONNECTIONS || i % 2 == 0 ? "first" : "second");
+    }
+
+    assertThat(sockets).hasSize(MAX_CONNECTIONS + 4);
+    assertThat(limits.getConnectionCount()).isEqualTo(MAX_CONNECTIONS);
   }
 
   private boolean tryConnect(String token) {
@@ -33,8 +47,11 @@ class ConnectionLimitsTest {
     if (!limits.tryAdmitConnection(socket)) {
       return false;
     }
-    MemoryAccount account = ConnectionBudget.getAccount(socket);
-    account.setCredentialHash(MemoryAccount.hashCredential(token));
-    return account.trySetAuthenticated(true);
+    if (!limits.tryAssignToken(socket, MemoryAccount.hashCredential(token))) {
+      socket.close();
+      return false;
+    }
+    sockets.add(socket);
+    return ConnectionBudget.getAccount(socket).trySetAuthenticated(true);
   }
 }

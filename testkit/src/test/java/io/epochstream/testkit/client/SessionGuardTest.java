@@ -27,6 +27,7 @@ import io.epochstream.runtime.Connection;
 import io.epochstream.runtime.ConnectionHandler;
 import io.epochstream.runtime.CpuPressure;
 import io.epochstream.runtime.MemoryAccount;
+import io.epochstream.testsupport.KnownIssues;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -267,6 +268,32 @@ class SessionGuardTest implements Connection {
     cluster.runForMillis(10);
 
     assertThat(String.join("", sentFrames)).isNotEmpty().doesNotContain("queue is full");
+  }
+
+  @Test
+  void unansweredRequestsOfOneTokenLeaveMemoryForAnother() throws Exception {
+    int recordBytes = 100_000;
+    group.setSharedPayloadBudget(new Semaphore(10 * recordBytes));
+    cluster.script = request -> ScriptedCluster.NO_RESPONSE;
+    Command append =
+        new Command.Append(
+            ChannelFixture.ATTEMPT, 0, RecordBatch.ofStrings("1".repeat(recordBytes)));
+    for (String token : List.of("first", "second")) {
+      sentFrames.clear();
+      ConnectionHandler handler = group.acceptConnection(this);
+      var encoder = new ClientMessageEncoder(new FrameWriter(Unpooled::buffer, handler::onFrame));
+      encoder.writeHello(new Hello(token, 0));
+      for (int id = 0; id < (token.equals("first") ? 10 : 1); id++) {
+        encoder.writeRequest(id, append, 0, NO_PREDECESSOR, RequestOptions.DIRECT);
+      }
+      encoder.flush();
+      cluster.runForMillis(100);
+    }
+
+    KnownIssues.expectFailure(
+        "One token can take a node's whole capacity",
+        "request buffers cannot hold",
+        () -> assertThat(String.join("", sentFrames)).doesNotContain("request buffers"));
   }
 
   @Test

@@ -653,6 +653,7 @@ public final class HttpExchange {
         .scheduleRead(
             query,
             expectedBytes,
+            getAccount().getCredentialHash(),
             () -> runHandler(() -> sendQuery(query, expectedBytes, pending.removeDelegate())));
   }
 

@@ -169,6 +169,11 @@ public final class TailRegistry {
     }
 
     @Override
+    public long getCredentialHash() {
+      return account == null ? 0 : account.getCredentialHash();
+    }
+
+    @Override
     public boolean tryAddFeedBytes(long byteCount) {
       return account != null && account.tryAddSharedBytes(byteCount);
     }
