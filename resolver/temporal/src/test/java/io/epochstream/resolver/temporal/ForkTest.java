@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.client.Outcome;
 import io.epochstream.protocol.AttemptInfo;
+import io.epochstream.protocol.Command;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Activity;
 import io.epochstream.resolver.temporal.ScriptedWorkflow.Point;
@@ -365,6 +366,39 @@ class ForkTest extends ResolverTestBase {
     system.startResolver(FAST_SCANS);
 
     assertThat(system.readToEnd(root.getStreamName())).containsExactly("paused", "terminated");
+  }
+
+  /** A resolver has stopped between the seed and the move. */
+  @Test
+  void attemptThatCompletesDuringItsMovePrecedesTheNextTask() throws Exception {
+    ScriptedWorkflow root = system.startWorkflow();
+    ScriptedWorkflow child = root.startChild();
+    Activity paused = child.startActivity().write("paused").prepare();
+    String source = paused.getId().stream();
+    Cluster cluster = new Cluster(system.client.getAdmin());
+    AttemptInfo attempt = cluster.listPreparedAttempts(source).get(0);
+    root.reset(root.markPoint());
+    String fork = root.getGenerationName();
+    cluster.admin().supersedeStream(source, fork).join();
+    assertThat(new AttemptMover(cluster).holdAttempt(attempt)).isTrue();
+    cluster.deliverOutcome(attempt, Outcome.FAILED);
+    List<String> prefixes = List.of(attempt.id().producer());
+    long nowMs = System.currentTimeMillis();
+    cluster
+        .admin()
+        .seedStream(
+            new Command.Seed(fork, source, List.of(), prefixes, "application/json", "", nowMs))
+        .join();
+    paused.complete();
+    child.write("next");
+
+    system.startResolver(FAST_SCANS);
+
+    waitUntil("the scan has moved the attempt", () -> system.readTexts(fork).size() == 2);
+    KnownIssues.expectFailure(
+        "A child's next step can precede an attempt that a fork moves",
+        "Expecting actual: [\"next\", \"paused\"]",
+        () -> assertThat(system.readTexts(fork)).containsExactly("paused", "next"));
   }
 
   @Test
