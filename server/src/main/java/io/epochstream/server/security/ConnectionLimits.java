@@ -1,7 +1,6 @@
 package io.epochstream.server.security;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
 import io.epochstream.runtime.netty.ConnectionBudget;
@@ -126,7 +125,11 @@ public final class ConnectionLimits {
           return false;
         }
         Long dominantHash = largestTokenHash;
-        replaced = Iterables.find(assignedPermits, other -> dominantHash.equals(other.tokenHash));
+        replaced =
+            assignedPermits.stream()
+                .filter(other -> dominantHash.equals(other.tokenHash))
+                .findFirst()
+                .orElseThrow();
         removePermit(replaced);
       }
       removePermit(permit);
