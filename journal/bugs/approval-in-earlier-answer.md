@@ -14,4 +14,7 @@ A call that a worker of 0.4.0 has added to a continuation names nothing.
 
 **Regression.** A page of 0.4.0 applies the owner's replay on top of the message, and showed it twice. No stream has only the remainder, so `startAnswer` refuses a request without `acceptsOwner`, and asks for a reload.
 
-**Tests.** `chat-actions.test.js`: the approval in an earlier answer, in both orders and in both kinds of continuation.
+**Missing evidence.** A further independent test ran the tool twice after a trim, because a stream with fewer calls than the message counted as no owner. A reset or a retry did the same.
+Only the whole stream of a closed first run now disproves ownership, and the replay of a trimmed stream leaves the page's message unchanged.
+
+**Tests.** `chat-actions.test.js`: the approval in an earlier answer, in both orders and in both kinds of continuation. `chat-generations.test.js`: the trim and the reset.

@@ -7,6 +7,7 @@ import { beforeAll, expect, inject, test } from "vitest";
 import { closeInterruptedToolCalls } from "../src/ai/index.js";
 import { EpochStreamClient } from "../src/index.js";
 import { createCall, defineChatFixture, STOPPED_PART } from "./support/chat-fixture.js";
+import { runConversations } from "./support/chat-conversations.js";
 import { runRaces } from "./support/chat-races.js";
 import { createPlainChat } from "./support/chat.js";
 import { commitRecords } from "./support/streams.js";
@@ -151,4 +152,10 @@ test(
   "with ai 6, pages that race a stop, approvals and tools agree with the workflow",
   { timeout: 1_800_000 },
   (context) => runRaces(createFixture, context, 20),
+);
+
+test(
+  "with ai 6, a page has each final message after random stops, approvals, questions and reloads",
+  { timeout: 1_800_000 },
+  (context) => runConversations(createFixture, context, 16),
 );

@@ -1,7 +1,9 @@
-import { expect, test } from "vitest";
+import { expect, inject, test } from "vitest";
 import {
   ACCEPTED,
+  copyJson,
   createCall,
+  createRefusal,
   createText,
   defineChatFixture,
   importDefaultModules,
@@ -12,13 +14,14 @@ import { describeParts } from "./support/chat.js";
 const createFixture = defineChatFixture(importDefaultModules);
 const MODEL_ERROR = [{ type: "error", error: new Error("overloaded") }];
 
-/** Resets the answer's workflow to the workflow task that scheduled its last model call. */
-async function resetLastModelCall(fixture) {
+/** Resets the answer's workflow to the workflow task that scheduled its last model call, or the one at `callIndex`. */
+async function resetLastModelCall(fixture, callIndex = -1) {
   const handle = fixture.getHandle();
   const { events } = await handle.fetchHistory();
   const { workflowTaskCompletedEventId } = events
     .map((event) => event.activityTaskScheduledEventAttributes)
-    .findLast((scheduled) => scheduled?.activityType.name === "epochstreamCallModel");
+    .filter((scheduled) => scheduled?.activityType.name === "epochstreamCallModel")
+    .at(callIndex);
   await fixture.temporalClient.workflowService.resetWorkflowExecution({
     ...{ namespace: "default", workflowExecution: { workflowId: handle.workflowId } },
     ...{ workflowTaskFinishEventId: workflowTaskCompletedEventId, requestId: crypto.randomUUID() },
@@ -111,4 +114,37 @@ test("the retries of the workflow answer again without a Stop", async (context) 
   fixture.askQuestion();
   expect(await fixture.expectAgreement()).toMatchObject({ status: "finished" });
   expect(fixture.prompts).toHaveLength(3);
+});
+
+test.for(["trim", "reset"])("a stale approval runs no tool again after a %s", async (change, context) => {
+  const fixture = await createFixture(context, { responses: [[createCall("pay")]] });
+  const page = fixture.askQuestion();
+  await page.waitForStates("approval-requested");
+  const messages = copyJson(page.messages);
+  await page.respond("pay");
+  await fixture.expectAgreement(page);
+  if (change === "trim") {
+    const { stream } = fixture.storedAnswer;
+    const { nextOffset: offset } = await fixture.plugin.client.admin.describeStream(stream);
+    const response = await fetch(`${inject("nodeUrls")[0]}/v1/streams/trim`, {
+      method: "POST",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify({ stream, offset }),
+    });
+    expect(response.ok).toBe(true);
+  } else {
+    await resetLastModelCall(fixture, 0);
+    await fixture.getHandle().result();
+  }
+  const stalePage = fixture.openPage({}, { messages });
+
+  expect(await stalePage.respond("pay")).toEqual(createRefusal("ended"));
+
+  if (change === "trim") {
+    await expect.poll(() => stalePage.error?.message).toContain("trimmed");
+    expect(stalePage.messages).toEqual(messages);
+  } else {
+    await fixture.expectAgreement(stalePage);
+  }
+  expect([fixture.answers.size, fixture.toolRuns]).toEqual([1, ["pay"]]);
 });

@@ -105,8 +105,13 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
   const stopFirstWorker = await startWorker();
 
   const temporalClient = server.createClient();
-  const latestAnswers = new Map();
-  Object.entries({ temporalClient, plugin: plugins[0], latestAnswers }).forEach(([name, value]) =>
+  const answersById = new Map();
+  const savedAnswers = {
+    findLatest: () => [...answersById.values()].at(-1),
+    insertIfAbsent: (_chatId, answerId, answer) =>
+      answersById.has(answerId) || answersById.set(answerId, answer),
+  };
+  Object.entries({ temporalClient, plugin: plugins[0], savedAnswers }).forEach(([name, value]) =>
     vi.stubGlobal(name, value),
   );
   context.onTestFinished(() => vi.unstubAllGlobals());
@@ -196,7 +201,7 @@ test("the manual's chat streams from Temporal to React through a failure, a shut
   await page.getByText("Approve").click();
   await startResponse("Done");
   // With unlimited attempts, a permanent error of the model would never reach the page.
-  const handle = temporalClient.workflow.getHandle(`chat/1/${latestAnswers.get("1").answerId}`);
+  const handle = temporalClient.workflow.getHandle(`chat/1/${savedAnswers.findLatest().answerId}`);
   const [activity] = (await handle.describe()).raw.pendingActivities;
   expect(activity.maximumAttempts).toBeGreaterThan(0);
   await expect.poll(() => page.locator("output").textContent()).toContain("Done");

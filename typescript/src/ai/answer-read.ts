@@ -17,7 +17,7 @@ export interface AnswerReadOptions extends Pick<ReadOptions, "view" | "idleTimeo
   isReplay: boolean;
   abortSignal: AbortSignal | undefined;
   toolRunner: PageToolRunner;
-  getChat: () => Pick<AbstractChat<UIMessage>, "addToolApprovalResponse">;
+  getChat: () => Pick<AbstractChat<UIMessage>, "messages" | "addToolApprovalResponse">;
 }
 
 export type ReadOutcome =
@@ -39,7 +39,6 @@ export class AnswerRead {
   readonly #cancellation = new AbortController();
   /** The state in which this read last claimed each call. An approval can follow a refused claim. */
   readonly #claimedStates = new Map<Call, Call["state"]>();
-  #isInToolCallback = false;
   #outcomeType: ReadOutcome["type"] | undefined;
   #resolveOutcome!: (outcome: ReadOutcome) => void;
 
@@ -54,12 +53,10 @@ export class AnswerRead {
     this.chunks = new ReadableStream(
       {
         pull: async (controller) => {
-          this.#isInToolCallback = false;
           const result = await chunks.next().catch((error: unknown) => {
             this.#interruptRead(error);
             throw error;
           });
-          this.#isInToolCallback = result.value?.type === "tool-input-available";
           return result.done ? controller.close() : controller.enqueue(result.value);
         },
         cancel: () => this.#interruptRead(),
@@ -69,13 +66,21 @@ export class AnswerRead {
     );
   }
 
+  get isOpen(): boolean {
+    return this.#outcomeType === undefined;
+  }
+
   get isInterrupted(): boolean {
     return this.#outcomeType === "interrupted";
   }
 
-  /** Whether the SDK awaits `onToolCall`, before which it takes no further chunk. */
-  get isInToolCallback(): boolean {
-    return this.#isInToolCallback;
+  /** Whether the read has reached the answer's end. */
+  get hasEnded(): boolean {
+    return ["finished", "stopped", "failed"].includes(this.#outcomeType ?? "");
+  }
+
+  abortRead(): void {
+    this.#interruptRead(createAbortError("a replay replaces this read"));
   }
 
   #setOutcome(outcome: ReadOutcome): void {
@@ -113,10 +118,12 @@ export class AnswerRead {
   async *#convertStream(view: ReadOptions["view"]): AsyncGenerator<Chunk, void> {
     const { client, answer, messageId, isReplay, idleTimeoutMs, onRetry } = this.#options;
     const { stream, continuedMessage } = answer;
-    yield { type: "start", messageId };
     const continuedChunks = continuedMessage ? convertMessage(continuedMessage) : [];
     continuedChunks.forEach((chunk) => this.table.addChunk(chunk));
-    yield* isReplay ? continuedChunks : [];
+    const startChunks: Chunk[] = [{ type: "start", messageId }, ...(isReplay ? continuedChunks : [])];
+    // A replay empties the page's message, so it waits for an event that shows that the stream can replace it.
+    const hasMessage = isReplay && this.#options.getChat().messages.some(({ id }) => id === messageId);
+    yield* hasMessage ? [] : startChunks.splice(0);
     const { signal } = this.#cancellation;
     const readOptions = { view, signal, idleTimeoutMs, onRetry, parseNumber, caughtUp: true };
     let isCaughtUp = false;
@@ -138,6 +145,7 @@ export class AnswerRead {
         }
         const committedCount = this.#sequencer.committed.length;
         const chunks = [...mergeDeltas(this.#sequencer.convertEvent(event))];
+        yield* "offset" in event || chunks.length > 0 ? startChunks.splice(0) : [];
         const newRecords = this.#sequencer.committed.slice(committedCount);
         newRecords.forEach((record, index) => this.table.addChunk(record, committedCount + index));
         isCaughtUp ||= event.type === "caught-up";

@@ -19,6 +19,7 @@ import { callBackend, createRandomId } from "./backend-request.js";
 import { getCallOwner } from "./call-owner.js";
 import type { Chunk } from "./chunks.js";
 import { type PageTool, PageToolRunner } from "./page-tools.js";
+import { ToolCallbackGate } from "./tool-callback.js";
 import { getCallId, getToolParts, hasFinalResult, type ToolPart } from "./tool-parts.js";
 
 export type SendRequest<Message extends UIMessage> = Parameters<ChatTransport<Message>["sendMessages"]>[0];
@@ -72,6 +73,12 @@ export class ChatSession<Message extends UIMessage> {
   readonly #options: ChatTransportOptions<Message>;
   /** By `answerId`, or by stream name. */
   readonly #answers = new Map<string, KnownAnswer>();
+  /**
+   * The unfinished answers that the page has read or acted on since its last question, oldest first. The SDK has one
+   * status, so a replay interrupts the others, and the end of one replays the next. A stop ends them all.
+   */
+  readonly #activeAnswers = new Set<KnownAnswer>();
+  readonly #toolCallbacks = new ToolCallbackGate();
   /** The answer that the page has started or looked up last. It never rejects. */
   #latestAnswer: Promise<KnownAnswer | null> = Promise.resolve(null);
   /** The latest start, until the backend has acknowledged it. */
@@ -79,6 +86,7 @@ export class ChatSession<Message extends UIMessage> {
   /** The answer that the next `reconnectToStream` reads, without `findAnswer`. */
   #nextReplay: Promise<KnownAnswer> | undefined;
   #lastReplay: Promise<KnownAnswer> | undefined;
+  #lastRead: AnswerRead | undefined;
 
   constructor(chatId: string, options: ChatTransportOptions<Message>) {
     this.#chatId = chatId;
@@ -86,6 +94,7 @@ export class ChatSession<Message extends UIMessage> {
   }
 
   async sendMessages(request: SendRequest<Message>): Promise<ReadableStream<Chunk>> {
+    this.#activeAnswers.clear();
     const known = await this.#startAnswer({
       ...request,
       messages: [...request.messages],
@@ -102,15 +111,28 @@ export class ChatSession<Message extends UIMessage> {
     return known && this.#readAnswer(known, true, request.abortSignal);
   }
 
-  async stopAnswer(): Promise<ActionResult> {
-    const start = this.#start;
-    if (start === undefined) {
-      const known = await this.#latestAnswer;
-      const result = known ? await this.#sendUserAction(known, { type: "stop" }) : createRefusal("ended");
-      await (known && result.isAccepted && this.#waitForLastChange(known));
-      return result;
-    }
-    // The workflow may not exist yet. Whichever request arrives first starts it.
+  stopAnswer(): Promise<ActionResult> {
+    return this.#toolCallbacks.bypassCallbacks(async () => {
+      const started = this.#start && (await this.#stopStart(this.#start));
+      const latest = started ?? (await this.#latestAnswer);
+      if (latest && !latest.read?.hasEnded) {
+        this.#activeAnswers.add(latest);
+      }
+      const answers = [...new Set([...(latest ? [latest] : []), ...this.#activeAnswers])];
+      const results = await Promise.all(
+        answers.map(async (known) =>
+          known === started && known.answer.isStopped
+            ? ACCEPTED
+            : this.#sendUserAction(known, { type: "stop" }),
+        ),
+      );
+      await this.#waitForLastChanges(new Map(answers.map((known, index) => [known, results[index]!])));
+      return results.find(({ isAccepted }) => isAccepted) ?? results[0] ?? createRefusal("ended");
+    });
+  }
+
+  /** The workflow may not exist yet. Whichever request arrives first starts it. */
+  async #stopStart(start: PendingStart<Message>): Promise<KnownAnswer> {
     start.request.isStopped = true;
     const known = await this.#sendStartRequest({ ...start.request, abortSignal: undefined });
     start.complete?.(known);
@@ -120,22 +142,40 @@ export class ChatSession<Message extends UIMessage> {
       this.#start = undefined;
       this.#replayAnswer(this.#setLatestAnswer(Promise.resolve(known)));
     }
-    const result = known.answer.isStopped ? ACCEPTED : await this.#sendAction(known.answer, { type: "stop" });
-    await (result.isAccepted && this.#waitForLastChange(known));
-    return result;
+    return known;
   }
 
-  /** An earlier request would send, or remove, a message that the read of `known` still changes. */
-  async #waitForLastChange(known: KnownAnswer): Promise<void> {
-    let read: AnswerRead | undefined;
+  /** An earlier request would send, or remove, a message that a read still changes. */
+  async #waitForLastChanges(stopResults: Map<KnownAnswer, ActionResult>): Promise<void> {
+    for (;;) {
+      await this.#waitForReplays();
+      const answers = [...this.#activeAnswers].filter((known) => isEnding(stopResults.get(known)));
+      const known = answers.find(({ read }) => read?.isOpen) ?? answers.at(-1);
+      if (known === undefined) {
+        return;
+      }
+      if (!known.read?.isOpen) {
+        this.#replayAnswer(Promise.resolve(known));
+      }
+      const replay = this.#lastReplay;
+      await this.#waitForReplays();
+      const { type } = (await known.read?.outcome) ?? { type: "interrupted" };
+      const isAbandoned = type === "interrupted" && replay === this.#lastReplay;
+      // A refused stop does not end the workflow's retry.
+      if (isAbandoned || (type === "superseded" && !stopResults.get(known)!.isAccepted)) {
+        stopResults.delete(known);
+      }
+    }
+  }
+
+  async #waitForReplays(): Promise<void> {
+    let replay: Promise<KnownAnswer> | undefined;
     do {
-      read = known.read;
-      // A stop in `onToolCall` would wait for itself.
-      await (read?.isInToolCallback || read?.outcome);
-      await this.#lastReplay?.catch(() => {});
-      // The timer lets the SDK finish that read, or start the next.
+      replay = this.#lastReplay;
+      await replay?.catch(() => {});
+      // The timer lets the SDK finish a read, or start the next.
       await waitForDelay(0);
-    } while (read !== known.read);
+    } while (replay !== this.#lastReplay);
   }
 
   /** Sends the action for the latest tool part that `isTarget` selects. */
@@ -157,7 +197,16 @@ export class ChatSession<Message extends UIMessage> {
       owner = this.#findOwner(target.message, target.part);
     }
     if (owner?.answer.answerId !== undefined) {
-      return this.#sendUserAction(owner, action);
+      if (!owner.read?.hasEnded) {
+        this.#activateAnswer(owner);
+      }
+      const result = await this.#sendUserAction(owner, action);
+      // The page must show the action's effect, and the SDK follows only its last read.
+      const { read } = owner;
+      if (read === undefined || read.isInterrupted || (read.isOpen && read !== this.#lastRead)) {
+        this.#replayAnswer(Promise.resolve(owner));
+      }
+      return result;
     }
     const { message, part } = this.#findToolPart(isTarget) ?? target;
     return hasFinalResult(part)
@@ -204,8 +253,13 @@ export class ChatSession<Message extends UIMessage> {
     const start: PendingStart<Message> = { request, state: "in-flight" };
     this.#start = start;
     const otherReply = new Promise<KnownAnswer>((resolve) => (start.complete = resolve));
+    // A resend after that reply could follow the next question, which the backend would then replace.
+    const resends = new AbortController();
+    request.abortSignal?.addEventListener("abort", () => resends.abort(request.abortSignal!.reason));
+    void otherReply.then(() => resends.abort());
     try {
-      const known = await this.#setLatestAnswer(Promise.race([this.#sendStartRequest(request), otherReply]));
+      const reply = this.#sendStartRequest(request, resends.signal);
+      const known = await this.#setLatestAnswer(Promise.race([reply, otherReply]));
       this.#start = this.#start === start ? undefined : this.#start;
       return known;
     } catch (error) {
@@ -214,10 +268,9 @@ export class ChatSession<Message extends UIMessage> {
     }
   }
 
-  async #sendStartRequest(request: StartRequest<Message>): Promise<KnownAnswer> {
+  async #sendStartRequest(request: StartRequest<Message>, signal?: AbortSignal): Promise<KnownAnswer> {
     const { startAnswer, onRetry } = this.#options;
-    const retryOptions = { signal: request.abortSignal, onRetry };
-    const answer = await callBackend("startAnswer", () => startAnswer({ ...request }), retryOptions);
+    const answer = await callBackend("startAnswer", () => startAnswer({ ...request }), { signal, onRetry });
     checkAnswer("startAnswer", answer);
     // An earlier answer that owns the message's calls replays all that it has added.
     const owner = request.continuedMessage ? getCallOwner(request.continuedMessage) : undefined;
@@ -261,18 +314,30 @@ export class ChatSession<Message extends UIMessage> {
   #readAnswer(known: KnownAnswer, isReplay: boolean, abortSignal?: AbortSignal): ReadableStream<Chunk> {
     const { client, view, idleTimeoutMs, onRetry } = this.#options;
     const { answer, toolRunner } = known;
+    // The SDK may already have ended this read for another replay.
+    this.#activateAnswer(known);
     const read = new AnswerRead({
       ...{ client, view, idleTimeoutMs, onRetry, answer, toolRunner, isReplay, abortSignal },
       messageId: getMessageId(answer),
       getChat: () => this.#getChat(),
     });
-    known.read = read;
+    known.read = this.#lastRead = read;
+    this.#toolCallbacks.wrapCallback(this.#getChat());
     void read.outcome.then((outcome) => this.#handleOutcome(known, read, outcome));
     return read.chunks;
   }
 
-  #handleOutcome(known: KnownAnswer, { table }: AnswerRead, outcome: ReadOutcome): void {
-    const messageId = getMessageId(known.answer);
+  #activateAnswer(known: KnownAnswer): void {
+    this.#activeAnswers.delete(known);
+    this.#activeAnswers.add(known);
+  }
+
+  #handleOutcome(known: KnownAnswer, read: AnswerRead, outcome: ReadOutcome): void {
+    const [{ table }, messageId] = [read, getMessageId(known.answer)];
+    // A replay would clear the error of a failed answer.
+    if (read.hasEnded && this.#activeAnswers.delete(known) && outcome.type !== "failed") {
+      void this.#replayActiveAnswer();
+    }
     if (outcome.type === "superseded") {
       known.answer = { ...known.answer, messageId, stream: outcome.next };
       this.#replayAnswer(Promise.resolve(known));
@@ -287,21 +352,29 @@ export class ChatSession<Message extends UIMessage> {
     }
   }
 
+  async #replayActiveAnswer(): Promise<void> {
+    await this.#waitForReplays();
+    const known = [...this.#activeAnswers].at(-1);
+    if (known !== undefined) {
+      this.#replayAnswer(Promise.resolve(known));
+    }
+  }
+
   /** Makes the SDK read `answer` from its start, which replaces the answer's message. */
   #replayAnswer(answer: Promise<KnownAnswer>): void {
-    // The timer lets the SDK finish the previous read, whose end would otherwise overwrite the chat's status.
-    this.#nextReplay = Promise.all([answer, waitForDelay(0)]).then(([known]) => known);
+    this.#nextReplay = answer.then(async (known) => {
+      [known, ...this.#activeAnswers].forEach(({ read }) => read?.abortRead());
+      // The timer lets the SDK finish the previous read, whose end would otherwise overwrite the chat's status.
+      await waitForDelay(0);
+      return known;
+    });
     this.#lastReplay = this.#nextReplay;
     void this.#getChat().resumeStream();
   }
 
-  /** Also resumes an interrupted read, so that the page shows the action's effect. */
   async #sendUserAction(known: KnownAnswer, action: Action): Promise<ActionResult> {
     const result = await this.#sendAction(known.answer, action);
     known.answer.isStopped ||= action.type === "stop" && result.isAccepted;
-    if (known.read?.isInterrupted) {
-      this.#replayAnswer(Promise.resolve(known));
-    }
     return result;
   }
 
@@ -323,6 +396,13 @@ export class ChatSession<Message extends UIMessage> {
   #getChat(): Chat<Message> {
     return this.#options.getChat(this.#chatId);
   }
+}
+
+/** The page's read may also be behind if the answer's end, or another stop, came first. */
+function isEnding(stopResult: ActionResult | undefined): boolean {
+  return (
+    stopResult !== undefined && (stopResult.isAccepted || ["ended", "stopped"].includes(stopResult.reason))
+  );
 }
 
 function getMessageId({ continuedMessage, messageId, answerId, stream }: Answer): string {

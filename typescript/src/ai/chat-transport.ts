@@ -41,8 +41,8 @@ export class EpochStreamChatTransport<
   }
 
   /**
-   * Stops the latest answer of `chatId`, and keeps its partial output. An accepted stop resolves once the chat has
-   * the final message. The SDK's `stop()` only stops reading.
+   * Stops the latest answer of `chatId`, and earlier ones that the page has acted on since. It keeps their partial
+   * output, and resolves once the chat has the final messages. The SDK's `stop()` only stops reading.
    */
   stopAnswer(chatId: string): Promise<ActionResult> {
     return this.#getSession(chatId).stopAnswer();

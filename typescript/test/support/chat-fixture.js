@@ -195,8 +195,11 @@ class ChatFixture {
   startAnswer = async (request) => {
     const { workflowOptions } = this.#options;
     const answer = await this.answerClient.startAnswer(this.chatId, copyJson(request), workflowOptions);
-    this.answers.set(answer.answerId, answer);
-    return (this.storedAnswer = copyJson(answer));
+    if (!this.answers.has(answer.answerId)) {
+      this.answers.set(answer.answerId, answer);
+      this.storedAnswer = copyJson(answer);
+    }
+    return copyJson(answer);
   };
 
   sendAction = async (request) => {
@@ -297,7 +300,7 @@ export function copyJson(value) {
 }
 
 /** Removes the empty step that a withdrawn preview leaves, because no chunk removes a step. */
-function normalizeMessage(message) {
+export function normalizeMessage(message) {
   const hasEmptyStep = message?.parts.at(-1)?.type === "step-start";
   return (
     message && copyJson({ ...message, parts: hasEmptyStep ? message.parts.slice(0, -1) : message.parts })

@@ -6,24 +6,28 @@ import { createRandom, getToolParts } from "./chat.js";
 const TOOL_NAMES = ["search", "archive", "locate", "ask", "pay", "transfer", "share"];
 const CONCURRENT_SEED_COUNT = 4;
 
-/** Runs `seedCount` races, or CHAT_SEED_COUNT from CHAT_FIRST_SEED. A seed fixes the scenario, but not its timing. */
-export async function runRaces(createFixture, context, seedCount) {
+export function runRaces(createFixture, context, seedCount) {
+  const outcomes = ["finished", "stopped", "accepted approve", "accepted result", "refused claim"];
+  return runSeeds(runRace, createFixture, context, seedCount, outcomes);
+}
+
+/** Runs `seedCount` scenarios, or CHAT_SEED_COUNT from CHAT_FIRST_SEED. A seed fixes the scenario, but not its timing. */
+export async function runSeeds(runScenario, createFixture, context, seedCount, expectedOutcomes) {
   const firstSeed = Number(process.env.CHAT_FIRST_SEED ?? 1);
   const seeds = Array.from(
     { length: process.env.CHAT_SEED_COUNT ?? seedCount },
     (_, index) => firstSeed + index,
   );
   const outcomes = new Set();
-  const runSeeds = async () => {
+  const runRemainingSeeds = async () => {
     for (let seed; (seed = seeds.shift()) !== undefined;) {
-      await runRace(createFixture, context, seed, outcomes).catch((cause) => {
+      await runScenario(createFixture, context, seed, outcomes).catch((cause) => {
         seeds.length = 0;
         throw new Error(`seed ${seed} failed`, { cause });
       });
     }
   };
-  await Promise.all(Array.from({ length: CONCURRENT_SEED_COUNT }, runSeeds));
-  const expectedOutcomes = ["finished", "stopped", "accepted approve", "accepted result", "refused claim"];
+  await Promise.all(Array.from({ length: CONCURRENT_SEED_COUNT }, runRemainingSeeds));
   expect([...outcomes]).toEqual(expect.arrayContaining(expectedOutcomes));
 }
 

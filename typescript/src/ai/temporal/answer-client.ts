@@ -109,8 +109,10 @@ export class AnswerClient {
     }
     const { temporalClient, plugin, workflowIdPrefix } = this.#options;
     const workflowId = getWorkflowId(workflowIdPrefix, chatId, owner.answerId);
+    let isFirstRunClosed: boolean;
     try {
-      await temporalClient.workflow.getHandle(workflowId).describe();
+      const { runId, closeTime, raw } = await temporalClient.workflow.getHandle(workflowId).describe();
+      isFirstRunClosed = closeTime !== undefined && raw.workflowExecutionInfo?.firstRunId === runId;
     } catch (error) {
       if (error instanceof WorkflowNotFoundError) {
         return undefined;
@@ -119,9 +121,11 @@ export class AnswerClient {
     }
     const stream = await plugin.getStreamName(temporalClient, { workflowId });
     const inheritedCount = owner.continuedMessage ? getToolParts(owner.continuedMessage).length : 0;
-    // The calls of a continuation in release 0.4.0 do not name their answer.
+    // The calls of a continuation in release 0.4.0 do not name their answer. Only a whole stream proves that a call
+    // is such a one, because a trim, a reset or a retry also leaves fewer calls.
     const addedCount = getToolParts(continuedMessage).length - inheritedCount;
-    return (await countCalls(plugin.client, stream)) >= addedCount ? { ...owner, stream } : undefined;
+    const callCount = isFirstRunClosed ? await countCalls(plugin.client, stream) : undefined;
+    return callCount !== undefined && callCount < addedCount ? undefined : { ...owner, stream };
   }
 
   /** Returns the workflow's decision. It waits for a worker. */
@@ -146,10 +150,10 @@ export class AnswerClient {
   }
 }
 
-/** Returns the number of committed tool calls in `stream`, or -1 if that is deleted or trimmed. */
-async function countCalls(client: EpochStreamPlugin["client"], stream: string): Promise<number> {
+/** Returns the number of committed tool calls in `stream`, or undefined if that is deleted or trimmed. */
+async function countCalls(client: EpochStreamPlugin["client"], stream: string): Promise<number | undefined> {
   if ((await client.admin.describeStream(stream))?.firstOffset !== 0) {
-    return -1;
+    return undefined;
   }
   const table = new CallTable();
   for await (const event of client.readEvents<Chunk>(stream, { caughtUp: true })) {
