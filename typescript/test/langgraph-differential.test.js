@@ -105,7 +105,13 @@ class Experiment {
         record.replace(/leaf\d+#[0-9a-f]{6}/g, (label) => numbered.get(label) ?? label),
       ),
     );
-    const expected = normalizeRecords(await this.getReferenceRecords([...numbered.values()]));
+    // An update can end the graph early. The reference still runs the later subgraphs, which return their input.
+    const hasRun = ({ name, steps }) =>
+      values.labels.some((label) => label.startsWith(`${name}#`)) || steps.flat().some(hasRun);
+    const skippedNames = program.steps.flat().flatMap((node) => (hasRun(node) ? [] : node.name));
+    const expected = normalizeRecords(await this.getReferenceRecords([...numbered.values()])).filter(
+      (record) => !skippedNames.includes(record.split(" ")[0]),
+    );
     // A node's records race with the loop's, and an update can make a leaf run twice.
     const isOrdered =
       program.maxWidth === 1 && program.style !== "mixed" && numbered.size === program.leafNames.length;
