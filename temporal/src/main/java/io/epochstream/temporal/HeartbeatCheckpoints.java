@@ -51,7 +51,10 @@ final class HeartbeatCheckpoints {
   <T> Optional<T> restoreCheckpoint(ActivityRecords.Scope scope, Class<T> progressType) {
     scope.startRetainingRecords();
     Object details = Activity.getExecutionContext().getHeartbeatDetails(Object.class).orElse(null);
-    if (!(details instanceof Map<?, ?> fields) || !isCheckpoint(fields)) {
+    // A TypeScript or Python attempt can save a null progress, after which they restart too.
+    if (!(details instanceof Map<?, ?> fields)
+        || !isCheckpoint(fields)
+        || fields.get("progress") == null) {
       return Optional.empty();
     }
     T progress = decodeProgress(fields, progressType);

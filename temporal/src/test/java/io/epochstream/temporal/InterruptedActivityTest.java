@@ -137,6 +137,30 @@ class InterruptedActivityTest extends TemporalTestBase {
   }
 
   @Test
+  void checkpointWithANullProgressRestoresNothing() {
+    worker.addScript(
+        "report",
+        () -> {
+          if (getActivityAttempt() == 1) {
+            // The records of another language's checkpoint, compressed from no bytes.
+            var details =
+                new HashMap<String, Object>(
+                    Map.of("epochstreamCheckpoint", 1, "records", "eAEDAAAAAAE="));
+            details.put("progress", null);
+            Activity.getExecutionContext().heartbeat(details);
+            throw ApplicationFailure.newFailure("injected failure", "Test");
+          }
+          if (getActivityAttempt() == 2) {
+            EpochStream.write(EpochStream.restoreCheckpoint(String.class).orElse("no progress"));
+          }
+        });
+
+    startWorkflow(() -> runActivity("report"));
+
+    assertThat(readStream()).containsExactly("no progress", "end:completed");
+  }
+
+  @Test
   void checkpointKeepsEveryDigitOfItsProgress() {
     BigDecimal saved = new BigDecimal("1799596755.497231809");
     worker.addScript(
