@@ -68,4 +68,4 @@ the fences of a tombstone and the discarded offsets, each failed the first seed.
 
 ## Not done
 
-A conversation has no provisional view, and shows `omitted` for the records of a deleted generation even if a fork has copies. A reader of an alias subscribes twice: to the plain name, and then to the generation.
+A conversation has no provisional view. A reader of an alias subscribes twice: to the plain name, and then to the generation.

@@ -6,10 +6,10 @@ An independent model-run test found it on real processes.
 
 **Cause.** The lookup of the incarnation waited for the seed, and then reported the source, although the alias had moved. The first fix for trims during a seed had widened this window.
 
-**Fix.** After such a wait, `NameRouter` routes the request again if the alias has moved along the chain. A delete finally removes any successor that was created after its listing.
+**Fix.** After such a wait, `NameRouter` routes the lookup again if the alias has moved along the chain. A description of the plain name waits for a running seed too, so it names the fork. A trim of the source that has waited also trims the fork's leading copies. A delete finally removes any successor that was created after its listing.
 
 **Rejected.** Deleting the successors of any incarnation that a request names. A stale incarnation would then delete a running fork.
 
-**Cost.** A trim with the source's incarnation that waits for the seed gets `STREAM_REPLACED`, although it has trimmed the source. If a whole seed runs between a client's lookup and its command, the command still changes only the source.
+**Cost.** If a whole seed runs between a client's lookup and its command, the command changes only the source. So does a delete of a generation that was described before the seed began. Removing its copies would lose the survivors whenever a cleanup deletes a superseded generation.
 
-**Tests.** `GenerationTest.cleanupByPlainNameDuringASeedAlsoReachesTheFork`.
+**Tests.** `GenerationTest.cleanupByPlainNameDuringASeedAlsoReachesTheFork`, `descriptionByPlainNameDuringASeedNamesTheFork` and `trimOfASourceDuringItsSeedAlsoTrimsTheCopies`.

@@ -34,7 +34,10 @@ public final class ForkRetention {
    * Otherwise a load has started.
    */
   static boolean loadStreams(StreamState stream, StreamLookup streams) {
-    return findChain(stream, streams) != null;
+    if (isCurrentSide(stream)) {
+      return streams.findStream(getMainGeneration(stream)) != null;
+    }
+    return (stream.exists() ? findWholeChain(stream, streams) : findChain(stream, streams)) != null;
   }
 
   /**
@@ -42,7 +45,14 @@ public final class ForkRetention {
    * must also have the conversation and the alias.
    */
   StreamUpdate.@Nullable Postpone findPostponement(StreamState stream, StreamLookup streams) {
-    if (stream.getNext() == null || shard.mayLackCommits(stream)) {
+    if (shard.mayLackCommits(stream)) {
+      return null;
+    }
+    if (isCurrentSide(stream)) {
+      StreamState main = streams.getStream(getMainGeneration(stream));
+      return main.exists() && main.isSeeded() ? postponeUntilDeadline(stream, main) : null;
+    }
+    if (stream.getNext() == null) {
       return null;
     }
     long nowMs = shard.getTimeMs();
@@ -52,7 +62,7 @@ public final class ForkRetention {
           ? new StreamUpdate.Postpone(stream.getName(), LongMath.saturatedAdd(nowMs, graceMs))
           : null;
     }
-    if (!SuccessorChain.hasSuccessor(stream)) {
+    if (!SuccessorChain.hasSuccessor(stream) || isExecutionDeleted(stream, streams)) {
       return null;
     }
     List<StreamState> chain = requireNonNull(findChain(stream, streams));
@@ -65,6 +75,25 @@ public final class ForkRetention {
             shard.getSettings().tombstoneGraceMs())) {
       return null;
     }
+    return postponeUntilDeadline(stream, successor);
+  }
+
+  /** Returns whether {@code stream} has the output of children that a later fork may inherit. */
+  private static boolean isCurrentSide(StreamState stream) {
+    return stream.exists()
+        && stream.getNext() == null
+        && StreamNames.isSideGeneration(stream.getName())
+        // Any other deadline is that of an attempt.
+        && (stream.hasEnded() || stream.hasTtl());
+  }
+
+  private static String getMainGeneration(StreamState side) {
+    String name = side.getName();
+    return name.substring(0, name.length() - StreamNames.getSideGeneration("").length());
+  }
+
+  private StreamUpdate.Postpone postponeUntilDeadline(StreamState stream, StreamState successor) {
+    long nowMs = shard.getTimeMs();
     // A successor that ends now is deleted after the retention.
     long retentionMs = shard.getSettings().retentionAfterCloseMs();
     long intervalMs =
@@ -73,6 +102,24 @@ public final class ForkRetention {
             retentionMs == Expiry.UNSET ? Long.MAX_VALUE : retentionMs);
     return new StreamUpdate.Postpone(
         stream.getName(), nowMs + Math.max(intervalMs, MIN_RECHECK_INTERVAL_MS));
+  }
+
+  /**
+   * Returns whether the last generation of the chain of {@code stream} is deleted, so that the
+   * others need not wait for each other. If the chain exceeds the loaded streams, its deleted end
+   * must include half of them, which a delete of single generations does not resemble.
+   */
+  private boolean isExecutionDeleted(StreamState stream, StreamLookup streams) {
+    List<StreamState> chain = requireNonNull(findWholeChain(stream, streams));
+    StreamState last = chain.get(chain.size() - 1);
+    if (SuccessorChain.hasSuccessor(last)) {
+      return chain.stream().skip(chain.size() / 2).noneMatch(StreamState::exists);
+    }
+    StreamState previous = chain.get(chain.size() - 2);
+    long graceMs = shard.getSettings().tombstoneGraceMs();
+    return last.isUnused()
+        ? !previous.exists() && !awaitsSeed(previous, last, shard.getTimeMs(), graceMs)
+        : !last.exists();
   }
 
   /**
@@ -97,6 +144,10 @@ public final class ForkRetention {
         && (chain.size() == 1 || !chain.get(chain.size() - 1).isUnused())) {
       return true;
     }
+    // The conversation finds the copies of its records through it.
+    if (tombstone.wasInConversation() && chain.get(chain.size() - 1).isInConversation()) {
+      return true;
+    }
     // The surviving children of a running fork still name a superseded generation.
     String aliasName =
         streams.getStream(StreamNames.getConversation(tombstone.getName())).findAliasName();
@@ -107,6 +158,11 @@ public final class ForkRetention {
             || (!alias.isClosed()
                 && (alias.header.lineage.origin() == Lineage.Origin.SEED
                     || alias.isContinuation())));
+  }
+
+  private static @Nullable List<StreamState> findWholeChain(
+      StreamState stream, StreamLookup streams) {
+    return SuccessorChain.findChain(stream, streams, successor -> false);
   }
 
   /** The chain ends with the first existing successor. It is null while one loads. */

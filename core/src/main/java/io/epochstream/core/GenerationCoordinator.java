@@ -84,6 +84,9 @@ public final class GenerationCoordinator {
     if (command == null) {
       return stream.exists();
     }
+    if (createsPlaceholder(command, stream)) {
+      return true;
+    }
     return command instanceof Command.Create
         || command instanceof Command.Delete
         || command instanceof StreamUpdate;
@@ -112,7 +115,9 @@ public final class GenerationCoordinator {
     String plainName = StreamNames.getPlainName(stream.getName());
     // Both loads start before either is awaited.
     boolean hasPlain =
-        !(mayBecomeAlias(command, stream) || createsMessage(command, stream))
+        !(mayBecomeAlias(command, stream)
+                || createsMessage(command, stream)
+                || createsPlaceholder(command, stream))
             || streams.findStream(plainName) != null;
     StreamState conversation = streams.findStream(StreamNames.getConversation(plainName));
     if (conversation == null) {
@@ -163,6 +168,10 @@ public final class GenerationCoordinator {
         && !stream.exists()
         && command instanceof Command.Create create
         && create.expiry().equals(Expiry.NEVER);
+  }
+
+  private static boolean createsPlaceholder(@Nullable Command command, StreamState stream) {
+    return command instanceof Command.Supersede && stream.isGeneration() && stream.isUnused();
   }
 
   private static boolean needsAlias(@Nullable Command command, StreamState stream) {
@@ -365,6 +374,17 @@ public final class GenerationCoordinator {
         : null;
   }
 
+  /**
+   * The plain name must mean the generation that {@code command} creates in place of {@code plain}.
+   */
+  private static boolean canReplace(
+      @Nullable Command command, StreamState plain, StreamState conversation) {
+    long minStartMs = conversation.getDirectory().aliases().startedAtMs();
+    return command instanceof StreamUpdate.BeginSeed seed
+        ? seed.startedAtMs() >= minStartMs && plain.header.matchesContentType(seed.contentType())
+        : command instanceof Command.Open open && open.startedAtMs() >= minStartMs;
+  }
+
   private static boolean mayHaveAlias(StreamState generation) {
     return !StreamNames.isSideGeneration(generation.getName())
         && generation.header.lineage.startedAtMs() != Lineage.DISCARDED;
@@ -399,22 +419,21 @@ public final class GenerationCoordinator {
     StreamUpdate.Preset preset = null;
     // The expiry in a conversation's tombstone is only for the workflow that writes again.
     Expiry nameExpiry =
-        conversation.exists() || (!stream.isUnused() && stream.header.keptProducersIncarnation != 0)
+        conversation.exists() || mayBeWrittenAgain(stream)
             ? conversation.getDirectory().expiry()
             : Expiry.NEVER;
     if (mayBecomeAlias(command, stream)
         && mayHaveAlias(stream)
         && !(command instanceof StreamUpdate.BeginSeed seed && seed.startedAtMs() == 0)) {
       adopted = findAdoptableStream(stream, streams);
-      if (adopted != null
-          && command instanceof StreamUpdate.BeginSeed seed
-          && !adopted.header.matchesContentType(seed.contentType())) {
+      if (adopted != null && !canReplace(command, adopted, conversation)) {
         adopted = null;
       }
       nameExpiry = adopted == null ? nameExpiry : adopted.header.expiry;
       preset = createPreset(stream, adopted, nameExpiry);
     } else if ((createsMessage(command, stream)
             && Feature.INHERITED_MESSAGE_EXPIRY.isEnabledAt(shard.getFeatureLevel()))
+        || createsPlaceholder(command, stream)
         || (command instanceof Command.Open && !stream.exists())) {
       StreamState configured = findAdoptableStream(stream, streams);
       // The name gets this expiry only at the adoption, which a delete may prevent.
@@ -440,7 +459,7 @@ public final class GenerationCoordinator {
     edit.setExpiry(
         nameExpiry,
         /* outlivesGenerations= */ command == null
-            && stream.header.keptProducersIncarnation != 0
+            && mayBeWrittenAgain(stream)
             && Feature.KEPT_NAME_EXPIRY.isEnabledAt(shard.getFeatureLevel()));
     edit.finish(
         command instanceof Command.Open && stream.hasContinuation()
@@ -459,6 +478,13 @@ public final class GenerationCoordinator {
       steps.addAll(executeStep(update, conversation).steps());
     }
     return new Result(result.response(), steps);
+  }
+
+  /**
+   * Returns whether {@code stream} has kept the fences of a deleted incarnation for its writers.
+   */
+  private static boolean mayBeWrittenAgain(StreamState stream) {
+    return !stream.isUnused() && stream.header.keptProducersIncarnation != 0 && !stream.isRetired();
   }
 
   /** Returns the conversation's notice for the step of a seed that is about to run, or null. */

@@ -78,10 +78,18 @@ public final class OpenRouter {
                     outcome ->
                         outcome.producer().equals(id.producer())
                             && outcome.epoch().equals(id.epoch()));
+    // An ended stream stores no fence, but its side generation still accepts the open.
+    String target =
+        (last.isClosed() || last.isRetired())
+                && !last.header.lineage.continuesProducer(id.producer())
+                // The side generation may itself lead to the last stream.
+                && !StreamNames.isSideGeneration(stream.getName())
+            ? StreamNames.getSideGeneration(last.getName())
+            : last.getName();
     return isDecided || last.getNext() != null
         ? null
         : new Command.Abort(
-            new AttemptId(last.getName(), id.producer(), id.epoch(), id.writer()),
+            new AttemptId(target, id.producer(), id.epoch(), id.writer()),
             abort.startedAtMs(),
             abort.contentType());
   }
@@ -117,6 +125,10 @@ public final class OpenRouter {
       ProducerState producer = earlier.producers.get(id.producer());
       if (!producer.getFences().isAboveFence(id.epoch())) {
         return Refusals.refuseFenced(id, producer);
+      }
+      // A stream under a plain name that had ended before its supersede has only these.
+      if (earlier.header.finalOutcomes.stream().anyMatch(outcome -> isCommitOfTask(outcome, id))) {
+        return Refusals.refuseAttempt(ErrorCode.FENCED, id, "is fenced: its task has committed");
       }
     }
     if (last.isUnused() || last.header.seedPlan != null) {
@@ -158,6 +170,12 @@ public final class OpenRouter {
       next = endsChain(successor) || length == MAX_CHAIN_LENGTH ? null : successor.getNext();
     }
     return chain;
+  }
+
+  private static boolean isCommitOfTask(AttemptDecision outcome, AttemptId id) {
+    return outcome.isCommitted()
+        && outcome.producer().equals(id.producer())
+        && outcome.epoch().isSameTask(id.epoch());
   }
 
   private static boolean endsChain(StreamState stream) {

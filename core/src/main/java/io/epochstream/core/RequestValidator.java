@@ -160,6 +160,11 @@ public final class RequestValidator {
       checkContentType(create.contentType());
       checkExpiry(create.expiry());
       checkRecords(create.records());
+      if (StreamNames.isSideGeneration(create.stream()) && create.records().getRecordCount() > 0) {
+        throw new ViolationException(
+            "stream is '%s', but a generation that ends in ~side is not part of the conversation"
+                .formatted(create.stream()));
+      }
     } else if (command instanceof Command.Close close) {
       checkText("reason", close.reason());
     } else if (command instanceof Command.Trim trim) {

@@ -74,6 +74,14 @@ public record SeedPlan(List<Part> parts, int partIndex, long offset) {
         : startPart(parts, partIndex + 1);
   }
 
+  long countCopiedRecords() {
+    return parts.subList(0, partIndex).stream()
+            .mapToLong(part -> part.range().toOffset() - part.range().fromOffset())
+            .sum()
+        + offset
+        - getPart().range().fromOffset();
+  }
+
   /** Returns a plan that ends with a gap, which leads to {@code continuation} if it is new. */
   SeedPlan withGap(String continuation) {
     Part gap = Part.ofGap(continuation, /* isInConversation= */ false);

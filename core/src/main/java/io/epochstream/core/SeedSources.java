@@ -46,6 +46,35 @@ public final class SeedSources {
     return last.getSeedPlan() == null ? null : last.getName();
   }
 
+  /**
+   * Returns the trim of {@code fork}, which is being seeded, that removes its leading copies of the
+   * records that {@code command} trims from {@code source}. Returns null if it has none.
+   */
+  public static Command.@Nullable Trim findForkTrim(
+      Command command, StreamState source, StreamState fork) {
+    if (!(command instanceof Command.Trim trim)
+        || trim.offset() > source.getNextOffset()
+        || Refusals.checkIncarnation(source, trim.incarnation(), 0) != null) {
+      return null;
+    }
+    SeedPlan plan = requireNonNull(fork.getSeedPlan());
+    long trimmedCount = 0;
+    for (SeedPlan.Part part : plan.parts()) {
+      SeedRange range = part.range();
+      if (range.incarnation() != source.getIncarnation() || range.fromOffset() >= trim.offset()) {
+        break;
+      }
+      trimmedCount += Math.min(range.toOffset(), trim.offset()) - range.fromOffset();
+      if (range.toOffset() > trim.offset()) {
+        break;
+      }
+    }
+    long offset = fork.getNextOffset() - plan.countCopiedRecords() + trimmedCount;
+    return trimmedCount == 0 || offset <= 0
+        ? null
+        : new Command.Trim(fork.getName(), fork.getIncarnation(), offset);
+  }
+
   /** Refuses {@code seed} if a source has lost records since it was planned. */
   static @Nullable Refused checkPlan(StreamUpdate.BeginSeed seed, StreamLookup streams) {
     for (SeedPlan.Part part : seed.parts()) {

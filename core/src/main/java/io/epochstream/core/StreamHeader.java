@@ -108,6 +108,9 @@ final class StreamHeader {
   /** Whether the producers' rows may have the plain positions of an earlier incarnation. */
   boolean inheritsPlainPositions;
 
+  /** Whether this tombstone refuses every attempt, and keeps its fences only for a fork. */
+  boolean keepsFencesForFork;
+
   /** What a seed has yet to copy, or null. */
   @Nullable SeedPlan seedPlan;
 
@@ -154,6 +157,7 @@ final class StreamHeader {
     StreamHeader copy = createSuccessor(incarnation, startThreshold);
     copy.keptProducersIncarnation = keptProducersIncarnation;
     copy.inheritsPlainPositions = inheritsPlainPositions;
+    copy.keepsFencesForFork = keepsFencesForFork;
     copy.seedPlan = seedPlan;
     copy.stub = stub;
     copy.conversationDelta = conversationDelta;

@@ -339,7 +339,7 @@ final class StreamLifecycle {
    * A later supersede redirects the opens of all producers but the owner, unless these fence them.
    */
   private boolean keepsFencesForFork(StreamState stream) {
-    return stream.isGeneration()
+    return (stream.isGeneration() || stream.getNext() != null)
         && stream.header.writeMode == WriteMode.ATTEMPTS
         && stream.getProducerRowCount() > 0
         && Feature.ENDED_GENERATION_FENCES.isEnabledAt(shard.getFeatureLevel());
@@ -362,7 +362,10 @@ final class StreamLifecycle {
       // A create can revive a closed generation, whose earlier attempts must then stay fenced.
       StartThreshold accepted =
           StartThreshold.ofStartTime(keepsFences ? 0 : deleted.highestStartedAtMs);
-      replaceByTombstone(stream, deleted.startThreshold.mergeWith(accepted), keepsFences);
+      boolean isForFork = !keepsFences && keepsFencesForFork(stream);
+      replaceByTombstone(
+          stream, deleted.startThreshold.mergeWith(accepted), keepsFences || isForFork);
+      stream.header.keepsFencesForFork = isForFork;
       restartGracePeriod(stream);
       return;
     }

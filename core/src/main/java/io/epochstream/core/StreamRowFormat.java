@@ -36,6 +36,9 @@ final class StreamRowFormat {
   private static final int INHERITED_POSITIONS_FLAG = 64;
   private static final int INITIAL_OFFSET_FLAG = 128;
 
+  /** Only for a tombstone, which has no positions. */
+  private static final int FORK_FENCES_FLAG = INHERITED_POSITIONS_FLAG;
+
   // The values of the byte that precedes a closure.
   private static final int NOT_CLOSED = 0;
   private static final int CLOSED = 1;
@@ -57,6 +60,7 @@ final class StreamRowFormat {
             | (header.keptProducersIncarnation != 0 ? KEPT_PRODUCERS_FLAG : 0)
             | (isRegistered ? REGISTERED_REFERENCE_FLAG : 0)
             | (header.inheritsPlainPositions ? INHERITED_POSITIONS_FLAG : 0)
+            | (header.keepsFencesForFork ? FORK_FENCES_FLAG : 0)
             | (header.initialOffset != 0 ? INITIAL_OFFSET_FLAG : 0));
     if (header.initialOffset != 0) {
       writeVarLong(output, header.initialOffset);
@@ -98,7 +102,8 @@ final class StreamRowFormat {
     if ((flags & INITIAL_OFFSET_FLAG) != 0) {
       header.initialOffset = readVarLong(input);
     }
-    header.inheritsPlainPositions = (flags & INHERITED_POSITIONS_FLAG) != 0;
+    header.inheritsPlainPositions = stream.exists() && (flags & INHERITED_POSITIONS_FLAG) != 0;
+    header.keepsFencesForFork = !stream.exists() && (flags & FORK_FENCES_FLAG) != 0;
     if ((flags & REGISTERED_REFERENCE_FLAG) != 0) {
       header.reference = readString(input);
     }

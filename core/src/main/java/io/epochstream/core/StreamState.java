@@ -245,7 +245,7 @@ public final class StreamState {
     return isGeneration
         && !exists()
         && header.deletedIncarnation != 0
-        && header.keptProducersIncarnation == 0;
+        && (header.keptProducersIncarnation == 0 || header.keepsFencesForFork);
   }
 
   /** Returns whether this is the tombstone of a generation that no attempt can create again. */

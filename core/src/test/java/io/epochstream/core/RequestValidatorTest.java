@@ -66,6 +66,9 @@ class RequestValidatorTest {
             new Command.Create(STREAM, JSON, new Expiry(1, 1), RECORD, false)),
         Arguments.of(
             "ttlMs is -2", new Command.Create(STREAM, JSON, new Expiry(-2, -1), RECORD, false)),
+        Arguments.of(
+            "not part of the conversation",
+            new Command.Create("a\u001fm~side", JSON, Expiry.NEVER, RECORD, true)),
         Arguments.of("sequence is -1", new Command.Append(ID, -1, RECORD)),
         Arguments.of("recordCount is -1", new Command.Prepare(ID, -1, false)),
         Arguments.of("startedAtMs is -1", new Command.Abort(ID, -1)),

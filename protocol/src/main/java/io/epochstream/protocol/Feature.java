@@ -47,6 +47,12 @@ public enum Feature {
   /** The rule that a seed ends with {@code data-lost} instead of skipping records. */
   GAPLESS_SEEDS(3),
 
+  /** The rule that a fork discards trimmed records, which a resolver of 0.4.0 cannot prevent. */
+  DISCARDED_TRIMMED_RECORDS(3),
+
+  /** The readings of the leaders' machine clocks, in log entries and in the shard row. */
+  MACHINE_CLOCKS(3),
+
   /** The rule that an ended generation keeps its children's fences, for a later fork. */
   ENDED_GENERATION_FENCES(3),
 

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reference the reference of {@code attempt}, or of the run that is waiting
  * @param attempt the attempt to decide. It is null unless {@link Reason#isAboutAttempt}
- * @param lastAttemptNumber identifies the shard's latest open at the time of the announcement
+ * @param lastAttemptNumber identifies the shard's latest open or waiting message at the time of the
+ *     announcement
  * @param repeatCount the number of earlier announcements that had no effect
  */
 public record ResolverRequest(

@@ -14,6 +14,7 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +59,28 @@ class ForkRetentionTest {
   }
 
   @Test
+  void longChainStaysUntilItsLastGenerationEndsAndIsThenDeletedInBatches() {
+    List<String> chain =
+        IntStream.range(0, 200)
+            .mapToObj(index -> StreamNames.pinGeneration(NAME, "run-" + index))
+            .toList();
+    writeRecord(chain.get(0));
+    for (int index = 1; index < chain.size(); index++) {
+      forkStream(chain.get(index - 1), chain.get(index));
+    }
+    shard.execute(new Command.Delete(chain.get(63), 0));
+    shard.runFor(RETENTION_MS + 10_000);
+    assertThat(listStreams()).hasSize(199);
+
+    shard.execute(new Command.Close(chain.get(199), 0, "completed"));
+    for (int second = 0; second < (RETENTION_MS + 30_000) / 1_000; second += 10) {
+      shard.runFor(10_000);
+    }
+
+    assertThat(listStreams()).isEmpty();
+  }
+
+  @Test
   void supersededStreamAwaitsItsSeedForOneGracePeriod() {
     writeRecord(FIRST);
     shard.execute(new Command.Supersede(FIRST, SECOND));
@@ -93,6 +116,28 @@ class ForkRetentionTest {
       shard.execute(new Command.RenewTtl(SECOND, Command.RenewTtl.NO_READER, 0));
     }
     assertThat(listStreams()).containsExactly(FIRST, SECOND);
+    shard.runFor(2 * TTL_MS);
+    shard.runFor(TTL_MS);
+    assertThat(listStreams()).isEmpty();
+  }
+
+  @Test
+  void sideGenerationsStayAndExpireWithTheLastFork() {
+    String placeholder = StreamNames.getSideGeneration(FIRST);
+    String side = StreamNames.getSideGeneration(SECOND);
+    createName(new Expiry(TTL_MS, Expiry.UNSET));
+    writeRecord(FIRST);
+    shard.execute(new Command.Supersede(placeholder, SECOND));
+    forkStream(FIRST, SECOND);
+    writeRecord(side);
+    assertThat(shard.describeStream(placeholder).expiry().ttlMs()).isEqualTo(TTL_MS);
+
+    for (int renewalCount = 0; renewalCount < 6; renewalCount++) {
+      shard.runFor(TTL_MS / 2);
+      shard.execute(new Command.RenewTtl(SECOND, Command.RenewTtl.NO_READER, 0));
+    }
+    assertThat(listStreams()).contains(side);
+
     shard.runFor(2 * TTL_MS);
     shard.runFor(TTL_MS);
     assertThat(listStreams()).isEmpty();

@@ -64,26 +64,6 @@ class GenerationLossTest {
         () -> assertThat(shard.describeStream(FIRST).endReason()).isEqualTo("data-lost"));
   }
 
-  @Test
-  void messageFollowsAnAnswerThatWasPreparedBeforeIt() throws Exception {
-    TestAttempt answer = stageRecord(new TestAttempt(FIRST, OWNER, 1, 1), START_MS, "answer");
-    shard.execute(answer.prepare(1));
-    shard.call(
-        new Command.Create(
-            SECOND,
-            TestAttempt.CONTENT_TYPE,
-            Expiry.NEVER,
-            RecordBatch.ofStrings("question"),
-            true));
-    shard.execute(answer.commit());
-    List<String> texts = readConversation();
-
-    KnownIssues.expectFailure(
-        "A conversation can show an answer after the next question",
-        "same order",
-        () -> assertThat(texts).containsExactly("answer", "question"));
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void workflowContinuesInANewGenerationBehindANotice(boolean readsConversationFirst) {

@@ -17,6 +17,9 @@ import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Redirection;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.RetentionAction;
+import io.epochstream.protocol.RetentionPolicy;
+import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.SeedPolicy;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.StreamChange;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -181,6 +185,134 @@ class GenerationTest {
         .isEqualTo(ErrorCode.STREAM_CONFLICT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void zombieOfAChildStaysFencedAfterAForkOfADeletedOrPlainStream(
+      boolean isPlain, boolean isEarly) {
+    String source = isPlain ? NAME : FIRST;
+    shard.execute(new TestAttempt(source, "child/1/a", 1, 2).writeAll("a"));
+    if (!isPlain || isEarly) {
+      shard.execute(new Command.Close(source, 0, "completed"));
+    }
+    List<Command> commands =
+        new ArrayList<>(
+            List.of(new Command.Supersede(source, SECOND), createSeed(SECOND, source, START_MS)));
+    if (!isPlain) {
+      commands.add(isEarly ? 0 : 2, new Command.Delete(source, 0));
+    }
+    for (Command command : commands) {
+      shard.execute(command);
+      restartLeader();
+      assertThat(shard.getErrorCode(new TestAttempt(source, "child/1/a", 1, 1).open()))
+          .isEqualTo(ErrorCode.FENCED);
+    }
+
+    assertThat(shard.getErrorCode(new TestAttempt(source, "child/1/a", 1, 3).open(START_MS + 9, 0)))
+        .isEqualTo(ErrorCode.FENCED);
+    assertThat(getTarget(new TestAttempt(source, "child/1/a", 2, 1).open()).stream())
+        .isEqualTo(SECOND);
+  }
+
+  @Test
+  void abortFencesTheSideGenerationOfAnEndedFork() {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    TestAttempt discarded = new TestAttempt(FIRST, "child/2/a", 1, 1);
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1));
+    shard.execute(new Command.Close(SECOND, 0, "completed"));
+
+    shard.execute(discarded.abort());
+
+    assertThat(shard.getErrorCode(new TestAttempt(getTarget(discarded.open())).open()))
+        .isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void earlierExecutionDoesNotReplaceAnEmptyPlainStream() {
+    writeMessage("m1", "question");
+    write(SECOND, "workflow", 1, START_MS + 1, "second");
+    shard.execute(new Command.Delete(SECOND, 0));
+    shard.execute(
+        new Command.Create(NAME, TestAttempt.CONTENT_TYPE, Expiry.NEVER, RecordBatch.EMPTY, false));
+
+    write(FIRST, "workflow", 1, START_MS, "first");
+
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(NAME);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStepCounts")
+  void deleteByPlainNameReachesAForkThatBeginsDuringIt(int stepCount) {
+    String head = FIRST;
+    write(head, "workflow", 1, START_MS, "erased");
+    for (int index = 0; index < 4; index++) {
+      String fork = StreamNames.pinGeneration(NAME, "fork-" + index);
+      shard.execute(new Command.Supersede(head, fork));
+      shard.execute(createSeed(fork, head, START_MS, getRange(head, 0, 1)));
+      head = fork;
+    }
+    Command seed = createSeed(SECOND, head, START_MS, getRange(head, 0, 1));
+
+    List<Response> responses = shard.submitSequentially(new Command.Delete(NAME, 0));
+    for (int step = 0; step < stepCount; step++) {
+      shard.runStep();
+    }
+    shard.execute(new Command.Supersede(head, SECOND));
+    shard.execute(seed);
+    shard.runUntilIdle();
+
+    assertThat(responses).containsExactly(new Response.Done());
+    for (String stream : shard.listStreams(CONVERSATION, 10)) {
+      assertThat(shard.readStream(stream, 1024)).as(stream).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void secondForkShowsTheGapOfAChildsTrimmedRecords(boolean isTrimmed) {
+    write(FIRST, "child/1/a", 1, START_MS, "step 1");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS, getRange(FIRST, 0, 1)));
+    write(SECOND, "child/1/a", 2, START_MS, "step 2");
+    write(SECOND, "child/1/a", 3, START_MS, "step 3");
+    shard.execute(new Command.Trim(SECOND, 0, isTrimmed ? 2 : 0));
+    shard.execute(new Command.Supersede(SECOND, THIRD));
+
+    shard.execute(
+        createSeed(
+            THIRD, FIRST, START_MS, getRange(FIRST, 0, 1), getRange(SECOND, isTrimmed ? 2 : 1, 3)));
+
+    StreamInfo fork = shard.describeStream(THIRD);
+    assertThat(fork.endReason()).isEqualTo(isTrimmed ? StreamInfo.REASON_DATA_LOST : null);
+    assertThat(fork.nextOffset()).isEqualTo(isTrimmed ? 1 : 3);
+    assertThat(shard.readStream(isTrimmed ? fork.next() : THIRD, 1024)).endsWith("step 3");
+  }
+
+  @Test
+  void agePolicyKeepsAYoungCopyBeforeOlderOnes() {
+    write(FIRST, "workflow", 1, START_MS, "old");
+    write(FIRST, "workflow", 2, START_MS, "old", "old", "old");
+    shard.runFor(100_000);
+    write(FIRST, "child/1/a", 1, START_MS, "young");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(
+        createSeed(
+            SECOND,
+            FIRST,
+            START_MS,
+            getRange(FIRST, 0, 1),
+            getRange(FIRST, 4, 5),
+            getRange(FIRST, 1, 4)));
+
+    Query preview =
+        new Query.PreviewRetention(
+            ScanCursor.START, RetentionPolicy.parsePolicies(List.of("age=50s:prefix=")));
+
+    assertThat(((Response.RetentionPage) shard.call(preview)).actions())
+        .extracting(RetentionAction::stream, RetentionAction::toOffset)
+        .containsExactly(tuple(SECOND, 1L));
+  }
+
   @Test
   void zombieOfAChildStaysFencedAfterAForkOfAnEndedGeneration() {
     shard.execute(new TestAttempt(FIRST, "child/1/a", 1, 2).writeAll("a"));
@@ -325,22 +457,27 @@ class GenerationTest {
   }
 
   @Test
-  void forkOfADeletedSourceReportsTheLoss() throws Exception {
-    write(FIRST, "workflow", 1, START_MS, "kept");
-    Command seed = createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1));
+  void forkOfADeletedSourceReportsTheLossBeforeItsOtherRecords() {
+    write(FIRST, "workflow", 1, START_MS, "deleted");
+    write(THIRD, "child/1/a", 1, START_MS, "kept");
+    Command seed =
+        createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1), getRange(THIRD, 0, 1));
     shard.execute(new Command.Supersede(FIRST, SECOND), new Command.Delete(FIRST, 0));
     shard.execute(seed);
 
-    String endReason = shard.describeStream(SECOND).endReason();
-    KnownIssues.expectFailure(
-        "A fork of a deleted generation starts empty and reports no loss",
-        "but was: null",
-        () -> assertThat(endReason).isEqualTo(StreamInfo.REASON_DATA_LOST));
+    StreamInfo fork = shard.describeStream(SECOND);
+    String continuation = getTarget(createOpen(SECOND, SeedPolicy.REQUIRED)).stream();
+    write(continuation, "workflow", 2, START_MS + 1, "new");
+
+    assertThat(fork.endReason()).isEqualTo(StreamInfo.REASON_DATA_LOST);
+    assertThat(fork.nextOffset()).isZero();
+    assertThat(shard.readStream(NAME, 1024)).containsExactly("kept", "new");
+    assertThat(readConversation()).hasAtLeastOneElementOfType(ConversationEntry.DataLost.class);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void forkDiscardsTheRecordsOfADeletedIncarnation(boolean isPurged) throws Exception {
+  void forkDiscardsTheRecordsOfADeletedIncarnation(boolean isPurged) {
     writeMessage("m1", "question");
     write(FIRST, "workflow", 1, START_MS, "deleted");
     shard.execute(new Command.Delete(FIRST, 0));
@@ -352,28 +489,96 @@ class GenerationTest {
 
     var page = (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 3, 1024));
     var expected = new ConversationEntry.Fork(3, "run-1", "run-2", List.of(new OffsetRange(1, 3)));
-    if (isPurged) {
-      KnownIssues.expectFailure(
-          "A fork notice omits the records of a purged incarnation",
-          "fromOffset=2, toOffset=3",
-          () -> assertThat(page.entries()).containsExactly(expected));
-    } else {
-      assertThat(page.entries()).containsExactly(expected);
-    }
+    assertThat(page.entries()).containsExactly(expected);
   }
 
   @Test
-  void conversationReadsADeletedGenerationFromItsFork() throws Exception {
-    write(FIRST, "workflow", 1, START_MS, "kept");
-    shard.execute(new Command.Supersede(FIRST, SECOND));
-    shard.execute(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1)));
+  void forkDiscardsTheRecordsOfAPurgedGeneration() {
+    write(FIRST, "workflow", 1, START_MS, "deleted");
+    writeMessage("m1", "question");
     shard.execute(new Command.Delete(FIRST, 0));
+    shard.runFor(2 * ShardSettings.DEFAULT.tombstoneGraceMs());
 
-    var page = (Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, 1024));
+    shard.execute(new Command.Supersede(FIRST, SECOND), createSeed(SECOND, FIRST, shard.nowMs));
+
+    assertThat(readConversation())
+        .endsWith(new ConversationEntry.Fork(2, "run-1", "run-2", List.of(new OffsetRange(0, 1))));
+  }
+
+  /** A resolver of 0.4.0 sends no range for trimmed survivors. */
+  @Test
+  void forkDiscardsNoTrimmedRecordBeforeTheFinalization() {
+    TestShard previous = new TestShard(1, ReplicaSettings.DEFAULT, 1, /* featureLevel= */ 2);
+    previous.execute(new TestAttempt(FIRST, 1, 1).writeAll("trimmed", "discarded"));
+    previous.execute(new Command.Trim(FIRST, 0, 1), new Command.Supersede(FIRST, SECOND));
+
+    previous.execute(createSeed(SECOND, FIRST, START_MS + 1));
+
+    var page = (Response.ConversationPage) previous.call(new Query.Read(CONVERSATION, 0, 2, 1024));
+    assertThat(page.entries())
+        .containsExactly(
+            new ConversationEntry.Fork(2, "run-1", "run-2", List.of(new OffsetRange(1, 2))));
+  }
+
+  @Test
+  void conversationReadsADeletedGenerationFromItsFork() {
+    write(FIRST, "workflow", 1, START_MS, "a", "b");
+    write(FIRST, "workflow", 2, START_MS, "discarded");
+    writeMessage("m1", "remark");
+    write(FIRST, "child/1/a", 1, START_MS, "c");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(
+        createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 2), getRange(FIRST, 3, 4)));
+    shard.execute(new Command.Close(SECOND, 0, "completed"));
+    List<ConversationEntry> expected = new ArrayList<>(readConversation());
+    expected.set(1, new ConversationEntry.Omitted(2, "run-1", 1));
+
+    shard.execute(new Command.Delete(FIRST, 0));
+    shard.runFor(2 * ShardSettings.DEFAULT.tombstoneGraceMs());
+    restartLeader();
+
+    assertThat(readConversation()).isEqualTo(expected);
+    assertThat(
+            ((Response.CommitPage) shard.call(new Query.ListCommits(CONVERSATION, 0, 1))).commits())
+        .filteredOn(commit -> !commit.producer().isEmpty())
+        .extracting(CommitInfo::offset, CommitInfo::recordCount)
+        .containsExactly(tuple(0L, 2L), tuple(4L, 1L));
+  }
+
+  @Test
+  void conversationHasAGenerationOfAnotherMediaType() throws Exception {
+    write(FIRST, "workflow", 1, START_MS, "answer");
+    shard.execute(
+        new Command.Create(
+            SECOND, "application/json", Expiry.NEVER, RecordBatch.ofStrings("{}"), true));
+
+    ConversationEntry entry = readConversation().get(1);
+
     KnownIssues.expectFailure(
-        "A conversation omits a deleted generation's records although a fork has copies",
+        "A conversation omits generations of another media type than its first",
         "Omitted[",
-        () -> assertThat(page.entries().get(0)).isInstanceOf(ConversationEntry.Records.class));
+        () -> assertThat(entry).isInstanceOf(ConversationEntry.Records.class));
+  }
+
+  @Test
+  void descriptionByPlainNameDuringASeedNamesTheFork() {
+    interruptSeed();
+
+    assertThat(shard.describeStream(NAME).name()).isEqualTo(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NAME, NAME + StreamNames.SEPARATOR + "run-1"})
+  void trimOfASourceDuringItsSeedAlsoTrimsTheCopies(String stream) {
+    String[] records = interruptSeed();
+    long incarnation = shard.describeStream(FIRST).incarnation();
+
+    List<Response> responses = shard.submitSequentially(new Command.Trim(stream, incarnation, 35));
+    shard.runUntilIdle();
+
+    assertThat(responses).singleElement().isInstanceOf(Response.Described.class);
+    assertThat(shard.describeStream(FIRST).firstOffset()).isEqualTo(35);
+    assertThat(shard.readStream(NAME, 1 << 20).equals(List.of(records).subList(35, 40))).isTrue();
   }
 
   @Test
@@ -413,7 +618,8 @@ class GenerationTest {
     shard.electLeader(1);
 
     assertThat(responses).singleElement().isInstanceOf(Response.NotLeader.class);
-    assertThat(shard.describeStream(NAME).name()).isEqualTo(FIRST);
+    assertThat(((Response.Records) shard.call(new Query.Read(NAME, 0, 0, 1))).stream().name())
+        .isEqualTo(FIRST);
     assertThat(shard.getErrorCode(createOpen(SECOND, SeedPolicy.NONE)))
         .isEqualTo(ErrorCode.NOT_SEEDED);
     // A query of SECOND would finish the seed, so its offset comes from the log.
@@ -696,6 +902,11 @@ class GenerationTest {
 
     assertThat(shard.getLeader().replica.getCachedStreamCount()).isEqualTo(1);
     assertThat(shard.describeStream(CONVERSATION).nextOffset()).isEqualTo(2);
+  }
+
+  private List<ConversationEntry> readConversation() {
+    return ((Response.ConversationPage) shard.call(new Query.Read(CONVERSATION, 0, 0, 1 << 20)))
+        .entries();
   }
 
   private void restartLeader() {

@@ -21,6 +21,7 @@ import io.epochstream.protocol.RetentionAction;
 import io.epochstream.protocol.RetentionPolicy;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.SeedRange;
+import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import java.util.ArrayList;
@@ -306,10 +307,30 @@ class RandomizedExecutionTest {
 
     // The removal takes effect after the whole seed, or before it.
     Generation head = source.createFork(fork, keptCount == 0 ? -1 : keptCount);
+    List<Write> survivors =
+        List.copyOf(Lists.newArrayList(Iterables.concat(head.trimmed, head.retained)));
     source.isDeleted = removal instanceof Command.Delete;
     source.trimWrites(trimsWrites ? trimmedCount : 0);
     if (!shard.readStream(fork, 1 << 20).equals(listRecords(head.retained))) {
-      head = source.createFork(fork, keptCount - (trimsWrites ? trimmedCount : 0));
+      int index = keptCount - (trimsWrites ? trimmedCount : 0);
+      head = source.createFork(fork, index);
+      if (index < 0
+          && keptCount > 0
+          && shard.describeStream(fork).firstOffset() == range.toOffset()) {
+        // The trim has waited for the seed, and has then removed all copies.
+        head.trimmed.addAll(survivors);
+      }
+    }
+    boolean lacksSurvivors = source.isDeleted && keptCount > 0 && head.retained.isEmpty();
+    assertThat(shard.describeStream(fork).endReason())
+        .isEqualTo(lacksSurvivors ? StreamInfo.REASON_DATA_LOST : null);
+    if (lacksSurvivors) {
+      chain.add(head);
+      chain.add(new Generation(shard.describeStream(fork).next()));
+      writeAttempt();
+      checkHead();
+      finishExecution();
+      return;
     }
     chain.add(head);
     List<String> expectedLabels = new ArrayList<>(listLabels(head.trimmed));

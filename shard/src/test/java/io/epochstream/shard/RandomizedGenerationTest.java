@@ -352,6 +352,8 @@ class RandomizedGenerationTest {
   }
 
   private void checkThatDeletionLeavesNothing() {
+    // The fork of a deleted source has a continuation.
+    model.streams.keySet().stream().filter(StreamNames::isContinuation).forEach(usedStreams::add);
     Iterables.concat(usedStreams, NAMES)
         .forEach(stream -> shard.call(new Command.Delete(stream, 0)));
     shard.runFor(15_000);

@@ -9,7 +9,9 @@ import io.epochstream.protocol.Response;
 import io.epochstream.protocol.ScanCursor;
 import io.epochstream.protocol.StreamInfo;
 import io.epochstream.protocol.StreamNames;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 @InternalApi
 public final class GenerationDeleter {
   private static final int PAGE_SIZE = 64;
+
+  /** Ends the delete of a name that gets new generations continuously. */
+  private static final int MAX_PASS_COUNT = 16;
 
   // The formats of the Temporal adapters. See docs/formats.md.
   private static final String REFERENCE_PREFIX = "temporal";
@@ -42,6 +47,7 @@ public final class GenerationDeleter {
    */
   private boolean mayHaveReleasedStreams;
 
+  private boolean hasFoundNewName;
   private int pendingCount;
   private @Nullable Response failure;
 
@@ -78,18 +84,60 @@ public final class GenerationDeleter {
 
   /** The plain stream comes last, so that a repeat still searches for the released streams. */
   private void deleteAll(List<StreamInfo> plainStream) {
+    Runnable onEnd = () -> callback.accept(new Response.Done());
+    // The plain stream may have been forked meanwhile.
     Runnable deletePlainStream =
-        () -> deleteStreams(plainStream, () -> callback.accept(new Response.Done()));
-    deletePages(
-        StreamNames.getConversation(name),
-        ScanCursor.START,
-        this::selectGeneration,
+        plainStream.isEmpty()
+            ? onEnd
+            : () -> deleteStreams(plainStream, () -> deleteGenerations(onEnd));
+    deleteGenerations(
         () -> {
           if (mayHaveReleasedStreams) {
             // This listing visits every shard.
-            deletePages(name + "~", ScanCursor.START, this::isReleasedStream, deletePlainStream);
+            deleteInPasses(
+                name + "~", this::isReleasedStream, 1, new HashSet<>(), deletePlainStream);
           } else {
             deletePlainStream.run();
+          }
+        });
+  }
+
+  private void deleteGenerations(Runnable continuation) {
+    deleteInPasses(
+        StreamNames.getConversation(name),
+        this::selectGeneration,
+        1,
+        new HashSet<>(),
+        continuation);
+  }
+
+  /**
+   * A fork that began after a listing has copies of the listed records, so each pass that finds a
+   * new name needs another. A running workflow only creates the same name again.
+   *
+   * @param lateNames what the passes after the first have found
+   */
+  private void deleteInPasses(
+      String prefix,
+      Predicate<StreamInfo> filter,
+      int passNumber,
+      Set<String> lateNames,
+      Runnable continuation) {
+    hasFoundNewName = false;
+    deletePages(
+        prefix,
+        ScanCursor.START,
+        stream -> {
+          // A redirect has no records, and a running workflow finds its stream through it.
+          boolean isSelected = filter.test(stream) && stream.redirection() == null;
+          hasFoundNewName |= isSelected && (passNumber == 1 || lateNames.add(stream.name()));
+          return isSelected;
+        },
+        () -> {
+          if (hasFoundNewName && passNumber < MAX_PASS_COUNT) {
+            deleteInPasses(prefix, filter, passNumber + 1, lateNames, continuation);
+          } else {
+            continuation.run();
           }
         });
   }
@@ -120,12 +168,8 @@ public final class GenerationDeleter {
             return;
           }
           ScanCursor next = page.next();
-          // A redirect has no records, and a running workflow finds its stream through it.
           deleteStreams(
-              page.streams().stream()
-                  .filter(filter)
-                  .filter(stream -> stream.redirection() == null)
-                  .toList(),
+              page.streams().stream().filter(filter).toList(),
               next == null ? continuation : () -> deletePages(prefix, next, filter, continuation));
         });
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.epochstream.client.EpochStreamClient;
 import io.epochstream.client.StreamAdmin;
 import io.epochstream.client.StreamReader;
+import io.epochstream.client.cluster.GenerationDeleter;
 import io.epochstream.client.tail.TailEvent;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
@@ -25,6 +26,7 @@ import io.epochstream.testsupport.KnownIssues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -265,6 +267,34 @@ class GenerationEndpointTest {
 
       assertThat(admin.findStream(name).join()).isEmpty();
       assertThat(listRetainedStreams(admin, second)).containsExactly(otherWorkflow);
+    }
+  }
+
+  @Test
+  void deleteOfAllGenerationsRemovesAForkThatBeginsAfterItsListing() {
+    String source = StreamNames.pinGeneration("forked-name", "run-1");
+    String fork = StreamNames.pinGeneration("forked-name", "run-2");
+    try (EpochStreamClient client = cluster.createJavaClient()) {
+      StreamAdmin admin = client.getAdmin();
+      openAttempt(admin, source, "");
+      CompletableFuture<Response> result = new CompletableFuture<>();
+
+      new GenerationDeleter(
+              (request, callback) -> {
+                if (request instanceof Command.Delete delete && delete.stream().equals(source)) {
+                  admin.supersedeStream(source, fork).join();
+                  admin
+                      .seedStream(new Command.Seed(fork, source, List.of(), List.of(), JSON, "", 1))
+                      .join();
+                }
+                callback.accept(admin.sendRequest(request, Response.class).join());
+              },
+              "forked-name",
+              result::complete)
+          .start();
+
+      assertThat(result.join()).isEqualTo(new Response.Done());
+      assertThat(admin.findStream(fork).join()).isEmpty();
     }
   }
 

@@ -1,10 +1,12 @@
 package io.epochstream.shard.generation;
 
+import com.google.common.collect.Range;
 import com.google.common.math.LongMath;
 import io.epochstream.core.ForkNotice;
 import io.epochstream.core.NameDirectory;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
+import io.epochstream.core.SuccessorChain;
 import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ContentKind;
@@ -22,7 +24,9 @@ import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.store.RecordReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +65,9 @@ final class ConversationReader {
   private long offset;
   private long remainingBytes;
   private int stepCount;
+
+  /** By the name of a deleted generation. */
+  private final Map<String, ForkCopies> copiesByGeneration = new HashMap<>();
 
   /**
    * The conversation's offsets from {@code offset} to {@code endOffset}. {@code start} is null for
@@ -246,19 +253,77 @@ final class ConversationReader {
           new Query.Read(info.name(), info.incarnation(), offset, 1, /* live= */ true),
           range -> addNotice(range.records().toList().get(0)));
     } else {
-      runWhenLoaded(
-          streams -> {
-            StreamState generation = streams.findStream(info.name() + start.generation());
-            if (generation != null) {
-              readSegment(info, segment, start, generation);
-            }
-            return generation != null;
-          });
+      runWhenLoaded(streams -> tryReadSegment(info, segment, start, streams));
     }
   }
 
+  private boolean tryReadSegment(
+      StreamInfo info, Segment segment, NameDirectory.Position start, StreamLookup streams) {
+    StreamState generation = streams.findStream(info.name() + start.generation());
+    if (generation == null) {
+      return false;
+    }
+    if (generation.exists() || !SuccessorChain.hasSuccessor(generation)) {
+      readSegment(info, segment, start, generation, start.generation());
+      return true;
+    }
+    ForkCopies copies = copiesByGeneration.get(generation.getName());
+    if (copies != null) {
+      return tryReadCopies(info, segment, start.generation(), copies, streams);
+    }
+    List<StreamState> chain = SuccessorChain.findChain(generation, streams, successor -> false);
+    if (chain == null) {
+      return false;
+    }
+    copies = new ForkCopies(sender, failure -> answerFailure(info, failure));
+    copiesByGeneration.put(generation.getName(), copies);
+    copies.selectFork(chain);
+    copies.listCopies(
+        info.name(),
+        Range.closedOpen(segment.offset(), segments.getLast().endOffset()),
+        () -> readNextEntries(info));
+    return true;
+  }
+
+  /** Reads or omits the next records of a segment of the deleted generation {@code origin}. */
+  private boolean tryReadCopies(
+      StreamInfo info, Segment segment, String origin, ForkCopies copies, StreamLookup streams) {
+    Map.Entry<Range<Long>, ForkCopies.Location> run = copies.findRun(offset);
+    long copyOffset = run == null ? Long.MAX_VALUE : run.getKey().lowerEndpoint();
+    if (run == null || copyOffset > offset) {
+      omitRecords(info, origin, Math.min(copyOffset, segment.endOffset()) - offset);
+      return true;
+    }
+    ForkCopies.Location location = run.getValue();
+    StreamState fork = streams.findStream(info.name() + location.generation());
+    if (fork == null) {
+      return false;
+    }
+    long fromOffset = Math.max(copyOffset, segment.offset());
+    NameDirectory.Position start =
+        new NameDirectory.Position(
+            location.generation(), location.incarnation(), fromOffset + location.shift());
+    long toOffset = Math.min(run.getKey().upperEndpoint(), segment.endOffset());
+    readSegment(info, new Segment(fromOffset, toOffset, start), start, fork, origin);
+    return true;
+  }
+
+  private void omitRecords(StreamInfo info, String origin, long recordCount) {
+    if (query instanceof Query.ListCommits) {
+      addRangeWithoutRecords(recordCount);
+    } else {
+      addEntry(new ConversationEntry.Omitted(offset, origin, recordCount), 0);
+    }
+    readNextEntries(info);
+  }
+
+  /** {@code origin} is the id of the generation that first committed the records. */
   private void readSegment(
-      StreamInfo info, Segment segment, NameDirectory.Position start, StreamState generation) {
+      StreamInfo info,
+      Segment segment,
+      NameDirectory.Position start,
+      StreamState generation,
+      String origin) {
     long generationOffset = start.offset() + offset - segment.offset();
     long recordCount = segment.endOffset() - offset;
     boolean isReadable =
@@ -270,12 +335,7 @@ final class ConversationReader {
             ? Math.min(recordCount, generation.getFirstOffset() - generationOffset)
             : recordCount;
     if (omittedCount > 0) {
-      if (query instanceof Query.ListCommits) {
-        addRangeWithoutRecords(omittedCount);
-      } else {
-        addEntry(new ConversationEntry.Omitted(offset, start.generation(), omittedCount), 0);
-      }
-      readNextEntries(info);
+      omitRecords(info, origin, omittedCount);
       return;
     }
     if (query instanceof Query.ListCommits) {
@@ -301,7 +361,7 @@ final class ConversationReader {
             addEntry(
                 new ConversationEntry.Records(
                     offset,
-                    start.generation(),
+                    origin,
                     range.producer(),
                     range.epoch(),
                     range.records(),
@@ -377,9 +437,13 @@ final class ConversationReader {
             // The generation's applied state now shows what to omit.
             readNextEntries(info);
           } else {
-            callback.accept(entries.isEmpty() && commits.isEmpty() ? response : createPage(info));
+            answerFailure(info, response);
           }
         });
+  }
+
+  private void answerFailure(StreamInfo info, Response failure) {
+    callback.accept(entries.isEmpty() && commits.isEmpty() ? failure : createPage(info));
   }
 
   private void addNotice(byte[] record) {

@@ -36,7 +36,11 @@ final class ExecutionDeleter {
   private final RequestSender sender;
   private final Command.Delete delete;
   private final List<String> chain;
+  private final boolean isAlias;
   private final Consumer<Response> callback;
+
+  /** Those that were deleted after the selected generation. A chain may be a cycle. */
+  private final Set<String> successors = new HashSet<>();
 
   /** The existing generations that may belong to the execution. */
   private final Map<String, Long> incarnations = new HashMap<>();
@@ -53,17 +57,20 @@ final class ExecutionDeleter {
   /**
    * @param delete names the selected generation and its incarnation
    * @param chain that generation, and then the successors to delete with it
+   * @param isAlias whether the name means that generation, and so also its later forks
    */
   ExecutionDeleter(
       AppliedState state,
       RequestSender sender,
       Command.Delete delete,
       List<String> chain,
+      boolean isAlias,
       Consumer<Response> callback) {
     this.state = state;
     this.sender = sender;
     this.delete = delete;
     this.chain = chain;
+    this.isAlias = isAlias;
     this.callback = callback;
   }
 
@@ -127,7 +134,7 @@ final class ExecutionDeleter {
           delete,
           response -> {
             if (response instanceof Response.Done) {
-              deleteNewSuccessors(1);
+              deleteNewSuccessor(delete.stream());
             } else {
               callback.accept(response);
             }
@@ -146,20 +153,30 @@ final class ExecutionDeleter {
         });
   }
 
-  /** A seed that began after the listing may have copied the records. */
-  private void deleteNewSuccessors(int index) {
-    if (index == chain.size()) {
-      callback.accept(new Response.Done());
-      return;
-    }
-    sender.send(
-        new Command.Delete(chain.get(index), Command.IncarnationCommand.ANY),
-        response -> {
-          if (response instanceof Response.Done || SeedCopier.isDeleted(response)) {
-            deleteNewSuccessors(index + 1);
-          } else {
-            callback.accept(response);
+  /** A fork that began after the listing may have copied the records of {@code deleted}. */
+  private void deleteNewSuccessor(String deleted) {
+    state.loader.runWhenLoaded(
+        streams -> {
+          StreamState tombstone = streams.findStream(deleted);
+          if (tombstone == null) {
+            return false;
           }
-        });
+          String next = tombstone.getNext();
+          if (!isAlias || next == null || tombstone.isRedirected() || !successors.add(next)) {
+            callback.accept(new Response.Done());
+            return true;
+          }
+          sender.send(
+              new Command.Delete(next, Command.IncarnationCommand.ANY),
+              response -> {
+                if (response instanceof Response.Done || SeedCopier.isDeleted(response)) {
+                  deleteNewSuccessor(next);
+                } else {
+                  callback.accept(response);
+                }
+              });
+          return true;
+        },
+        () -> callback.accept(new Response.NotLeader(false)));
   }
 }

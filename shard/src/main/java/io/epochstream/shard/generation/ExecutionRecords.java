@@ -18,10 +18,13 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offsets at which a conversation has the current records of one execution: those of its
@@ -60,6 +63,19 @@ final class ExecutionRecords {
     knownStreams.forEach(stream -> streams.add(StreamNames.getOriginal(stream)));
   }
 
+  /** Passes the first closed segment of the known streams that {@code filter} accepts, if any. */
+  void findSegment(Predicate<Segment> filter, Consumer<Optional<Segment>> callback) {
+    visitRows(
+        conversation.firstOffset(),
+        (rows, onDone) ->
+            rows.stream()
+                .flatMap(row -> Stream.ofNullable(toSegment(row)))
+                .filter(filter)
+                .findFirst()
+                .ifPresentOrElse(segment -> callback.accept(Optional.of(segment)), onDone),
+        () -> callback.accept(Optional.empty()));
+  }
+
   /** Takes two passes, so that the segments of other executions take no memory. */
   void readRows(Runnable onEnd) {
     visitRows(
@@ -75,14 +91,23 @@ final class ExecutionRecords {
 
   /** Adds the {@code recordCount} records from {@code start} on, if the execution has them. */
   void addSegment(Position start, long conversationOffset, long recordCount) {
+    Stream.ofNullable(toSegment(start, conversationOffset, recordCount)).forEach(segments::add);
+  }
+
+  /** Returns null for a notice, and for a segment of another execution. */
+  private @Nullable Segment toSegment(CommitInfo row) {
+    Position start = Position.ofSegmentRow(row);
+    return start == null ? null : toSegment(start, row.offset(), row.recordCount());
+  }
+
+  private @Nullable Segment toSegment(Position start, long conversationOffset, long recordCount) {
     String stream = conversation.name() + start.generation();
-    if (streams.contains(StreamNames.getOriginal(stream))) {
-      segments.add(
-          new Segment(
-              stream,
-              start.incarnation(),
-              Range.closedOpen(conversationOffset, conversationOffset + recordCount)));
-    }
+    return streams.contains(StreamNames.getOriginal(stream))
+        ? new Segment(
+            stream,
+            start.incarnation(),
+            Range.closedOpen(conversationOffset, conversationOffset + recordCount))
+        : null;
   }
 
   /** Returns the current offsets in the segments that {@code filter} accepts. */
@@ -148,12 +173,7 @@ final class ExecutionRecords {
   }
 
   private void addSegmentRows(List<CommitInfo> rows, Runnable onDone) {
-    for (CommitInfo row : rows) {
-      Position start = Position.ofSegmentRow(row);
-      if (start != null) {
-        addSegment(start, row.offset(), row.recordCount());
-      }
-    }
+    rows.stream().flatMap(row -> Stream.ofNullable(toSegment(row))).forEach(segments::add);
     onDone.run();
   }
 }

@@ -31,6 +31,8 @@ final class ForkChain {
   private long baseStartedAtMs;
   private boolean endsConversationWithGap;
   private boolean hasRemovedRecords;
+  private boolean hasRemovedChildRecords;
+  private final Set<String> laterNames = new HashSet<>();
 
   /** The storage incarnations of the streams that are more than placeholders. */
   private final Map<String, Long> storageIncarnations = new HashMap<>();
@@ -68,8 +70,10 @@ final class ForkChain {
           return false;
         }
         addLoss(side);
+        addLaterStream(side, stream);
       }
       addStream(stream);
+      addLaterStream(stream, stream);
       String next = stream.getNext();
       position =
           stream.isRedirected() || seed.stream().equals(next) || names.contains(next) ? null : next;
@@ -92,6 +96,28 @@ final class ForkChain {
       replaced.removeIf(member -> !StreamNames.getOriginal(member.name()).equals(original));
       replaced.add(new Member(name, stream.getIncarnation(), stream.wasInConversation()));
     }
+  }
+
+  /** {@code stream} is {@code generation} or its side generation. */
+  private void addLaterStream(StreamState stream, StreamState generation) {
+    String base = StreamNames.getOriginal(seed.predecessor());
+    if (!StreamNames.getOriginal(generation.getName()).equals(base)) {
+      laterNames.add(stream.getName());
+      hasRemovedChildRecords |=
+          stream.getProducerRowCount() > 0
+              && (stream.getDeletedIncarnation() != 0
+                  || stream.getFirstOffset() > stream.getInitialOffset());
+    }
+  }
+
+  /** Returns whether {@code name} follows the seed's predecessor, or is such a side generation. */
+  boolean isLaterStream(String name) {
+    return laterNames.contains(name);
+  }
+
+  /** Returns whether a later stream that other producers have written was trimmed or deleted. */
+  boolean hasRemovedChildRecords() {
+    return hasRemovedChildRecords;
   }
 
   private void addLoss(StreamState stream) {

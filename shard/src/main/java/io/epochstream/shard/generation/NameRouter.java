@@ -261,11 +261,17 @@ public final class NameRouter {
           Runnable fallback = () -> callback.accept(plainResponse);
           if (alias != null && alias.exists()) {
             List<StreamState> chain =
-                isCleanup(request)
+                isCleanup(request) || isLookup(request)
                     ? SuccessorChain.findChain(alias, streams, successor -> false)
                     : List.of(alias);
             if (chain == null) {
               return false;
+            }
+            StreamState fork =
+                chain.stream().filter(NameRouter::isSeeding).findFirst().orElse(null);
+            if (fork != null && isLookup(request)) {
+              describeAfterSeed(request, fork.getName(), plainResponse);
+              return true;
             }
             // An execution also runs while its next generation awaits a seed or a first write.
             StreamState last = chain.get(chain.size() - 1);
@@ -291,12 +297,36 @@ public final class NameRouter {
         });
   }
 
+  private static boolean isLookup(Request request) {
+    return request instanceof Query.Describe describe && describe.incarnation() == 0;
+  }
+
+  private static boolean isSeeding(StreamState stream) {
+    return stream.getSeedPlan() != null;
+  }
+
+  /** A cleanup with the description of a source would miss the copies in {@code fork}. */
+  private void describeAfterSeed(Request request, String fork, Response plainResponse) {
+    sender.send(
+        new Query.Describe(fork),
+        response -> {
+          if (response instanceof Response.Described || SeedCopier.isDeleted(response)) {
+            routeToGeneration(
+                request, /* incarnation= */ 0, /* hasPlainStream= */ false, plainResponse);
+          } else {
+            callback.accept(response);
+          }
+        });
+  }
+
   private void routeByIncarnation(Request request, long incarnation, Runnable fallback) {
     Consumer<Optional<String>> onName =
         name ->
             name.filter(pinned -> StreamNames.getPlainName(pinned).equals(getStream(request)))
                 .ifPresentOrElse(
-                    pinned -> sendToGeneration(request, List.of(pinned), incarnation),
+                    pinned ->
+                        sendToGeneration(
+                            request, List.of(pinned), incarnation, /* isAlias= */ false),
                     () -> routeByVisibleIncarnation(request, incarnation, fallback));
     String unwritten = state.writer.findUnwrittenGeneration(incarnation);
     if (unwritten != null) {
@@ -325,30 +355,43 @@ public final class NameRouter {
               if (matches.isEmpty()) {
                 fallback.run();
               } else {
-                sendToGeneration(request, matches, incarnation);
+                sendToGeneration(request, matches, incarnation, /* isAlias= */ false);
               }
             });
   }
 
   /** Sends {@code request} to the first stream of {@code chain}, which has {@code incarnation}. */
-  private void sendToGeneration(Request request, List<String> chain, long incarnation) {
+  private void sendToGeneration(
+      Request request, List<String> chain, long incarnation, boolean isAlias) {
     if (request instanceof Command.Delete delete
         && (delete.incarnation() == IncarnationCommand.ANY
             || delete.incarnation() == incarnation)) {
       new ExecutionDeleter(
-              state, sender, new Command.Delete(chain.get(0), incarnation), chain, callback)
+              state,
+              sender,
+              new Command.Delete(chain.get(0), incarnation),
+              chain,
+              isAlias,
+              callback)
           .start();
     } else if (chain.size() > 1
+        && getIncarnation(request) != incarnation
         && (request instanceof Command.Trim || request instanceof Command.Delete)) {
       sender.send(
           withStream(request, chain.get(0)),
-          response -> followMovedAlias(request, chain, response));
+          response -> {
+            if (response instanceof Refused) {
+              followMovedAlias(request, chain, response);
+            } else {
+              callback.accept(response);
+            }
+          });
     } else {
       sender.send(withStream(request, chain.get(0)), callback);
     }
   }
 
-  /** If {@code request} has waited for a seed, the name now means the fork, which has copies. */
+  /** If a lookup of the incarnation has waited for a seed, the name now means the fork. */
   private void followMovedAlias(Request request, List<String> chain, Response response) {
     runWhenLoaded(
         streams -> {
@@ -385,7 +428,7 @@ public final class NameRouter {
                   .formatted(
                       getStream(request), StreamNames.getGeneration(chain.get(chain.size() - 1)))));
     } else {
-      sendToGeneration(request, chain, incarnation);
+      sendToGeneration(request, chain, incarnation, /* isAlias= */ true);
     }
   }
 

@@ -15,6 +15,7 @@ import io.epochstream.protocol.CommitInfo;
 import io.epochstream.protocol.ContentKind;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.Expiry;
+import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.OffsetRange;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.Response;
@@ -54,6 +55,9 @@ final class SeedPlanner {
   /** The execution's current offsets in the conversation. Each leaves the set once it survives. */
   private final RangeSet<Long> discardedOffsets = TreeRangeSet.create();
 
+  /** Those that the replaced generation's commits have. */
+  private final RangeSet<Long> listedOffsets = TreeRangeSet.create();
+
   /** Set if the replaced generation's commits may lack some of those offsets. */
   private @Nullable ExecutionRecords executionRecords;
 
@@ -65,6 +69,9 @@ final class SeedPlanner {
 
   /** The id of the last data loss that has interrupted a source or a stream of the chain, or 0. */
   private long lastLossId;
+
+  /** Set once a range has a deleted source. The records of later ranges follow its gap. */
+  private long deletionLossId;
 
   /** The last replaced stream that is in the conversation, or null if the fork needs no notice. */
   private @Nullable String replacedStream;
@@ -145,37 +152,58 @@ final class SeedPlanner {
       return false;
     }
     lastLossId = chain.getLastLossId();
-    if (seed.startedAtMs() != 0 && !StreamNames.isSideGeneration(seed.stream())) {
-      for (ForkChain.Member member : chain.listReplacedStreams()) {
-        if (member.isInConversation()) {
-          replacedStream = member.name();
-          conversationIncarnation = conversation.getStorageIncarnation();
-        }
-      }
-    }
     Iterator<ForkChain.Member> existing =
         chain.listReplacedStreams().stream().filter(member -> member.incarnation() != 0).iterator();
-    if (conversationIncarnation != 0 && chain.hasRemovedRecords()) {
-      readExecutionRecords(conversation, streams, () -> listReplacedCommits(existing));
+    if (seed.startedAtMs() != 0
+        && !StreamNames.isSideGeneration(seed.stream())
+        && !chain.getNames().isEmpty()
+        && conversation.exists()) {
+      findReplacedRecords(conversation, streams, () -> listReplacedCommits(existing));
     } else {
       listReplacedCommits(existing);
     }
     return true;
   }
 
-  private void readExecutionRecords(
-      StreamState conversation, StreamLookup streams, Runnable onEnd) {
+  /** Finds what the conversation has of the execution, as far as no listing of commits shows it. */
+  private void findReplacedRecords(StreamState conversation, StreamLookup streams, Runnable onEnd) {
+    long incarnation = conversation.getStorageIncarnation();
+    for (ForkChain.Member member : chain.listReplacedStreams()) {
+      if (member.isInConversation()) {
+        replacedStream = member.name();
+        conversationIncarnation = incarnation;
+      }
+    }
     ExecutionRecords records =
         new ExecutionRecords(
             sender, conversation.getInfo(0), chain.getNames(), this::handleFailure);
-    executionRecords = records;
-    NameDirectory.Position segment = conversation.getDirectory().openSegment();
-    if (segment != null) {
+    NameDirectory.Position open = conversation.getDirectory().openSegment();
+    if (open != null) {
       records.addSegment(
-          segment,
+          open,
           conversation.getNextOffset(),
-          segment.countRecords(streams.getStream(conversation.getName() + segment.generation())));
+          open.countRecords(streams.getStream(conversation.getName() + open.generation())));
     }
+    if (replacedStream != null && chain.hasRemovedRecords()) {
+      readExecutionRecords(records, onEnd);
+      return;
+    }
+    // After the purge of its tombstone, only these rows show a deleted incarnation.
+    records.findSegment(
+        segment -> segment.incarnation() != chain.getStorageIncarnation(segment.stream()),
+        deleted -> {
+          if (deleted.isPresent()) {
+            replacedStream = Objects.requireNonNullElse(replacedStream, deleted.get().stream());
+            conversationIncarnation = incarnation;
+            readExecutionRecords(records, onEnd);
+          } else {
+            onEnd.run();
+          }
+        });
+  }
+
+  private void readExecutionRecords(ExecutionRecords records, Runnable onEnd) {
+    executionRecords = records;
     records.readRows(
         () -> {
           discardedOffsets.addAll(records.selectOffsets(any -> true));
@@ -195,6 +223,7 @@ final class SeedPlanner {
           expiry = page.stream().expiry();
           if (conversationIncarnation != 0) {
             discardedOffsets.addAll(listConversationRanges(page));
+            listedOffsets.addAll(listConversationRanges(page));
           }
           return null;
         },
@@ -205,9 +234,20 @@ final class SeedPlanner {
     for (int index = firstIndex; index < seed.ranges().size(); index++) {
       SeedRange range = seed.ranges().get(index);
       int rangeIndex = index;
+      if (chain.isLaterStream(range.stream())) {
+        addRemovedChildRecords();
+      }
       if (lastPage == null || !containsRange(lastPage, range)) {
         listCommits(
-            range, page -> addParts(range, rangeIndex, page), () -> planRange(rangeIndex + 1));
+            range,
+            range.fromOffset(),
+            page -> addParts(range, rangeIndex, page),
+            isDeleted -> {
+              if (isDeleted && range.fromOffset() < range.toOffset()) {
+                addDeletedRange();
+              }
+              planRange(rangeIndex + 1);
+            });
         return;
       }
       Refused refusal = addParts(range, index, lastPage);
@@ -216,7 +256,28 @@ final class SeedPlanner {
         return;
       }
     }
+    addRemovedChildRecords();
     keepTrimmedPrefix();
+  }
+
+  /** A child that writes on may have had records there, which belong after the predecessor's. */
+  private void addRemovedChildRecords() {
+    if (chain.hasRemovedChildRecords() && !seed.producerPrefixes().isEmpty()) {
+      addDeletedRange();
+    }
+  }
+
+  /** The surviving records that a source no longer has leave a gap, as a data loss does. */
+  private void addDeletedRange() {
+    if (Feature.GAPLESS_SEEDS.isEnabledAt(state.shard.getFeatureLevel())) {
+      deletionLossId = getCurrentLossId();
+      lastLossId = Math.max(lastLossId, deletionLossId);
+    }
+  }
+
+  /** Returns the id in the name of a new continuation. That of any data loss is above 1. */
+  private long getCurrentLossId() {
+    return Math.max(1, state.shard.getDataLoss().lastSkippedIncarnation());
   }
 
   /**
@@ -224,6 +285,11 @@ final class SeedPlanner {
    * commit, and survive if that does.
    */
   private void keepTrimmedPrefix() {
+    if (!Feature.DISCARDED_TRIMMED_RECORDS.isEnabledAt(state.shard.getFeatureLevel())) {
+      discardedOffsets.removeAll(listedOffsets.complement());
+      beginSeed();
+      return;
+    }
     StreamInfo source = trimmedSource;
     if (source == null || executionRecords == null || !chain.containsStream(source.name())) {
       beginSeed();
@@ -300,17 +366,19 @@ final class SeedPlanner {
   private Target selectTarget(StreamInfo source) {
     Target target = targets.get(targets.size() - 1);
     if (isAfterLoss(source, target)) {
-      target =
-          new Target(
-              StreamNames.getContinuation(seed.stream(), StreamNames.getLossId(source.name())));
+      target = new Target(StreamNames.getContinuation(seed.stream(), getLossId(source)));
       target.firstOffset = source.firstOffset();
       targets.add(target);
     }
     return target;
   }
 
-  private static boolean isAfterLoss(StreamInfo source, Target target) {
-    return StreamNames.getLossId(source.name()) > StreamNames.getLossId(target.stream);
+  private boolean isAfterLoss(StreamInfo source, Target target) {
+    return getLossId(source) > StreamNames.getLossId(target.stream);
+  }
+
+  private long getLossId(StreamInfo source) {
+    return Math.max(deletionLossId, StreamNames.getLossId(source.name()));
   }
 
   private static void addPart(
@@ -350,20 +418,21 @@ final class SeedPlanner {
    */
   private void listCommits(
       SeedRange range, Function<Response.CommitPage, @Nullable Refused> onPage, Runnable onEnd) {
-    listCommits(range, range.fromOffset(), onPage, onEnd);
+    listCommits(range, range.fromOffset(), onPage, isDeleted -> onEnd.run());
   }
 
+  /** {@code onEnd} gets whether the stream is deleted. */
   private void listCommits(
       SeedRange range,
       long offset,
       Function<Response.CommitPage, @Nullable Refused> onPage,
-      Runnable onEnd) {
+      Consumer<Boolean> onEnd) {
     sender.send(
         new Query.ListCommits(range.stream(), range.incarnation(), offset),
         response -> {
           if (!(response instanceof Response.CommitPage page)) {
             if (SeedCopier.isDeleted(response)) {
-              onEnd.run();
+              onEnd.accept(true);
             } else {
               handleFailure(response);
             }
@@ -382,7 +451,7 @@ final class SeedPlanner {
           if (endOffset < Math.min(range.toOffset(), page.stream().nextOffset())) {
             listCommits(range, endOffset, onPage, onEnd);
           } else {
-            onEnd.run();
+            onEnd.accept(false);
           }
         });
   }
@@ -416,7 +485,8 @@ final class SeedPlanner {
             return false;
           }
           // The listings may have missed commits.
-          if (currentChain.hasRemovedRecords() && !chain.hasRemovedRecords()) {
+          if ((currentChain.hasRemovedRecords() && !chain.hasRemovedRecords())
+              || (currentChain.hasRemovedChildRecords() && !chain.hasRemovedChildRecords())) {
             restart();
             return true;
           }
@@ -443,6 +513,7 @@ final class SeedPlanner {
     boolean isInConversation =
         conversationIncarnation != 0
             && !precedesLoss
+            && deletionLossId == 0
             && !chain.endsConversationWithGap()
             && targets.stream()
                 .flatMap(target -> target.parts.stream())
@@ -454,9 +525,8 @@ final class SeedPlanner {
           .add(SeedPlan.Part.ofGap(targets.get(index).stream, isInConversation));
     }
     Target last = targets.get(targets.size() - 1);
-    String continuation = loss.getContinuation(last.stream);
+    String continuation = StreamNames.getContinuation(last.stream, getCurrentLossId());
     if ((precedesLoss || lastLossId > StreamNames.getLossId(last.stream))
-        && StreamNames.isContinuation(continuation)
         && !continuation.equals(last.stream)) {
       last.parts.add(SeedPlan.Part.ofGap(continuation, isInConversation));
     }

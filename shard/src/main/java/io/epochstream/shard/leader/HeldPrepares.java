@@ -20,7 +20,10 @@ public final class HeldPrepares {
   public static final long MAX_HOLD_NANOS = 10_000_000;
 
   private final EventLoop loop;
-  private final ListMultimap<CachedStream, Runnable> retriesByStream = ArrayListMultimap.create();
+
+  /** All generations of a name have one hash. */
+  private final ListMultimap<Long, Runnable> retriesByHash = ArrayListMultimap.create();
+
   private boolean retrying;
 
   HeldPrepares(EventLoop loop) {
@@ -41,14 +44,15 @@ public final class HeldPrepares {
   }
 
   /**
-   * Runs {@code retry} once, after the next outcome on {@code stream} or after the longest hold.
+   * Runs {@code retry} once, after the next outcome in the name of {@code stream}, or after the
+   * longest hold.
    */
   void holdPrepare(CachedStream stream, Runnable retry) {
-    retriesByStream.put(stream, retry);
+    retriesByHash.put(stream.getHash(), retry);
     loop.schedule(
         MAX_HOLD_NANOS,
         () -> {
-          if (retriesByStream.remove(stream, retry)) {
+          if (retriesByHash.remove(stream.getHash(), retry)) {
             runRetry(retry);
           }
         });
@@ -56,15 +60,15 @@ public final class HeldPrepares {
 
   /** Must follow the proposal of each {@code command} that has changed {@code stream}. */
   void onProposed(CachedStream stream, Command command) {
-    if (!retriesByStream.isEmpty()
+    if (!retriesByHash.isEmpty()
         && (command instanceof Command.Commit || command instanceof Command.Abort)) {
-      List.copyOf(retriesByStream.removeAll(stream)).forEach(this::runRetry);
+      List.copyOf(retriesByHash.removeAll(stream.getHash())).forEach(this::runRetry);
     }
   }
 
   /** Drops the retries. */
   void close() {
-    retriesByStream.clear();
+    retriesByHash.clear();
   }
 
   private void runRetry(Runnable retry) {

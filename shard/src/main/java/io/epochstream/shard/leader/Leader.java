@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.ContinuationFences;
 import io.epochstream.core.Continuations;
+import io.epochstream.core.ConversationOrder;
 import io.epochstream.core.GenerationCoordinator;
 import io.epochstream.core.RecordValidator;
 import io.epochstream.core.RequestValidator;
@@ -52,6 +53,7 @@ import io.epochstream.shard.state.Subscriptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -89,6 +91,9 @@ public final class Leader {
 
   /** A subset of the attempts that were prepared with {@code close} before a data loss. */
   private final Set<AttemptId> attemptsWithClosedContinuation = new HashSet<>();
+
+  private final IdentityHashMap<Command, ResolverGate.MessageWait> messageWaits =
+      new IdentityHashMap<>();
 
   /** Requests that arrived while {@link #machine} was null. */
   private final List<Runnable> earlyRequests = new ArrayList<>();
@@ -635,8 +640,18 @@ public final class Leader {
     }
     return state.cache.requireProducer(stream, speculative, command)
         && (command == null
-            || (requireRelatedStreams(stream, stream, command)
+            || (requireOtherAliases(stream, command)
+                && requireRelatedStreams(stream, stream, command)
                 && tryMaintainAlias(stream, command, requestContext, nowMs)));
+  }
+
+  private boolean requireOtherAliases(CachedStream stream, Command command) {
+    StreamState speculative = stream.getSpeculativeState();
+    return !ConversationOrder.isInvolved(command, speculative)
+        || state.loader.tryRun(
+            CachedStream::getSpeculativeState,
+            streams -> ConversationOrder.findOtherAliases(speculative, streams) != null,
+            () -> resumeRequests(stream));
   }
 
   /** A command that the alias answers observes its expiry, like a request that is routed to it. */
@@ -749,6 +764,10 @@ public final class Leader {
       originalCallback.accept(refused);
       return;
     }
+    if (ConversationOrder.isMessage(command, speculative)
+        && tryDelayMessage(stream, command, requestContext, originalCallback)) {
+      return;
+    }
     String seededStream = SeedSources.findBlockingSeed(command, speculative, streamLookup);
     if (seededStream != null) {
       submitAfterSeed(stream, command, seededStream, requestContext, originalCallback);
@@ -782,12 +801,7 @@ public final class Leader {
     List<GenerationCoordinator.Step> group = new ArrayList<>();
     Response response = runCommand(command, speculative, requestContext, group);
     if (heldPrepares.shouldHold(command, response, requestContext)) {
-      Reply reply = pendingRequests.trackRequest(command, stream, originalCallback);
-      heldPrepares.holdPrepare(
-          stream,
-          () ->
-              submitCommand(
-                  command, handle, /* isValidatedJson= */ false, requestContext, reply.untrack()));
+      holdCommand(stream, command, handle, requestContext, originalCallback);
       return;
     }
     requestContext.onExecuted(response);
@@ -828,6 +842,48 @@ public final class Leader {
     proposer.awaitBarrier(() -> reply.send(response));
   }
 
+  /** Returns true if {@code message} is held or refused, because an answer may precede it. */
+  private boolean tryDelayMessage(
+      CachedStream stream,
+      Command message,
+      RequestContext requestContext,
+      Consumer<Response> callback) {
+    ResolverGate gate = requireNonNull(resolverGate);
+    long nowMs = proposer.getOperationTimeMs();
+    ResolverGate.MessageWait previous = messageWaits.get(message);
+    Response refusal =
+        gate.checkMessage(stream.getSpeculativeState(), previous, streamLookup, nowMs);
+    if (refusal == null) {
+      return false;
+    }
+    if ((previous != null && nowMs >= previous.deadlineMs())
+        || !requestContext.tryDeferSuccessors()) {
+      callback.accept(refusal);
+      return true;
+    }
+    Consumer<Response> onResponse = callback;
+    if (previous == null) {
+      messageWaits.put(message, gate.startMessageWait(nowMs));
+      onResponse = callback.andThen(response -> messageWaits.remove(message));
+    }
+    holdCommand(stream, message, null, requestContext, onResponse);
+    return true;
+  }
+
+  private void holdCommand(
+      CachedStream stream,
+      Command command,
+      @Nullable AttemptHandle handle,
+      RequestContext requestContext,
+      Consumer<Response> callback) {
+    Reply reply = pendingRequests.trackRequest(command, stream, callback);
+    heldPrepares.holdPrepare(
+        stream,
+        () ->
+            submitCommand(
+                command, handle, /* isValidatedJson= */ false, requestContext, reply.untrack()));
+  }
+
   /** The copy reads {@code stream}, so {@code command} cannot wait among its blocked requests. */
   private void submitAfterSeed(
       CachedStream stream,
@@ -844,9 +900,10 @@ public final class Leader {
     }
     Reply reply = pendingRequests.trackRequest(command, stream, callback);
     RequestSender sender = createSender(requestContext);
-    // A description completes the seed.
-    sender.send(
-        new Query.Describe(seededStream),
+    Command.Trim forkTrim =
+        SeedSources.findForkTrim(
+            command, stream.getSpeculativeState(), streamLookup.getStream(seededStream));
+    Consumer<Response> onForkReady =
         response -> {
           if (closed) {
             // PendingRequests.close answers the command.
@@ -856,6 +913,18 @@ public final class Leader {
             sender.send(command, reply.untrack());
           } else {
             reply.send(response);
+          }
+        };
+    // A description completes the seed.
+    sender.send(
+        new Query.Describe(seededStream),
+        response -> {
+          if (forkTrim != null
+              && response instanceof Response.Described fork
+              && forkTrim.offset() <= fork.stream().nextOffset()) {
+            sender.send(forkTrim, onForkReady);
+          } else {
+            onForkReady.accept(response);
           }
         });
   }

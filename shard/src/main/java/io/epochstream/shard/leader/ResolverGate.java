@@ -1,8 +1,11 @@
 package io.epochstream.shard.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Iterables;
 import io.epochstream.core.Attempt;
 import io.epochstream.core.Continuations;
+import io.epochstream.core.ConversationOrder;
 import io.epochstream.core.StreamLookup;
 import io.epochstream.core.StreamState;
 import io.epochstream.protocol.AttemptId;
@@ -14,7 +17,9 @@ import io.epochstream.protocol.ResolverRequest;
 import io.epochstream.protocol.ResolverRequest.Reason;
 import io.epochstream.protocol.Response;
 import io.epochstream.protocol.Response.Refused;
+import io.epochstream.protocol.StreamNames;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +30,20 @@ final class ResolverGate {
    */
   private static final long MIN_PRECEDING_IDLE_MS = 50;
 
+  /** Below the 3 s for which the first copy of a command is valid. */
+  private static final long MAX_MESSAGE_WAIT_MS = 2_000;
+
   private final ResolverQueue queue;
   private final LongSupplier lastAttemptNumber;
+
+  /**
+   * A message's wait for prepared attempts.
+   *
+   * @param number see {@link ResolverQueue#allocateMessageNumber}
+   * @param lastAttemptNumber the shard's latest open at the message's arrival
+   * @param deadlineMs the shard time from which the message gets its refusal
+   */
+  record MessageWait(long number, long lastAttemptNumber, long deadlineMs) {}
 
   ResolverGate(ResolverQueue queue, LongSupplier lastAttemptNumber) {
     this.queue = queue;
@@ -34,15 +51,17 @@ final class ResolverGate {
   }
 
   /**
-   * Refuses an {@link Command.Prepare#ordered} prepare while another producer's attempt may have
-   * completed before this one opened. Such an attempt was prepared before the open, and no resolver
-   * has found it running since.
+   * Refuses an {@link Command.Prepare#ordered} prepare while an attempt of another producer or
+   * generation may have completed before this one opened. Such an attempt was prepared before the
+   * open, and no resolver has found it running since.
    */
   @Nullable Refused checkOrder(
       Command command, StreamState stream, StreamLookup streams, long nowMs) {
-    if (!(command instanceof Command.Prepare prepare)
-        || !prepare.ordered()
-        || (stream.getActiveProducerCount() < 2 && !stream.isContinuation())) {
+    if (!(command instanceof Command.Prepare prepare) || !prepare.ordered()) {
+      return null;
+    }
+    boolean followsAliases = ConversationOrder.isInvolved(prepare, stream);
+    if (stream.getActiveProducerCount() < 2 && !stream.isContinuation() && !followsAliases) {
       return null;
     }
     AttemptId id = prepare.attempt();
@@ -50,22 +69,16 @@ final class ResolverGate {
     if (attempt == null || attempt.isPrepared()) {
       return null;
     }
-    AttemptInfo oldest = null;
-    for (StreamState owner :
-        Iterables.concat(Continuations.getPredecessors(stream, streams), List.of(stream))) {
-      for (Attempt other : owner.listPreparedAttempts()) {
-        if (other.getProducer().equals(id.producer())
-            || !other.mayBePreparedBeforeOpenOf(attempt)
-            || queue.wasRunningAfter(other.getId(owner.getName()), attempt.getNumber())) {
-          continue;
-        }
-        AttemptInfo info = other.getInfo(owner.getName(), nowMs);
-        oldest = oldest == null ? info : oldest;
-        if (info.idleMs() >= MIN_PRECEDING_IDLE_MS) {
-          queue.announceAttempt(Reason.PRECEDING, info, lastAttemptNumber.getAsLong());
-        }
-      }
-    }
+    List<StreamState> aliases = followsAliases ? getOtherAliases(stream, streams) : List.of();
+    AttemptInfo oldest =
+        announcePrecedingAttempts(
+            Iterables.concat(
+                aliases, Continuations.getPredecessors(stream, streams), List.of(stream)),
+            (owner, other) ->
+                (!other.getProducer().equals(id.producer()) || aliases.contains(owner))
+                    && other.mayBePreparedBeforeOpenOf(attempt)
+                    && !queue.wasRunningAfter(other.getId(owner.getName()), attempt.getNumber()),
+            nowMs);
     if (oldest == null) {
       return null;
     }
@@ -73,6 +86,60 @@ final class ResolverGate {
         "attempt %s on stream \"%s\" cannot prepare while attempt %s of producer \"%s\" may have completed before it"
             .formatted(id.epoch(), id.stream(), oldest.id().epoch(), oldest.id().producer());
     return nameResolver(new Refused(ErrorCode.IN_DOUBT, detail, List.of(oldest), null, null));
+  }
+
+  /**
+   * Refuses a message to {@code stream} while an attempt of another generation may have completed
+   * before it arrived. {@code wait} is null at the arrival.
+   */
+  @Nullable Refused checkMessage(
+      StreamState stream, @Nullable MessageWait wait, StreamLookup streams, long nowMs) {
+    AttemptInfo oldest =
+        announcePrecedingAttempts(
+            getOtherAliases(stream, streams),
+            (owner, other) ->
+                wait == null
+                    || (other.getNumber() <= wait.lastAttemptNumber()
+                        && !queue.wasRunningAfterMessage(
+                            other.getId(owner.getName()), wait.number())),
+            nowMs);
+    if (oldest == null) {
+      return null;
+    }
+    String detail =
+        "%sof generation \"%s\" may have completed, and must precede this message in the conversation"
+            .formatted(
+                Refused.STREAM_OVERLOAD_PREFIX, StreamNames.getGeneration(oldest.id().stream()));
+    return nameResolver(new Refused(ErrorCode.OVERLOADED, detail));
+  }
+
+  /** Starts the wait of a message that has arrived now. */
+  MessageWait startMessageWait(long nowMs) {
+    long lastNumber = lastAttemptNumber.getAsLong();
+    return new MessageWait(
+        queue.allocateMessageNumber(lastNumber), lastNumber, nowMs + MAX_MESSAGE_WAIT_MS);
+  }
+
+  private static List<StreamState> getOtherAliases(StreamState stream, StreamLookup streams) {
+    return requireNonNull(ConversationOrder.findOtherAliases(stream, streams));
+  }
+
+  /** Returns the first prepared attempt of {@code owners} that {@code mayPrecede}, or null. */
+  private @Nullable AttemptInfo announcePrecedingAttempts(
+      Iterable<StreamState> owners, BiPredicate<StreamState, Attempt> mayPrecede, long nowMs) {
+    AttemptInfo oldest = null;
+    for (StreamState owner : owners) {
+      for (Attempt other : owner.listPreparedAttempts()) {
+        if (mayPrecede.test(owner, other)) {
+          AttemptInfo info = other.getInfo(owner.getName(), nowMs);
+          oldest = oldest == null ? info : oldest;
+          if (info.idleMs() >= MIN_PRECEDING_IDLE_MS) {
+            queue.announceAttempt(Reason.PRECEDING, info, lastAttemptNumber.getAsLong());
+          }
+        }
+      }
+    }
+    return oldest;
   }
 
   /** Wakes the resolvers if only they can end {@code refusal}, and returns what the writer gets. */

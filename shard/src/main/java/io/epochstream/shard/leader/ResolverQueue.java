@@ -49,6 +49,9 @@ final class ResolverQueue {
 
   private long lastWaitNanos;
 
+  /** The number of calls of {@link #allocateMessageNumber}. */
+  private long messageCount;
+
   /** {@code subject} is an {@link AttemptId} or the name of a stream. */
   private record Key(Reason reason, Object subject) {}
 
@@ -61,6 +64,12 @@ final class ResolverQueue {
 
     /** The attempt was still running after the open of this number. */
     long runningAfterNumber;
+
+    /** The highest {@link ResolverRequest#lastAttemptNumber} that a report has answered. */
+    long answeredNumber;
+
+    /** What {@link #request} has added to the shard's attempt number. */
+    long messageCount;
 
     long sequence;
 
@@ -81,8 +90,7 @@ final class ResolverQueue {
     }
 
     boolean hasBeenAnswered() {
-      return request.reason() == Reason.PRECEDING
-          && runningAfterNumber >= request.lastAttemptNumber();
+      return request.reason() == Reason.PRECEDING && answeredNumber >= request.lastAttemptNumber();
     }
 
     boolean isRepeatDue(long nowNanos) {
@@ -106,7 +114,7 @@ final class ResolverQueue {
         attempt.id().stream(),
         attempt.reference(),
         attempt,
-        lastAttemptNumber);
+        lastAttemptNumber + messageCount);
   }
 
   void announceStream(Reason reason, String stream, String reference) {
@@ -135,8 +143,10 @@ final class ResolverQueue {
             nowNanos);
     if (previous != null) {
       entry.runningAfterNumber = previous.runningAfterNumber;
+      entry.answeredNumber = previous.answeredNumber;
       removeEntry(previous);
     }
+    entry.messageCount = messageCount;
     entry.sequence = ++lastSequence;
     entriesByKey.put(key, entry);
     entriesBySequence.put(entry.sequence, entry);
@@ -154,13 +164,27 @@ final class ResolverQueue {
     return entry != null && entry.runningAfterNumber >= number;
   }
 
+  /** Returns a number that only later announcements reach, for a message, which has no open. */
+  long allocateMessageNumber(long lastAttemptNumber) {
+    return lastAttemptNumber + ++messageCount;
+  }
+
+  /** Like {@link #wasRunningAfter}, for the result of {@link #allocateMessageNumber}. */
+  boolean wasRunningAfterMessage(AttemptId attempt, long messageNumber) {
+    Entry entry = entriesByKey.get(new Key(Reason.PRECEDING, attempt));
+    return entry != null && entry.answeredNumber >= messageNumber;
+  }
+
   /**
    * Ignores a report about another leader's request, whose attempt numbers may have been reused.
    */
   void recordRunning(Query.ReportRunning report) {
     Entry entry = entriesByKey.get(new Key(Reason.PRECEDING, report.attempt()));
     if (entry != null && report.queueId() == queueId) {
-      entry.runningAfterNumber = Math.max(entry.runningAfterNumber, report.lastAttemptNumber());
+      entry.answeredNumber = Math.max(entry.answeredNumber, report.lastAttemptNumber());
+      // An earlier announcement has added at most as much as the latest one.
+      entry.runningAfterNumber =
+          Math.max(entry.runningAfterNumber, report.lastAttemptNumber() - entry.messageCount);
     }
   }
 

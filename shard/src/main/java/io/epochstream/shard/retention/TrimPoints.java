@@ -54,6 +54,9 @@ final class TrimPoints {
 
   /** Returns the end of the commits up to the wall clock time {@code cutoffMs}. */
   Result findByAge(long cutoffMs) {
+    if (member.state().isSeeded()) {
+      return scanByAge(cutoffMs, 0, 0, scanLocalCommits(cutoffMs));
+    }
     CommitInfo lastOld = null;
     long endOffset = member.state().getNextOffset();
     for (long offset = member.getLocalOffset(); offset < endOffset; ) {
@@ -85,6 +88,48 @@ final class TrimPoints {
                             .takeWhile(commit -> commit.committedAtMs() <= cutoffMs))
                     .map(TrimPoints::getEndIfTimed)
                     .orElse(0L)));
+  }
+
+  /**
+   * A fork's copies keep their times, which need not rise. So this visits each old commit from the
+   * extent with {@code extentIndex} on. {@code trimOffset} is the result for those before it, and
+   * {@code localTrimOffset} applies if all offloaded commits are old.
+   */
+  private Result scanByAge(long cutoffMs, int extentIndex, long trimOffset, long localTrimOffset) {
+    if (extentIndex == member.extents().size()) {
+      return Result.of(Math.max(trimOffset, localTrimOffset));
+    }
+    Extent extent = member.extents().get(extentIndex);
+    if (extent.firstCommitMs() > cutoffMs) {
+      return Result.of(trimOffset);
+    }
+    return new Result(
+        0,
+        extent,
+        parts -> {
+          long offset = trimOffset;
+          for (CommitPart part : parts) {
+            if (part.commit().committedAtMs() > cutoffMs) {
+              return Result.of(offset);
+            }
+            offset = Math.max(offset, getEndIfTimed(part.commit()));
+          }
+          return scanByAge(cutoffMs, extentIndex + 1, offset, localTrimOffset);
+        });
+  }
+
+  /** Returns the end of the local commits before the first one after {@code cutoffMs}, or 0. */
+  private long scanLocalCommits(long cutoffMs) {
+    long trimOffset = 0;
+    for (long offset = member.getLocalOffset(); offset < member.state().getNextOffset(); ) {
+      CommitInfo commit = local.findCommit(offset);
+      if (commit == null || commit.committedAtMs() > cutoffMs) {
+        break;
+      }
+      trimOffset = Math.max(trimOffset, getEndIfTimed(commit));
+      offset = commit.getEndOffset();
+    }
+    return trimOffset;
   }
 
   /** A commit of an earlier release has no time, so only a later commit can show its age. */

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -43,9 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks aliases, forks, chain fences and conversations. One name at a time gets executions,
- * messages, resets, trims and deletes, until all its generations are deleted. One command is
- * outstanding at a time, so a {@link NameModel} knows each response. {@link NameReaders} tail the
- * name from another host.
+ * messages, resets, trims and deletes, until all its generations are deleted. The order of all
+ * commands is fixed, so a {@link NameModel} knows each response. {@link NameReaders} tail the name
+ * from another host.
  */
 final class GenerationWorkload {
   static final String END_REASON = "finished";
@@ -153,7 +154,7 @@ final class GenerationWorkload {
     }
     Execution latest = executions.get(executions.size() - 1);
     Runnable next = this::verifyName;
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(13)) {
       case 0 -> startExecution(next);
       case 1 -> writeMessage(next);
       case 2, 3 -> forkExecution(latest, next);
@@ -161,6 +162,7 @@ final class GenerationWorkload {
       case 5 -> deleteRoot(latest, next);
       case 6, 7 -> writeChild(latest, next);
       case 8 -> writeOwner(executions.get(random.nextInt(executions.size())), next);
+      case 9 -> writeMessageBeforeCommit(latest, next);
       default -> writeOwner(latest, next);
     }
   }
@@ -213,10 +215,38 @@ final class GenerationWorkload {
     Generation message = addGeneration();
     RecordBatch records = createRecords();
     NameModel.toTexts(records).forEach(text -> model.addRecord(message, "", text));
+    sendMessage(message, records, next);
+  }
+
+  private void sendMessage(Generation message, RecordBatch records, Runnable next) {
     send(
         new Command.Create(message.stream, CONTENT_TYPE, Expiry.NEVER, records, /* close= */ true),
         Response.Written.class,
         written -> next.run());
+  }
+
+  /** The engine has completed the prepared attempt, so the message must follow its late commit. */
+  private void writeMessageBeforeCommit(Execution execution, Runnable next) {
+    trace.countEvent("generations: message before a late commit", 1);
+    AtomicInteger pendingCount = new AtomicInteger(2);
+    Runnable onAnswered =
+        () -> {
+          if (pendingCount.decrementAndGet() == 0) {
+            next.run();
+          }
+        };
+    prepareOwner(
+        execution,
+        commit -> {
+          Generation message = addGeneration();
+          RecordBatch records = createRecords();
+          scheduleStep(
+              () -> {
+                commit.accept(onAnswered);
+                NameModel.toTexts(records).forEach(text -> model.addRecord(message, "", text));
+              });
+          sendMessage(message, records, onAnswered);
+        });
   }
 
   private RecordBatch createRecords() {

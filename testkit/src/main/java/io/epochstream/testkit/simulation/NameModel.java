@@ -41,6 +41,7 @@ final class NameModel {
 
     long firstOffset;
     boolean isDeleted;
+    @Nullable Generation fork;
 
     Generation(String stream) {
       this.stream = stream;
@@ -97,6 +98,7 @@ final class NameModel {
       boolean keepsTrimmedRecords,
       Predicate<StoredRecord> survives) {
     Generation fork = addGeneration(stream);
+    source.fork = fork;
     fork.firstOffset = keepsTrimmedRecords ? source.firstOffset : 0;
     fork.records.addAll(Collections.nCopies((int) fork.firstOffset, null));
     List<StoredRecord> discardedRecords = new ArrayList<>(source.deletedRecords);
@@ -149,14 +151,16 @@ final class NameModel {
       boolean matches = expected.equals(entry);
       if (expected instanceof StoredRecord record
           && entry.generation().equals(StreamNames.getGeneration(record.origin.stream))) {
-        boolean isDropped =
-            record.origin.isDeleted || record.originOffset < record.origin.firstOffset;
+        boolean isTrimmed = record.originOffset < record.origin.firstOffset;
+        boolean isDropped = record.origin.isDeleted ? !hasCopy(record) : isTrimmed;
+        // A trim may have hidden the record until the delete.
+        boolean mayBeOmitted = isDropped || (record.origin.isDeleted && isTrimmed && !isCurrent);
         matches =
             entry instanceof ConversationEntry.Records records
                 ? !(isDropped && isCurrent)
                     && records.producer().equals(record.producer)
                     && texts.get((int) (offset - entry.offset())).equals(record.text)
-                : isDropped && entry instanceof ConversationEntry.Omitted;
+                : mayBeOmitted && entry instanceof ConversationEntry.Omitted;
       }
       checkState(
           matches,
@@ -167,6 +171,12 @@ final class NameModel {
           offset,
           expected);
     }
+  }
+
+  /** Only the first generation of an execution is ever deleted, so its fork exists. */
+  private static boolean hasCopy(StoredRecord record) {
+    Generation fork = record.origin.fork;
+    return fork != null && fork.records.indexOf(record) >= fork.firstOffset;
   }
 
   static List<String> toTexts(RecordBatch records) {

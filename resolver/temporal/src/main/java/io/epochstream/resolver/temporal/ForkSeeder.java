@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /**
  * Creates the generation of a reset or a retry. Thread-safe. Calls block.
@@ -147,6 +146,14 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
     }
     Survivors.Selection selection =
         fork.survivors().selectOutput(cluster, baseStreams, laterStreams);
+    List<SeedRange> ranges = new ArrayList<>();
+    // A placeholder, which the supersede of a purged generation creates, has no reference.
+    if (baseStreams.stream().allMatch(base -> base.nextOffset() == 0 && base.reference().isEmpty())
+        && fork.survivors()
+            .mayHaveLostSurvivors(cluster.describeName(fork.baseStream()).wasDeleted())) {
+      // The range of an incarnation that does not exist ends the fork with data-lost.
+      ranges.add(new SeedRange(fork.baseStream(), Command.IncarnationCommand.UNKNOWN, 0, 1));
+    }
     // A seed reads only streams with its own plain name.
     Optional<SeedRange> copy = Optional.empty();
     if (!baseStreams.isEmpty() && !fork.earlierStreams().isEmpty()) {
@@ -155,6 +162,8 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
           new CommitCopier(cluster, StreamNames.getSideGeneration(fork.stream() + COPY_SUFFIX))
               .copyCommits(fork.earlierStreams(), fork.survivors()::isSurviving);
     }
+    copy.ifPresent(ranges::add);
+    ranges.addAll(selection.ranges());
     awaitResult(
         cluster
             .admin()
@@ -162,7 +171,7 @@ record ForkSeeder(Cluster cluster, Consumer<AttemptInfo> attemptDecider) {
                 new Command.Seed(
                     fork.stream(),
                     fork.baseStream(),
-                    Stream.concat(copy.stream(), selection.ranges().stream()).toList(),
+                    ranges,
                     selection.producerPrefixes(),
                     ContentKind.DEFAULT_CONTENT_TYPE,
                     fork.reference(),

@@ -258,15 +258,27 @@ final class Survivors {
    * first range at the trim point keeps them, unless the fork's history rules out every survivor.
    */
   private void addTrimmedRange(List<SeedRange> ranges, StreamInfo stream) {
-    Ancestor first = ancestors.get(0);
-    boolean mayHaveSurvivors =
-        base.getRunOffset() + baseRun > 0
-            || (!first.isRetried()
-                && first.resetPoints().stream().allMatch(ResetPoint::hasCompletedWork));
     long offset = stream.firstOffset();
-    if (offset > 0 && mayHaveSurvivors) {
+    if (offset > 0 && mayHaveSurvivors()) {
       ranges.add(0, new SeedRange(stream.name(), stream.incarnation(), offset, offset));
     }
+  }
+
+  /** Returns false if the fork's history rules out every survivor. */
+  private boolean mayHaveSurvivors() {
+    Ancestor first = ancestors.get(0);
+    return base.getRunOffset() + baseRun > 0
+        || (!first.isRetried()
+            && first.resetPoints().stream().allMatch(ResetPoint::hasCompletedWork));
+  }
+
+  /**
+   * Returns whether the base stream, which no longer exists, may have had survivors. Without {@code
+   * hasTombstone}, only the history can show that it was written.
+   */
+  boolean mayHaveLostSurvivors(boolean hasTombstone) {
+    return ancestors.get(0).resetPoints().stream().anyMatch(ResetPoint::hasOutput)
+        || (hasTombstone && (base.getRunOffset() + baseRun > 0 || !childRunIds.isEmpty()));
   }
 
   /** {@code baseChildren} have surviving commits, and are in the order of their last ones. */

@@ -620,17 +620,22 @@ class ForkTest extends ResolverTestBase {
         () -> assertThat(system.readTexts(root.getPlainName())).containsExactly("a", "again"));
   }
 
-  @Test
-  void forkOfADeletedStreamIsEmpty() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkOfADeletedStreamEndsWithDataLostIfItLacksSurvivors(boolean hasSurvivors) {
     system.startResolver(WITHOUT_SCANS);
     ScriptedWorkflow workflow = system.startWorkflow();
-    Point point = workflow.write("a", "b");
+    workflow.startActivity().complete();
+    Point beforeA = workflow.write("a");
+    Point beforeB = workflow.write("b");
     system.deleteStream(workflow.getStreamName());
 
-    workflow.reset(point);
+    workflow.reset(hasSurvivors ? beforeB : beforeA);
     workflow.write("again");
 
-    assertThat(system.readTexts(workflow.getStreamName())).containsExactly("again");
+    assertThat(system.describeStream(workflow.getStreamName()).endReason())
+        .isEqualTo(hasSurvivors ? "data-lost" : null);
+    assertThat(system.readTexts(workflow.getPlainName())).containsExactly("again");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.epochstream.resolver.temporal.history;
 
 import com.google.protobuf.util.Timestamps;
+import io.epochstream.resolver.temporal.format.CompletionStamp;
 import io.epochstream.resolver.temporal.format.RunScope;
 import io.epochstream.resolver.temporal.format.TaskPosition;
 import io.temporal.api.history.v1.HistoryEvent;
@@ -21,6 +22,7 @@ public final class ResetPoint {
   private final Set<String> completedTaskKeys = new HashSet<>();
   private final Map<Long, Child> childrenByInitiatedId = new HashMap<>();
   private long lastWorkflowTaskStartedId;
+  private boolean hasOutput;
   private String baseRunId = "";
   private String earlierResetRunId = "";
   private long resetAtMs;
@@ -43,6 +45,7 @@ public final class ResetPoint {
 
   /** Returns whether further events are needed. */
   boolean addEvent(HistoryEvent event) {
+    hasOutput |= CompletionStamp.findWriter(event).isPresent();
     switch (event.getEventType()) {
       case EVENT_TYPE_ACTIVITY_TASK_SCHEDULED ->
           taskKeysByScheduledId.put(event.getEventId(), computeTaskKeys(event));
@@ -134,6 +137,11 @@ public final class ResetPoint {
   /** Returns whether a workflow task had completed, without which a run has no output. */
   public boolean hasCompletedWork() {
     return lastWorkflowTaskStartedId > 0;
+  }
+
+  /** Returns whether a task that had opened an attempt had completed. */
+  public boolean hasOutput() {
+    return hasOutput;
   }
 
   public Collection<Child> getChildren() {
