@@ -12,6 +12,7 @@ import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.Fields;
 import io.epochstream.protocol.Limits;
 import io.epochstream.protocol.MalformedDataException;
+import io.epochstream.protocol.wire.ValueCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -135,6 +136,8 @@ public final class RowCodec {
           value.feedHistory.writeTo(output);
           if (value.hasOffsetHistory()) {
             value.offsetHistory.writeTo(output.writeBoolean(value.hasArchivedNames()));
+            ValueCodec.writeList(
+                output, value.machineClocks, (buffer, clock) -> clock.writeTo(buffer));
           }
         });
   }
@@ -187,6 +190,7 @@ public final class RowCodec {
     }
     if (version >= OFFSET_HISTORY_VERSION) {
       shard.offsetHistory = ClockOffsetHistory.readFrom(input);
+      shard.machineClocks = ValueCodec.readList(input, MachineClockReading::readFrom);
     }
     return shard;
   }

@@ -3,6 +3,8 @@ package io.epochstream.core;
 import io.epochstream.core.feed.FeedHistory;
 import io.epochstream.protocol.Feature;
 import io.epochstream.protocol.ReservedNames;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The replicated state that the streams of one shard share. Owned by the shard loop. */
@@ -15,6 +17,11 @@ public final class ShardState {
   private static final long MIN_SKIPPED_INCARNATIONS = 1L << 32;
   private static final long MAX_SKIPPED_INCARNATIONS = 1L << 40;
 
+  private static final int MAX_MACHINE_CLOCKS = 8;
+
+  /** Exceeds the rounding errors of two readings of a machine's clock. */
+  private static final long MACHINE_CLOCK_TOLERANCE_MS = 10;
+
   private ShardSettings settings;
   private long timeMs;
   private long lastIncarnation;
@@ -23,6 +30,12 @@ public final class ShardState {
   private long purgedIncarnation;
   private WallClockEstimate wallClock;
   ClockOffsetHistory offsetHistory = ClockOffsetHistory.EMPTY;
+
+  /**
+   * The clocks of the latest leaders, oldest first. Each has its time minus the shard time, plus
+   * the downtime that {@link #wallClock} has counted since.
+   */
+  List<MachineClockReading> machineClocks = List.of();
 
   /** The {@link DataLoss#unprovenTimeMs} that this state would have as the source of a rebuild. */
   long unprovenTimeMs = DataLoss.NO_TIME;
@@ -74,6 +87,7 @@ public final class ShardState {
             wallClock);
     copy.unprovenTimeMs = unprovenTimeMs;
     copy.offsetHistory = offsetHistory;
+    copy.machineClocks = machineClocks;
     copy.dataLoss = dataLoss;
     copy.featureLevel = featureLevel;
     copy.hasArchivedNames = hasArchivedNames;
@@ -266,10 +280,42 @@ public final class ShardState {
       offsetHistory =
           offsetHistory.withChange(timeMs, wallClock.latestOffsetMs(), wallClockMs - timeMs);
     }
+    if (wallClockMs - timeMs + MACHINE_CLOCK_TOLERANCE_MS
+        < Math.min(wallClock.latestOffsetMs(), wallClock.lowestOffsetMs())) {
+      // This may be a correction, whose offset includes downtime that is not counted yet.
+      machineClocks = List.of();
+    }
     wallClock = wallClock.withReading(timeMs, wallClockMs);
     if (!legacyEntry) {
       wallClock = wallClock.withLatestOffsetRetained();
     }
+  }
+
+  /**
+   * Records the leader's {@code reading} at the current shard time. Fixed expiries count the time
+   * by which that clock has advanced more than the shard's, as far as the wall clock shows it too.
+   */
+  public void recordMachineClock(MachineClockReading reading) {
+    MachineClockReading current = reading.addTime(-timeMs);
+    long measuredMs =
+        machineClocks.stream()
+            .filter(earlier -> earlier.clockId() == current.clockId())
+            .mapToLong(earlier -> current.timeMs() - earlier.timeMs() - MACHINE_CLOCK_TOLERANCE_MS)
+            .sum();
+    long downtimeMs =
+        Math.max(0, Math.min(measuredMs, wallClock.latestOffsetMs() - wallClock.lowestOffsetMs()));
+    wallClock = wallClock.withDowntime(downtimeMs);
+    List<MachineClockReading> clocks = new ArrayList<>();
+    machineClocks.stream()
+        .filter(other -> other.clockId() != current.clockId())
+        .forEach(other -> clocks.add(other.addTime(downtimeMs)));
+    clocks.add(current);
+    machineClocks =
+        List.copyOf(clocks.subList(Math.max(0, clocks.size() - MAX_MACHINE_CLOCKS), clocks.size()));
+  }
+
+  public boolean hasMachineClock(long clockId) {
+    return machineClocks.stream().anyMatch(clock -> clock.clockId() == clockId);
   }
 
   /** Returns the merged thresholds of all folded tombstones. */

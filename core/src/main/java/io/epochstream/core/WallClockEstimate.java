@@ -78,6 +78,17 @@ public record WallClockEstimate(
         NO_OFFSET);
   }
 
+  /** Raises the lower bounds by time that has certainly passed without shard time. */
+  WallClockEstimate withDowntime(long downtimeMs) {
+    return new WallClockEstimate(
+        latestOffsetMs,
+        confirmedOffsetMs,
+        candidateOffsetMs,
+        candidateSinceMs,
+        lowestOffsetMs + downtimeMs,
+        LongMath.saturatedAdd(unconfirmedOffsetMs, downtimeMs));
+  }
+
   /** Retains {@code latestOffsetMs} if it may be the correction of clocks that were ahead. */
   WallClockEstimate withLatestOffsetRetained() {
     long stepMs = lowestOffsetMs - latestOffsetMs;

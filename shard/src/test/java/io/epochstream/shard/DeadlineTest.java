@@ -2,6 +2,7 @@ package io.epochstream.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.core.MachineClockReading;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.ErrorCode;
@@ -16,7 +17,9 @@ import io.epochstream.shard.state.ShardCounters;
 import io.epochstream.storage.Table;
 import io.epochstream.storage.fakes.MemoryKeyValueStore;
 import io.epochstream.testsupport.KnownIssues;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -286,10 +289,36 @@ class DeadlineTest {
     shard.runFor(5_000);
     ErrorCode errorCode = shard.getErrorCode(new Query.Describe("expiring"));
     KnownIssues.expectFailure(
-        "A fixed expiry is late by all earlier downtime",
+        "A fixed expiry is late by some downtime",
         "expected: STREAM_NOT_FOUND but was: null",
         () -> assertThat(errorCode).isEqualTo(ErrorCode.STREAM_NOT_FOUND));
     assertExpiresAfter(2 * DAY_MS);
+  }
+
+  /** The clocks also step ahead during one restart, which the machines do not measure. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 86_400_000})
+  void fixedExpiryCountsTheDowntimeOfProcesses(long clockErrorMs) {
+    AtomicLong errorMs = new AtomicLong();
+    shard.machineClock =
+        () -> new MachineClockReading(shard.leaderIndex, shard.nowMs - errorMs.get());
+    restartWithClockStep(0);
+    for (int leaderIndex : List.of(1, 0, 1, 0)) {
+      shard.writeCheckpoints();
+      restartWithClockStep(DAY_MS);
+      shard.electLeader(leaderIndex);
+      shard.runUntilIdle();
+    }
+    errorMs.set(clockErrorMs);
+    restartWithClockStep(DAY_MS + clockErrorMs);
+
+    createStream(new Expiry(Expiry.UNSET, shard.nowMs - clockErrorMs + 5_000));
+    shard.runFor(4_900);
+
+    assertThat(shard.getErrorCode(new Query.Describe("expiring"))).isNull();
+    shard.runFor(200);
+    assertThat(shard.getErrorCode(new Query.Describe("expiring")))
+        .isEqualTo(ErrorCode.STREAM_NOT_FOUND);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.epochstream.shard;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.core.MachineClockReading;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.CommittedRecords;
@@ -26,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The replicas of one shard around a log that the test commits, in place of a Raft group. */
@@ -55,6 +57,10 @@ final class TestShard {
   private final int featureLevel;
   private long restoreId;
   long nowMs = START_MS;
+
+  /** The clock of the nodes that start from now on. */
+  Supplier<MachineClockReading> machineClock;
+
   int leaderIndex;
   boolean commitsStalled;
   boolean confirmationsStalled;
@@ -354,6 +360,7 @@ final class TestShard {
   private TestReplica startNode(MemoryKeyValueStore store) {
     TestReplica node = new TestReplica(store, new ShuffledLoop(random, nowMs), route, settings);
     node.context.setFeatureLevels(featureLevel, Feature.SUPPORTED_LEVELS.highest());
+    node.context.machineClock = machineClock;
     return node;
   }
 

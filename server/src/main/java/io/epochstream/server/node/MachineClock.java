@@ -1,5 +1,7 @@
 package io.epochstream.server.node;
 
+import com.google.common.hash.Hashing;
+import io.epochstream.core.MachineClockReading;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +18,12 @@ public record MachineClock(String bootId, LongSupplier nanoTime) {
     } catch (IOException e) {
       return new MachineClock(UUID.randomUUID().toString(), System::nanoTime);
     }
+  }
+
+  /** Machines that are cloned from one running image share a boot id, but no node id. */
+  MachineClockReading readForNode(int nodeId) {
+    return new MachineClockReading(
+        Hashing.murmur3_128().hashUnencodedChars(nodeId + "/" + bootId).asLong(), getTimeMs());
   }
 
   long getTimeMs() {

@@ -154,7 +154,7 @@ public final class Leader {
         new DataLossRecorder(
             state, proposer, speculativeShard, bulkReadExecutor, this::maintainStream);
     dataLossRecorder.recordRestore(group.getMajorityWallClockMs());
-    wallClockRecorder = new WallClockRecorder(state.clock, group, proposer, speculativeShard);
+    wallClockRecorder = new WallClockRecorder(state, group, proposer, speculativeShard);
     wallClockRecorder.recordIfDue();
     resolverGate = new ResolverGate(resolverQueue, speculativeShard::getLastAttemptNumber);
     offloader = new Offloader(state, this, proposer, recaller, bulkReadExecutor);

@@ -3,6 +3,7 @@ package io.epochstream.shard.leader;
 import static com.google.common.base.Preconditions.checkState;
 
 import io.epochstream.core.DataLoss;
+import io.epochstream.core.MachineClockReading;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.group.ReplicaGroup;
@@ -17,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -138,6 +140,25 @@ final class Proposer {
     sealOpenEntry();
     timeMs = state.clock.getTimeMs();
     ShardEntry entry = startEntry(wallClockMs);
+    openEntry = entry;
+    sealOpenEntry();
+    return entry;
+  }
+
+  /**
+   * Adds an entry without operations that has the time of {@code machineClock}. Returns null
+   * instead if a pause has separated that time from the shard time.
+   */
+  @Nullable ShardEntry tryAddMachineClockEntry(Supplier<MachineClockReading> machineClock) {
+    long startMs = state.clock.getTimeMs();
+    MachineClockReading reading = machineClock.get();
+    long endMs = state.clock.getTimeMs();
+    if (endMs - startMs > 1) {
+      return null;
+    }
+    sealOpenEntry();
+    timeMs = endMs;
+    ShardEntry entry = startEntry(new ShardEntry(timeMs, reading));
     openEntry = entry;
     sealOpenEntry();
     return entry;

@@ -1,10 +1,16 @@
 package io.epochstream.shard.leader;
 
+import io.epochstream.core.MachineClockReading;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.WallClockEstimate;
+import io.epochstream.protocol.Feature;
 import io.epochstream.replication.group.ReplicaGroup;
+import io.epochstream.shard.state.AppliedState;
 import io.epochstream.shard.state.ShardClock;
+import io.epochstream.shard.state.ShardEntry;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Logs the wall clock of a majority of the voters, for one term of leadership. */
 final class WallClockRecorder {
@@ -18,11 +24,16 @@ final class WallClockRecorder {
   private final ReplicaGroup group;
   private final Proposer proposer;
   private final ShardState speculativeShard;
+  private final @Nullable Supplier<MachineClockReading> machineClock;
   private long recordedAtMs;
 
+  /** The reading that this leader has logged last, or null. */
+  private @Nullable MachineClockReading machineReading;
+
   WallClockRecorder(
-      ShardClock clock, ReplicaGroup group, Proposer proposer, ShardState speculativeShard) {
-    this.clock = clock;
+      AppliedState state, ReplicaGroup group, Proposer proposer, ShardState speculativeShard) {
+    clock = state.clock;
+    machineClock = state.context.machineClock;
     this.group = group;
     this.proposer = proposer;
     this.speculativeShard = speculativeShard;
@@ -55,6 +66,20 @@ final class WallClockRecorder {
         recordReading(supportedClockMs);
       }
       recordReading(wallClockMs);
+    }
+    recordMachineClockIfDue();
+  }
+
+  private void recordMachineClockIfDue() {
+    if (machineClock != null
+        && Feature.MACHINE_CLOCKS.isEnabledAt(speculativeShard.getFeatureLevel())
+        && (machineReading == null
+            || !speculativeShard.hasMachineClock(machineReading.clockId()))) {
+      ShardEntry entry = proposer.tryAddMachineClockEntry(machineClock);
+      if (entry != null) {
+        entry.applyHeader(speculativeShard);
+        machineReading = entry.machineClock();
+      }
     }
   }
 

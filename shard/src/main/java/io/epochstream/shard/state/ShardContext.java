@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochstream.core.DataLoss;
+import io.epochstream.core.MachineClockReading;
 import io.epochstream.core.ShardState;
 import io.epochstream.core.tier.BlockLocation;
 import io.epochstream.protocol.Feature;
@@ -28,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,10 @@ public final class ShardContext {
   public final ReadScheduler packSlots = new ReadScheduler(MAX_PACKED_OBJECTS);
 
   public @Nullable ObjectTier objectTier;
+
+  /** Reads the machine's clock, if the node has one. */
+  public @Nullable Supplier<MachineClockReading> machineClock;
+
   private @Nullable BlockFetcher blockFetcher;
 
   /** The memory of cached streams. */

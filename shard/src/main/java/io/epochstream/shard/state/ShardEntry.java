@@ -1,6 +1,7 @@
 package io.epochstream.shard.state;
 
 import io.epochstream.core.DataLoss;
+import io.epochstream.core.MachineClockReading;
 import io.epochstream.core.RowCodec;
 import io.epochstream.core.ShardSettings;
 import io.epochstream.core.ShardState;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param featureLevel the level that takes effect with this entry, or {@link #UNCHANGED_LEVEL}
  * @param settings the settings that take effect with this entry, or null if they are unchanged
  * @param dataLoss the shard's new {@link DataLoss}, or null if it is unchanged
+ * @param machineClock the leader's clock at {@code timeMs}, or null
  */
 public record ShardEntry(
     int version,
@@ -31,6 +33,7 @@ public record ShardEntry(
     int featureLevel,
     @Nullable ShardSettings settings,
     @Nullable DataLoss dataLoss,
+    @Nullable MachineClockReading machineClock,
     List<Operation> operations) {
   public static final long NO_WALL_CLOCK = 0;
   public static final int UNCHANGED_LEVEL = 0;
@@ -56,6 +59,7 @@ public record ShardEntry(
   private static final int SETTINGS_FLAG = 1;
   private static final int WALL_CLOCK_FLAG = 2;
   private static final int DATA_LOSS_FLAG = 4;
+  private static final int MACHINE_CLOCK_FLAG = 8;
 
   /** Shares its number space with the tags of the operations. */
   private static final int TIME_TAG = 7;
@@ -85,11 +89,16 @@ public record ShardEntry(
         featureLevel,
         settings,
         null,
+        null,
         operations);
   }
 
   public ShardEntry(long timeMs, DataLoss dataLoss) {
-    this(VERSION, timeMs, NO_WALL_CLOCK, UNCHANGED_LEVEL, null, dataLoss, List.of());
+    this(VERSION, timeMs, NO_WALL_CLOCK, UNCHANGED_LEVEL, null, dataLoss, null, List.of());
+  }
+
+  public ShardEntry(long timeMs, MachineClockReading machineClock) {
+    this(VERSION, timeMs, NO_WALL_CLOCK, UNCHANGED_LEVEL, null, null, machineClock, List.of());
   }
 
   public void writeHeader(ByteBuf output) {
@@ -102,7 +111,8 @@ public record ShardEntry(
     output.writeByte(
         (hasWallClock ? WALL_CLOCK_FLAG : 0)
             | (settings != null ? SETTINGS_FLAG : 0)
-            | (dataLoss != null ? DATA_LOSS_FLAG : 0));
+            | (dataLoss != null ? DATA_LOSS_FLAG : 0)
+            | (machineClock != null ? MACHINE_CLOCK_FLAG : 0));
     if (hasWallClock) {
       Fields.writeVarLong(output, wallClockMs);
     }
@@ -111,6 +121,9 @@ public record ShardEntry(
     }
     if (dataLoss != null) {
       dataLoss.writeTo(output);
+    }
+    if (machineClock != null) {
+      machineClock.writeTo(output);
     }
   }
 
@@ -139,6 +152,9 @@ public record ShardEntry(
     if (dataLoss != null) {
       shard.setDataLoss(dataLoss);
     }
+    if (machineClock != null) {
+      shard.recordMachineClock(machineClock);
+    }
   }
 
   /** Makes the operations refer to {@code encoded}, this entry's encoding, as decoded ones do. */
@@ -164,6 +180,8 @@ public record ShardEntry(
     long wallClockMs = (flags & WALL_CLOCK_FLAG) != 0 ? Fields.readVarLong(input) : NO_WALL_CLOCK;
     ShardSettings settings = (flags & SETTINGS_FLAG) != 0 ? RowCodec.readSettings(input) : null;
     DataLoss dataLoss = (flags & DATA_LOSS_FLAG) != 0 ? DataLoss.readFrom(input) : null;
+    MachineClockReading machineClock =
+        (flags & MACHINE_CLOCK_FLAG) != 0 ? MachineClockReading.readFrom(input) : null;
     List<Operation> operations =
         new ArrayList<>(
             Math.min(MAX_INITIAL_OPERATIONS, encoded.length / USUAL_OPERATION_BYTES + 1));
@@ -194,6 +212,6 @@ public record ShardEntry(
       operations.add(operation);
     }
     return new ShardEntry(
-        version, timeMs, wallClockMs, featureLevel, settings, dataLoss, operations);
+        version, timeMs, wallClockMs, featureLevel, settings, dataLoss, machineClock, operations);
   }
 }
