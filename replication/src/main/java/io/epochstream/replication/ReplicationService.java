@@ -343,7 +343,10 @@ public final class ReplicationService {
     checkArgument(parent != null, "parent shard %s is not started", parentShardId);
     Configuration inherited = parent.getLog().getConfigurationAt(splitIndex);
     Membership membership = inherited.membership();
-    parent.getLog().setSplitPosition(parent.getLog().getPosition(splitIndex));
+    LogPosition split = parent.getLog().getPosition(splitIndex);
+    parent.getLog().setSplitPosition(split);
+    // The parent's next recovery must reach the split, even if this node never acknowledged it.
+    node.witness().advancePosition(parentShardId, split.term(), splitIndex);
     // The marker holds the commit index, so that a restart repeats the split without a leader.
     parent.getLog().saveCommitIndex();
     Replica child = addReplica(childShardId, stateMachine);
@@ -361,7 +364,9 @@ public final class ReplicationService {
               State.COMPLETE);
       child.getLog().saveTerm(term, node.nodeId());
     }
-    if (stored || parent.mayHaveAppliedBefore(splitIndex)) {
+    if (stored
+        || parent.mayHaveAppliedBefore(splitIndex)
+        || node.witness().findBound(childShardId) != null) {
       node.loop().execute(() -> child.start(membership.voters()));
     } else {
       node.loop().execute(child::startWithoutRecovery);

@@ -3,6 +3,7 @@ package io.epochstream.replication;
 import static io.epochstream.replication.DigestStateMachine.CHILD_GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstream.replication.group.BootWitness;
 import io.epochstream.replication.group.ReplicationSettings;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -194,6 +195,26 @@ class RunningMajorityTest {
     cluster.nodes.forEach(TestNode::cutPower);
     List.of(1, 2).forEach(cluster::restartNode);
     awaitProgress();
+  }
+
+  /** Otherwise a restart could take the child for a new group, and forget its votes. */
+  @Test
+  void boundCoversASplitThatARecoveryHasApplied() {
+    retainsWholeLog = true;
+    startCluster(3);
+    TestNode third = cluster.getNode(3);
+    third.crash();
+    cluster.runMillis(100);
+    long earlierIndex = cluster.getNode(1).getStatus(0).lastIndex();
+    cluster.getNode(1).stateMachines.get(0).proposeSplit();
+    cluster.entryBytes = 64 << 10;
+    cluster.runMillis(1000);
+
+    cluster.restartNode(3);
+    cluster.waitUntil("the child", () -> third.getStatus(CHILD_GROUP_ID) != null);
+    assertThat(third.getStatus(0).takesPartInRaft()).isFalse();
+    assertThat(new BootWitness(third.witnessMemory).findBound(0).position().index())
+        .isGreaterThan(earlierIndex);
   }
 
   /** Node 2 runs on another machine for a while, and returns to its old disk and witness. */
