@@ -18,6 +18,8 @@ and was not ready after 120 s. With the fix it started 19, and was ready after 2
 
 **Cost.** The first attempts are still lost. A stalled receiver pins its source's snapshot for longer, which delays the deletion of compacted segments.
 
-**Limits.** By the transport's timeouts, a frame that takes over 4 s ends its session, so a link below about 256 KiB/s still delivers no page.
+**Second fix.** A frame that took over 4 s ended its session, so a link below about 256 KiB/s delivered no page. A receiver now keeps the session of its source while bytes arrive.
+
+**Limits.** By the timeouts, a page must still arrive within 30 s, which needs about 35 KiB/s.
 
 **Test.** `RebuildTest`: `rebuildWithPagesSlowerThanTheInitialTimeoutFinishes` and `rebuildOverASlowLinkFinishes`.

@@ -43,7 +43,7 @@ class RebuildTest {
 
   /** The source counts as failed during each frame that takes over 1 s. */
   @ParameterizedTest
-  @ValueSource(ints = {1500, 3500})
+  @ValueSource(ints = {1500, 3500, 6000})
   void rebuildOverASlowLinkFinishes(int pageTransferMs) {
     TestCluster cluster = new TestCluster(1, 3, 1).start();
     cluster.runMillis(5000);

@@ -97,6 +97,11 @@ public final class PeerLink {
 
   private boolean peerReceivesSlowFrame;
 
+  /**
+   * The time since bytes of the incomplete frame last arrived, counted in ticks that the loop ran.
+   */
+  private long sinceProgressNanos;
+
   /** The promise for later frames, which only the followers of this node get. */
   private long promisedSilenceNanos;
 
@@ -153,10 +158,15 @@ public final class PeerLink {
       return;
     }
     incompleteFrameNanos = Math.max(incompleteFrameNanos, 0);
+    sinceProgressNanos = 0;
     if (congestionNanos < CONGESTION_LIMIT_NANOS) {
       fastHeartbeatDue = true;
       detector.recordFrameProgress();
     }
+  }
+
+  boolean hasFrameProgressWithin(long durationNanos) {
+    return incompleteFrameNanos >= 0 && sinceProgressNanos <= durationNanos;
   }
 
   boolean isWritable() {
@@ -214,6 +224,7 @@ public final class PeerLink {
   void runTick(long watchdogPromiseNanos) {
     if (incompleteFrameNanos >= 0) {
       incompleteFrameNanos += FailureDetector.TICK_NANOS;
+      sinceProgressNanos += FailureDetector.TICK_NANOS;
       congestionNanos =
           Math.min(congestionNanos + FailureDetector.TICK_NANOS, 2 * CONGESTION_LIMIT_NANOS);
     } else {

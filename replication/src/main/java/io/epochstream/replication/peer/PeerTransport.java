@@ -156,6 +156,14 @@ public final class PeerTransport {
     }
   }
 
+  /**
+   * For the next seconds, keeps the session with {@code peerId} open while a frame arrives, however
+   * slowly. Otherwise a page that takes several seconds would never complete.
+   */
+  public void retainSlowSession(int peerId) {
+    usePeer(peerId).transferDeadlineNanos = loop.nanoTime() + SILENT_SESSION_TIMEOUT_NANOS;
+  }
+
   /** Sends {@code message} in the current session, or drops it if there is none. */
   public void send(int peerId, int groupId, PeerMessage message) {
     tickInterval.recordMessage(message);
@@ -356,7 +364,9 @@ public final class PeerTransport {
           peer.dialIfDue();
         }
       } else if (peer.detector.isTimedOut()
-          && peer.detector.getSilenceNanos() > SILENT_SESSION_TIMEOUT_NANOS) {
+          && peer.detector.getSilenceNanos() > SILENT_SESSION_TIMEOUT_NANOS
+          && !(loop.nanoTime() - peer.transferDeadlineNanos < 0
+              && peer.link.hasFrameProgressWithin(SILENT_SESSION_TIMEOUT_NANOS))) {
         peer.replaceLink(null);
       } else {
         peer.link.runTick(promisedSilenceNanos);
@@ -466,6 +476,7 @@ public final class PeerTransport {
     @Nullable PeerLink link;
     @Nullable Endpoint dial;
     long nextDialNanos = loop.nanoTime();
+    long transferDeadlineNanos = loop.nanoTime();
     long unusedNanos;
     boolean linkFailed;
     boolean outboundFailed;

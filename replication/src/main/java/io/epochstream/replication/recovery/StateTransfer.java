@@ -162,6 +162,7 @@ public final class StateTransfer {
   }
 
   void runTick() {
+    node.transport().retainSlowSession(sourceId);
     if (awaitsSpace || !node.transport().isAlive(sourceId)) {
       stepStartNanos = node.loop().nanoTime();
     }
