@@ -2,6 +2,7 @@
 import { expect, inject, test } from "vitest";
 import { EpochStreamClient, StreamState } from "../src/index.js";
 import { forkStream, sendRequest } from "./support/forks.js";
+import { expectFailure } from "./support/known-issues.js";
 import { commitRecords } from "./support/streams.js";
 
 const urls = inject("nodeUrls");
@@ -181,4 +182,15 @@ test("the state of a conversation drops only the discarded records", async () =>
     }
   }
   expect(state.committed).toEqual(["kept", "second", "third", "last"]);
+});
+
+test("getAttempts separates two plain appends of one millisecond", async () => {
+  const state = new StreamState();
+  const append = { type: "records", stream: "s", producer: "", epoch: [0, 0, 0], committedAtMs: 1 };
+  state.applyEvent({ ...append, offset: 0, records: ["first"] });
+  state.applyEvent({ ...append, offset: 1, records: ["second"] });
+  const attemptCount = state.getAttempts().length;
+  await expectFailure("StreamState.getAttempts joins two plain appends", /expected 1 to be 2/, () =>
+    expect(attemptCount).toBe(2),
+  );
 });

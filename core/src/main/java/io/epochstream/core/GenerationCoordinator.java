@@ -417,9 +417,10 @@ public final class GenerationCoordinator {
     DirectoryEdit edit = new DirectoryEdit(stream, conversation, streams, succeedsAlias);
     StreamState adopted = null;
     StreamUpdate.Preset preset = null;
-    // The expiry in a conversation's tombstone is only for the workflow that writes again.
+    // The expiry in a conversation's tombstone is only for the workflow that writes again, or
+    // forks.
     Expiry nameExpiry =
-        conversation.exists() || mayBeWrittenAgain(stream)
+        conversation.exists() || mayBeWrittenAgain(stream) || succeedsAlias
             ? conversation.getDirectory().expiry()
             : Expiry.NEVER;
     if (mayBecomeAlias(command, stream)

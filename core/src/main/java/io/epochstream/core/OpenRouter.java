@@ -78,9 +78,10 @@ public final class OpenRouter {
                     outcome ->
                         outcome.producer().equals(id.producer())
                             && outcome.epoch().equals(id.epoch()));
-    // An ended stream stores no fence, but its side generation still accepts the open.
+    // The abort goes where the open would. A continuation has no prefixes, and once it has ended,
+    // only its side generation accepts an open.
     String target =
-        (last.isClosed() || last.isRetired())
+        (last.isContinuation() ? last.isClosed() || last.isRetired() : !last.isUnused())
                 && !last.header.lineage.continuesProducer(id.producer())
                 // The side generation may itself lead to the last stream.
                 && !StreamNames.isSideGeneration(stream.getName())

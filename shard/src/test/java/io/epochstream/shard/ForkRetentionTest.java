@@ -144,6 +144,18 @@ class ForkRetentionTest {
   }
 
   @Test
+  void forkOfAnExpiredGenerationInheritsTheTtlOfItsName() {
+    createName(new Expiry(TTL_MS, Expiry.UNSET));
+    writeRecord(FIRST);
+    shard.runFor(2 * TTL_MS);
+    assertThat(listStreams()).isEmpty();
+
+    forkStream(FIRST, SECOND);
+
+    assertThat(shard.describeStream(SECOND).expiry().ttlMs()).isEqualTo(TTL_MS);
+  }
+
+  @Test
   void fixedExpiryIsNotPostponed() {
     createName(new Expiry(Expiry.UNSET, START_MS + 2 * RETENTION_MS));
     writeRecord(FIRST);

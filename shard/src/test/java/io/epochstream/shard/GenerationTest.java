@@ -344,7 +344,36 @@ class GenerationTest {
 
     assertThat(shard.getErrorCode(new TestAttempt(getTarget(surviving.open())).open()))
         .isEqualTo(ErrorCode.FENCED);
-    assertThat(shard.getErrorCode(discarded.open())).isEqualTo(ErrorCode.FENCED);
+    Command open =
+        precedesSeed ? discarded.open() : new TestAttempt(getTarget(discarded.open())).open();
+    assertThat(shard.getErrorCode(open)).isEqualTo(ErrorCode.FENCED);
+  }
+
+  @Test
+  void abortOnASupersededGenerationSparesTheChildrenOfItsFork() {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1));
+    TestAttempt running = new TestAttempt(SECOND, "child/2/a", 1, 1);
+    shard.execute(running.open());
+
+    shard.execute(new TestAttempt(FIRST, "child/2/a", 1, 2).abort());
+
+    assertThat(shard.call(running.append(0, "answer"))).isEqualTo(new Response.Appended(1));
+  }
+
+  @Test
+  void forkRefusesAReplayOfACopiedTask() throws Exception {
+    write(FIRST, "workflow", 1, START_MS, "kept");
+    shard.execute(new Command.Supersede(FIRST, SECOND));
+    shard.execute(createSeed(SECOND, FIRST, START_MS + 1, getRange(FIRST, 0, 1)));
+
+    ErrorCode code = shard.getErrorCode(new TestAttempt(SECOND, 1, 1).open());
+
+    KnownIssues.expectFailure(
+        "A fork accepts a replay of a task whose commit it has copied",
+        "but was: null",
+        () -> assertThat(code).isEqualTo(ErrorCode.FENCED));
   }
 
   @Test
