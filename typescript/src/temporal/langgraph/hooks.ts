@@ -11,6 +11,7 @@ import {
   invokeRunnable,
   invokeTool,
   iterateModel,
+  streamModelEvents,
   streamRunnable,
 } from "./calls.js";
 import { GraphRun } from "./graph-run.js";
@@ -158,6 +159,7 @@ function patchCore(directory: string, extension: string): Promise<void> {
       ["StructuredTool", "call", invokeTool],
       ["BaseChatModel", "generate", invokeModel],
       ["BaseChatModel", "_streamIterator", iterateModel],
+      ["BaseChatModel", "streamEvents", streamModelEvents],
       ["CallbackManagerForLLMRun", "handleLLMNewToken", dispatchToken],
       ["BaseLLM", "generate", invokeModel],
       ["BaseLLM", "_streamIterator", iterateModel],
@@ -317,7 +319,8 @@ async function startRun(
     .filter(({ name }) => name === "event_stream_tracer")
     .map((handler) => watchTracer(graphs, handler, events));
   const run = new GraphRun(graphs, {
-    values: [nodes, input],
+    nodes,
+    input,
     signal: config.signal,
     queue: items,
     eventQueues,
