@@ -114,7 +114,7 @@ public final class RestoreFounder implements ControlSession.RequestHandler {
     markedNode.records().forEach(map::mergeRecord);
     ownLostNodeIds = markedNode.lostNodeIds();
     lostNodeIds.addAll(ownLostNodeIds);
-    proposedId = ClusterIds.createRestoredId(plan, loop.getRandom());
+    proposedId = ClusterIds.createRestoredId(plan, map.getFeatureLevel().level(), loop.getRandom());
     mergedNodeIds.add(node.id());
     enlistedNodeIds.add(node.id());
   }

@@ -41,6 +41,9 @@ public enum Feature {
   /** The shard row's history of the wall clock offsets that have dated its commits. */
   CLOCK_OFFSET_HISTORY(3),
 
+  /** The part of a moved cluster's id that keeps its feed cursors valid. */
+  MOVED_FEED_CURSORS(3),
+
   /** The time of a supersede in the stream's row. */
   SUPERSEDE_TIMES(3),
 

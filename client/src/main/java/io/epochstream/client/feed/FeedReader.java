@@ -78,7 +78,8 @@ public final class FeedReader {
           Consumer<List<List<FeedItem>>> onLoaded =
               items -> callback.accept(createPage(request, cursor, result, items));
           if (request.includesRecords()) {
-            new FeedRecordLoader(sender, budget, result.steps(), onLoaded, failureHandler)
+            new FeedRecordLoader(
+                    sender, budget, request.prefix(), result.steps(), onLoaded, failureHandler)
                 .startReads();
           } else {
             onLoaded.accept(result.steps().stream().map(FeedReader::listItems).toList());

@@ -6,9 +6,11 @@ import com.google.common.collect.TreeRangeSet;
 import io.epochstream.protocol.CommittedRecords;
 import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.FeedEntry;
+import io.epochstream.protocol.FeedPosition;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.protocol.StreamHash;
 import io.epochstream.protocol.wire.ResponseSize;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,10 +41,11 @@ final class FeedRecordLoader {
           ErrorCode.OFFSET_TRIMMED,
           ErrorCode.STREAM_CONFLICT);
 
-  private record RangeEntry(FeedEntry entry, Range<Long> hashes) {}
+  private record RangeEntry(FeedEntry entry, Range<Long> hashes, FeedPosition position) {}
 
   private final FeedReader.Sender sender;
   private final PageBudget budget;
+  private final String prefix;
   private final List<FeedSweep.Step> steps;
   private final List<RangeEntry> entries = new ArrayList<>();
   private final Consumer<List<List<FeedItem>>> callback;
@@ -69,17 +72,20 @@ final class FeedRecordLoader {
   FeedRecordLoader(
       FeedReader.Sender sender,
       PageBudget budget,
+      String prefix,
       List<FeedSweep.Step> steps,
       Consumer<List<List<FeedItem>>> callback,
       Consumer<Response.Refused> failureHandler) {
     this.sender = sender;
     this.budget = budget;
+    this.prefix = prefix;
     this.steps = steps;
     this.callback = callback;
     this.failureHandler = failureHandler;
     for (FeedSweep.Step step : steps) {
       Range<Long> hashes = step.getHashes();
-      step.entries().forEach(entry -> entries.add(new RangeEntry(entry.entry(), hashes)));
+      step.entries()
+          .forEach(entry -> entries.add(new RangeEntry(entry.entry(), hashes, step.next())));
     }
     endIndex = entries.size();
   }
@@ -173,15 +179,39 @@ final class FeedRecordLoader {
         addRecords(page);
       } else if (response instanceof Response.Refused refusal
           && !REMOVAL_CODES.contains(refusal.code())) {
-        failure = refusal;
-        failedHashes.add(entries.get(index).hashes());
-        if (!refusal.code().isRetryable() || ++failureCount >= MAX_FAILED_READS) {
-          endIndex = nextIndex;
-        }
-        finishRead(null);
+        failRead(refusal);
+      } else if (response instanceof Response.Refused refusal
+          && refusal.code() == ErrorCode.STREAM_REPLACED) {
+        confirmRemoval();
       } else {
         finishRead(FeedItem.withoutRecords(entry, FeedItem.Omission.REMOVED));
       }
+    }
+
+    /** A data loss since the sweep also replaces incarnations, and then refuses the position. */
+    private void confirmRemoval() {
+      FeedPosition position = entries.get(index).position();
+      sender.send(
+          new Query.ReadFeed(
+              StreamHash.hashName(entry.stream()), prefix, position, position.sequence(), 1),
+          response -> {
+            if (index >= endIndex) {
+              finishRead(null);
+            } else if (response instanceof Response.Refused refusal) {
+              failRead(refusal);
+            } else {
+              finishRead(FeedItem.withoutRecords(entry, FeedItem.Omission.REMOVED));
+            }
+          });
+    }
+
+    private void failRead(Response.Refused refusal) {
+      failure = refusal;
+      failedHashes.add(entries.get(index).hashes());
+      if (!refusal.code().isRetryable() || ++failureCount >= MAX_FAILED_READS) {
+        endIndex = Math.min(endIndex, nextIndex);
+      }
+      finishRead(null);
     }
 
     private void addRecords(Response.Records page) {

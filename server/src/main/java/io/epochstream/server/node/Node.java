@@ -80,7 +80,7 @@ public final class Node {
             settings.replica(),
             environment.disk()::getFreeBytes);
 
-    shardContext.setClusterId(identity.clusterId());
+    shardContext.setClusterId(ClusterIds.getFeedId(identity.clusterId()));
     shardContext.setRestoreId(ClusterIds.getRestoreId(identity.clusterId()));
     log.setDelayShareSource(shardContext::getDelayShare);
     if (!Feature.BOOT_WITNESS.isEnabledAt(map.getFeatureLevel().level())) {

@@ -142,11 +142,11 @@ class RestoreRequestTest {
     Random random = new Random(1);
     String restoredId =
         ClusterIds.createRestoredId(
-            new RestorePlan("cluster", RestorePlan.Kind.BACKUP, List.of()), random);
+            new RestorePlan("cluster", RestorePlan.Kind.BACKUP, List.of()), 3, random);
     List<AddressChange> changes = List.of(new AddressChange(createAddress(1), createAddress(2)));
     String movedId =
         ClusterIds.createRestoredId(
-            new RestorePlan(restoredId, RestorePlan.Kind.MOVE, changes), random);
+            new RestorePlan(restoredId, RestorePlan.Kind.MOVE, changes), 3, random);
 
     assertThat(ClusterIds.getRestoreId("cluster")).isZero();
     assertThat(ClusterIds.getBaseId(restoredId)).isEqualTo("cluster");
@@ -154,10 +154,12 @@ class RestoreRequestTest {
     assertThat(ClusterIds.getRestoreId(movedId))
         .isNotZero()
         .isEqualTo(ClusterIds.getRestoreId(restoredId));
+    assertThat(ClusterIds.getFeedId(movedId)).isEqualTo(restoredId);
+    assertThat(ClusterIds.getFeedId(restoredId)).isEqualTo(restoredId);
   }
 
   private ControlMessage.Joined enlistNode(RestoreRequest request) {
-    String clusterId = ClusterIds.createRestoredId(request.plan(), new Random());
+    String clusterId = ClusterIds.createRestoredId(request.plan(), 3, new Random());
     new EnlistmentFile(disk, () -> {}).storeClusterId(clusterId);
     return new ControlMessage.Joined(
         clusterId,

@@ -10,25 +10,35 @@ import io.epochstream.client.feed.FeedPage;
 import io.epochstream.client.feed.FeedReader;
 import io.epochstream.client.feed.FeedRequest;
 import io.epochstream.controller.ControllerSettings;
+import io.epochstream.controller.metadata.RestorePlan;
 import io.epochstream.controller.rebuild.BackupSource;
 import io.epochstream.protocol.AttemptId;
 import io.epochstream.protocol.Command;
 import io.epochstream.protocol.Epoch;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.FeedEntry;
+import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.backup.BackupSettings;
 import io.epochstream.server.backup.RestorePlanner;
 import io.epochstream.server.node.NodeSettings;
+import io.epochstream.server.node.RestoreRequest;
 import io.epochstream.shard.state.ReplicaSettings;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a new cursor gets after a restore of shards that have split. */
 class FeedRestoreTest {
@@ -93,6 +103,93 @@ class FeedRestoreTest {
             STREAMS.stream().map(stream -> stream + ": " + stream + "/2").toList());
   }
 
+  @Test
+  void newCursorGetsTheCommitsFromBeforeTheRestore() throws Exception {
+    commitInAllStreams(1);
+
+    restoreCluster();
+
+    List<FeedItem> items = readFeed();
+    KnownIssues.expectFailure(
+        "A new feed cursor gets no commit from before a restore",
+        "to match given predicate",
+        () -> assertThat(items).anyMatch(item -> item.entry().type() == FeedEntry.Type.COMMIT));
+  }
+
+  /** The prepared attempts give the streams new incarnations in the restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pageReportsRecordsAsRemovedOnlyWithoutADataLoss(boolean restores) {
+    commitInAllStreams(1);
+    STREAMS.forEach(stream -> prepareAttempt(stream, 2));
+    Deque<Runnable> heldReads = new ArrayDeque<>();
+    List<Object> results = new ArrayList<>();
+    SimulatedClient consumer = client;
+    FeedReader reader =
+        new FeedReader(
+            consumer.loop,
+            (query, callback) -> {
+              Consumer<Response> reply =
+                  response -> consumer.loop.execute(() -> callback.accept(response));
+              Runnable send = () -> client.loop.execute(() -> channel.send(query, reply));
+              if (query instanceof Query.Read && heldReads.isEmpty()) {
+                heldReads.add(send);
+              } else {
+                send.run();
+              }
+            });
+    FeedRequest request = FeedRequest.ofPrefix("").withRecords().withCursor(FeedRequest.EARLIEST);
+    consumer.loop.execute(() -> reader.readPage(request, results::add, results::add));
+    cluster.awaitCondition("the first read of records", () -> !heldReads.isEmpty());
+
+    if (restores) {
+      restoreCluster();
+    } else {
+      STREAMS.forEach(stream -> executeCommand(new Command.Delete(stream, 0)));
+      cluster.runFor(Duration.ofSeconds(3));
+      STREAMS.forEach(stream -> prepareAttempt(stream, 3));
+    }
+    heldReads.element().run();
+    cluster.awaitCondition("the page", () -> !results.isEmpty());
+
+    if (restores) {
+      assertThat(results.get(0))
+          .isInstanceOfSatisfying(
+              Response.Refused.class,
+              refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.STREAM_REPLACED));
+    } else {
+      assertThat(((FeedPage) results.get(0)).items())
+          .hasSameSizeAs(STREAMS)
+          .allMatch(item -> item.omission() == FeedItem.Omission.REMOVED);
+    }
+  }
+
+  @Test
+  void cursorContinuesThroughTwoMoves() {
+    commitInAllStreams(1);
+    String cursor = readPage(FeedRequest.NOW).nextCursor();
+    commitInAllStreams(2);
+
+    for (int count = 0; count < 2; count++) {
+      cluster.runFor(Duration.ofSeconds(15));
+      for (SimulatedNode node : cluster.nodes) {
+        node.kill();
+        RestoreRequest.markDisk(
+            node.getStorage().disk(), RestorePlan.Kind.MOVE, List.of(), List.of());
+      }
+      cluster.objectStores.enableBackup(BackupSettings.DEFAULTS);
+      cluster.nodes.forEach(SimulatedNode::start);
+      cluster.pollCondition(
+          "the move", () -> cluster.nodes.stream().allMatch(SimulatedNode::isReady));
+    }
+    channel = client.openChannel(ChannelOptions.DEFAULT);
+
+    assertThat(readFeed(cursor))
+        .extracting(FeedRestoreTest::formatRecords)
+        .containsExactlyInAnyOrderElementsOf(
+            STREAMS.stream().map(stream -> stream + ": " + stream + "/2").toList());
+  }
+
   private static String formatRecords(FeedItem item) {
     RecordBatch records = item.records();
     return item.entry().stream()
@@ -141,26 +238,32 @@ class FeedRestoreTest {
 
   /** Reads with a new cursor until it is up to date. */
   private List<FeedItem> readFeed() {
-    FeedReader reader = new FeedReader(client.loop, channel::send);
+    return readFeed(FeedRequest.EARLIEST);
+  }
+
+  private List<FeedItem> readFeed(String firstCursor) {
     List<FeedItem> items = new ArrayList<>();
-    String cursor = FeedRequest.EARLIEST;
+    String cursor = firstCursor;
     FeedPage page;
     do {
-      FeedRequest request = FeedRequest.ofPrefix("").withRecords().withCursor(cursor);
-      page =
-          cluster.awaitResult(
-              "a feed page",
-              client.loop,
-              callback ->
-                  reader.readPage(
-                      request,
-                      callback,
-                      refusal -> {
-                        throw new IllegalStateException("the feed got " + refusal);
-                      }));
+      page = readPage(cursor);
       items.addAll(page.items());
       cursor = page.nextCursor();
     } while (!page.upToDate());
     return items;
+  }
+
+  private FeedPage readPage(String cursor) {
+    FeedReader reader = new FeedReader(client.loop, channel::send);
+    return cluster.awaitResult(
+        "a feed page",
+        client.loop,
+        callback ->
+            reader.readPage(
+                FeedRequest.ofPrefix("").withRecords().withCursor(cursor),
+                callback,
+                refusal -> {
+                  throw new IllegalStateException("the feed got " + refusal);
+                }));
   }
 }
