@@ -1,7 +1,9 @@
 package io.epochstream.controller.rebuild;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -57,6 +59,23 @@ final class ClusterSurvey {
     map.getShards().stream()
         .filter(this::hasFailed)
         .forEach(group -> failedGroupIds.add(group.id()));
+    addShardsOfUnknownRebuilds();
+  }
+
+  /**
+   * Two shards start at one hash if every map is from before the rebuild that has replaced the
+   * first. Only another rebuild of that range removes it from the maps.
+   */
+  private void addShardsOfUnknownRebuilds() {
+    Multimaps.index(
+            Iterables.filter(map.getShards(), shard -> !shard.isController()),
+            ShardDescriptor::startHash)
+        .asMap()
+        .values()
+        .stream()
+        .filter(shards -> shards.size() > 1)
+        .flatMap(Collection::stream)
+        .forEach(shard -> failedGroupIds.add(shard.id()));
   }
 
   List<HostedReplica> listReplicas(int groupId) {
@@ -151,7 +170,9 @@ final class ClusterSurvey {
     List<ShardDescriptor> shards =
         map.getShards().stream()
             .filter(shard -> !shard.isController())
-            .sorted(Comparator.comparingLong(ShardDescriptor::startHash))
+            .sorted(
+                Comparator.comparingLong(ShardDescriptor::startHash)
+                    .thenComparingInt(ShardDescriptor::id))
             .toList();
     List<FailedRange> ranges = new ArrayList<>();
     for (int i = 0; i < shards.size(); i++) {

@@ -336,6 +336,30 @@ class SalvageTest {
     assertAllRecordsAreRebuilt(nodes);
   }
 
+  /** The rebuilt shards serve, but the map also lists the shards that they have replaced. */
+  @Test
+  void rebuildRemovesTheReplacedShardsOfAMapWithoutItsCopy() throws IOException {
+    List<Path> nodes = copyCluster(singleNode);
+    Path mapFile = nodes.get(0).resolve(ClusterMapFile.FILE_NAME);
+    startNodes(nodes).close();
+    byte[] oldMap = Files.readAllBytes(mapFile);
+    flipBit(nodes.get(0).resolve("0000000000000000000.wal"), formatRecord("own", 7));
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges()).isNotEmpty();
+      createLateStreams(cluster.getUrl());
+    }
+    Files.write(mapFile, oldMap);
+    Files.delete(nodes.get(0).resolve("cluster.map.copy"));
+
+    try (RebuildFixture cluster = new RebuildFixture(nodes)) {
+      assertThat(cluster.rebuild("").ranges()).isNotEmpty().allMatch(range -> range.lossless());
+
+      assertThat(cluster.getFailures()).isEmpty();
+      assertThat(readStreams(cluster.getUrl())).isEqualTo(EXPECTED_RECORDS);
+      assertLateStreamsAreServed(cluster.getUrl(), -1);
+    }
+  }
+
   /** The log has lost an early entry, so only a stored state can recover the early streams. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
