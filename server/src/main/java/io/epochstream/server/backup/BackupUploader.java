@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one node's part of the continuous backup. No write or read waits for it. It holds a bounded
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the shard needs a new base. Owned by the shard loop.
  */
 public final class BackupUploader {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupUploader.class);
   private static final int MAX_CONCURRENT_CYCLES = 8;
   private static final long FLUSH_TIMEOUT_NANOS = 2_000_000_000L;
   private static final long FLUSH_POLL_NANOS = 10_000_000;
@@ -117,6 +120,7 @@ public final class BackupUploader {
   private void runTick() {
     if (!closed) {
       control.loop().schedule(context.getRetryNanos(), this::runTick);
+      sealReplacedShards();
       updateUploaders();
       urgentSlot.releaseIfStalled();
       routineSlot.releaseIfStalled();
@@ -127,6 +131,18 @@ public final class BackupUploader {
       collectIfDue();
       tier.runTick(leadsController());
     }
+  }
+
+  /** A majority that was declared lost may reach the store, but no node that knows the rebuild. */
+  private void sealReplacedShards() {
+    uploaders.forEach(
+        (shardId, uploader) -> {
+          if (uploader.isReplaced() && uploader.log.isUsable()) {
+            LOG.error(
+                "Shard {} stops, because the backup shows that a rebuild has replaced it", shardId);
+            control.replication().getReplacer().sealGroup(shardId);
+          }
+        });
   }
 
   private void updateUploaders() {

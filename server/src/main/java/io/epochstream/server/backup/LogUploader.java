@@ -138,6 +138,11 @@ final class LogUploader {
     confirmedNanos = Math.max(confirmedNanos - timeNanos, 0) + timeNanos;
   }
 
+  /** Returns whether the backup shows that a rebuild has replaced the shard. */
+  boolean isReplaced() {
+    return head != null && head.isReplaced();
+  }
+
   long getConfirmedNanos() {
     return confirmedNanos;
   }

@@ -40,6 +40,11 @@ record ShardHead(
     return new ShardHead(shardId, startHash, 0, 0, /* gapIndex= */ 1, null, 0, 0, List.of());
   }
 
+  /** Returns what {@code ClusterMap.isReplaced} does once the map has the successors' rebuilds. */
+  boolean isReplaced() {
+    return successors.stream().anyMatch(rebuilt -> rebuilt.overlaps(startHash, startHash + 1));
+  }
+
   /** Returns the index of {@code base}, or 0. */
   long getBaseIndex() {
     return base == null ? 0 : base.index();

@@ -16,6 +16,7 @@ import io.epochstream.protocol.Expiry;
 import io.epochstream.protocol.Query;
 import io.epochstream.protocol.RecordBatch;
 import io.epochstream.protocol.Response;
+import io.epochstream.replication.group.GroupStatus;
 import io.epochstream.replication.group.ReplicationSettings;
 import io.epochstream.server.backup.BackupException;
 import io.epochstream.server.backup.BackupSettings;
@@ -397,6 +398,34 @@ class ContinuousBackupTest {
     assertRecords(ledger.getAcknowledgedCounts());
     cluster.runFor(Duration.ofSeconds(15));
     assertThat(getStore().listAllKeys()).noneMatch(key -> key.matches(".*/\\w+/1(/.*)?"));
+    assertThat(listProblems(getStore())).isEmpty();
+  }
+
+  /** The first two nodes reach only each other and the store. */
+  @Test
+  void majorityThatARebuildHasReplacedStopsWithoutAContact() {
+    startCluster(BackupSettings.DEFAULTS, SimulationSettings.FIXED_PLACEMENT);
+    cluster.runFor(Duration.ofSeconds(2));
+    ledger.stop();
+    List.of("machine4", "machine5").forEach(cluster::addNode);
+    cluster.runFor(MAX_LOSS);
+    List<SimulatedNode> hiddenNodes = List.copyOf(cluster.nodes.subList(0, 2));
+    List<SimulatedNode> others = List.copyOf(cluster.nodes.subList(2, 5));
+    for (SimulatedNode node : hiddenNodes) {
+      others.forEach(other -> ClusterFixture.setDisconnected(cluster, node, other.getHost(), true));
+    }
+    cluster.runFor(Duration.ofSeconds(15));
+    ClusterFixture.rebuildCluster(cluster, cluster.getNode(3), 1, 2);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    Command create =
+        new Command.Create("lost", "text/plain", Expiry.NEVER, RecordBatch.ofStrings("1"), false);
+    hiddenNodes.forEach(
+        node -> node.runOnReplica(0, replica -> replica.submit(create, reply -> {})));
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertThat(hiddenNodes)
+        .allMatch(node -> node.findStatus(1).orElseThrow().role() == GroupStatus.Role.SEALED);
     assertThat(listProblems(getStore())).isEmpty();
   }
 

@@ -29,6 +29,7 @@ import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.shard.state.ShardCounters.Counter;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.fakes.MemoryObjectStore;
+import io.epochstream.testsupport.KnownIssues;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -293,6 +294,67 @@ class TieringTest {
     fixture.restartNodes();
     fixture.assertRecords("open", 0);
     fixture.assertRecords(archived, 0);
+  }
+
+  @Test
+  void archivedNameAcceptsANewGenerationDuringAnOutage() throws Exception {
+    startCluster(BackupSettings.DEFAULTS);
+    fixture.createStream(StreamNames.pinGeneration("chat", "first"), 10, /* close= */ true);
+    cluster.runFor(OFFLOAD_TIME);
+    cluster.objectStores.setConditions(1, 1);
+
+    Response response =
+        fixture.sendRequest(
+            new Command.Create(
+                StreamNames.pinGeneration("chat", "second"),
+                TieringFixture.CONTENT_TYPE,
+                Expiry.NEVER,
+                RecordBatch.ofStrings("message"),
+                /* close= */ true));
+
+    KnownIssues.expectFailure(
+        "An outage of the object store refuses writes to archived names",
+        "the object store is unavailable",
+        () -> assertThat(response).isInstanceOf(Response.Written.class));
+  }
+
+  /** The deletion of one stream moves the other's records to a new object. */
+  @Test
+  void copyFromBeforeTheRetentionHasItsOffloadedRecords() throws Exception {
+    startCluster(SHORT_RETENTION);
+    List<String> streams = createArchivedStreams("a", 2);
+    SimulatedBackup backup = new SimulatedBackup(cluster);
+    backup.addSnapshots(cluster.nodes);
+    fixture.sendRequest(new Command.Delete(streams.get(0), 0), Response.Done.class);
+    cluster.runFor(RETENTION.multipliedBy(5));
+
+    List<SimulatedNode> nodes = backup.markNodes();
+    cluster.objectStores.setPreviousUrls(List.of(fixture.url));
+    fixture.url = cluster.objectStores.enableBackup(SHORT_RETENTION);
+    nodes.forEach(SimulatedNode::start);
+    backup.awaitFounding(nodes);
+    fixture.reconnectWhenReady();
+
+    KnownIssues.expectFailure(
+        "An old directory copy can name deleted record objects",
+        "is missing",
+        () -> fixture.assertRecords(streams.get(1), 0));
+  }
+
+  @Test
+  void deletedRecordsLeaveTheStoreWhileTheirShardHasNoQuorum() throws Exception {
+    startCluster(SHORT_RETENTION);
+    String stream = createArchivedStreams("a", 1).get(0);
+    List<String> keys = fixture.listRecordKeys();
+    fixture.sendRequest(new Command.Delete(stream, 0), Response.Done.class);
+    cluster.nodes.subList(0, 2).forEach(SimulatedNode::kill);
+
+    cluster.runFor(RETENTION.multipliedBy(5));
+
+    KnownIssues.expectFailure(
+        "Erased records can outlive the erasure deadline",
+        "not to contain",
+        () -> assertThat(fixture.listRecordKeys()).doesNotContainAnyElementsOf(keys));
   }
 
   @Test
