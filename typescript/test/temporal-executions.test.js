@@ -202,7 +202,7 @@ test.concurrent("a run that ended without a stream does not get the stream of it
 });
 
 test.concurrent.for([["record"], [["child", ["record"]]]])(
-  "a reset does not restore the deleted records of the step %j",
+  "a reset reports the deleted records of the step %j",
   async ([step], context) => {
     const {
       expect,
@@ -213,6 +213,8 @@ test.concurrent.for([["record"], [["child", ["record"]]]])(
       signalWorkflow,
       waitForStream,
       expectStream,
+      expectTranscript,
+      baseName,
     } = await createExecutionFixture(context);
     const run = await startRun([step, "last", WAIT, "after"]);
     const name = await getStreamName(run);
@@ -223,7 +225,9 @@ test.concurrent.for([["record"], [["child", ["record"]]]])(
     const laterRun = await resetRun(run, "findLast");
     await signalWorkflow();
 
-    await expectStream(laterRun, "after", "end:completed");
+    await expectStream(laterRun, "end:data-lost");
+    await getHandle().result();
+    await expectTranscript(baseName, "after", "end:completed");
     expect(await getStreamName(run)).toBe(name);
   },
 );

@@ -3,11 +3,13 @@ package io.epochstream.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstream.protocol.Command;
+import io.epochstream.protocol.ErrorCode;
 import io.epochstream.protocol.SeedRange;
 import io.epochstream.protocol.SequenceRanges;
 import io.epochstream.protocol.StreamNames;
 import io.epochstream.shard.state.ReplicaSettings;
 import io.epochstream.storage.Table;
+import io.epochstream.testsupport.KnownIssues;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,23 @@ class RollbackTest {
         attempt.prepare(24),
         attempt.commit());
     shard.writeCheckpoints();
+  }
+
+  @Test
+  void appendAtAnEarlierRollbackIsRefused() throws Exception {
+    shard.execute(
+        attempt.open(),
+        attempt.append(0, "a"),
+        new Command.Rollback(attempt.id(), 1, SequenceRanges.of(0, 1)),
+        attempt.append(2, "b"),
+        new Command.Rollback(attempt.id(), 3, SequenceRanges.of(2, 3)));
+
+    ErrorCode code = shard.getErrorCode(attempt.append(1, "misnumbered"));
+
+    KnownIssues.expectFailure(
+        "An append at an earlier rollback's sequence is dropped",
+        "but was: null",
+        () -> assertThat(code).isEqualTo(ErrorCode.INVALID_REQUEST));
   }
 
   @Test
