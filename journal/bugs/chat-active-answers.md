@@ -12,6 +12,6 @@ An independent model-run test found four cases on real processes.
 **Cost.** The latest answer's display, and its page tools, pause while the page reads an earlier answer.
 
 **Wrong guesses.** We first let an open read continue beside a replay. With `ai` 6 its message then lost the approval's response, which the SDK applies only to its last read.
-A Stop that waited for each answer in turn returned early when another replay interrupted that one.
+A Stop that waited for each answer in turn returned early when another replay interrupted that one. And an answer's end replayed a question that followed it at once.
 
 **Test.** `chat-conversations.js` states the invariant for random questions, Stops, approvals and reloads, with `ai` 6 and 7.

@@ -341,3 +341,19 @@ test("a live page and a reload follow a fork on the cluster, and drop its provis
       .toEqual(["ready", undefined, "step-start", "Kept", "step-start", "Final"]);
   }
 });
+
+test("a question that follows an answer's end at once is read without a replay", async () => {
+  const streams = ["ai/first-question", "ai/second-question"];
+  const chunks = await generateChunks(["Answer"]);
+  await commitRecords(client, streams[0], [0, 1, 1], chunks, { close: true });
+  const writer = await stageRecords(client, streams[1], [0, 1, 1], chunks);
+  const startAnswer = () => ({ stream: streams.shift() });
+  const onFinish = vi.fn();
+  const chat = createChat("unused", { startAnswer }, { onFinish });
+  await chat.sendMessage({ text: "First" });
+  const request = chat.sendMessage({ text: "Second" });
+  await expect.poll(() => describeParts(chat).filter((part) => part === "Answer")).toHaveLength(2);
+  await commitAttempt(writer, { close: true });
+  await request;
+  expect(onFinish.mock.calls.map(([{ isAbort }]) => isAbort)).toEqual([false, false]);
+});

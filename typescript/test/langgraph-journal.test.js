@@ -3,6 +3,7 @@ import { setTimeout } from "node:timers/promises";
 import { AIMessage, HumanMessage } from "@langchain/core/messages";
 import { Context } from "@temporalio/activity";
 import {
+  Annotation,
   Command,
   interrupt,
   MemorySaver,
@@ -10,6 +11,7 @@ import {
   Send,
   START,
   StateGraph,
+  UntrackedValueChannel,
 } from "@langchain/langgraph";
 import { expect, test, vi } from "vitest";
 import { findOutput } from "../dist/temporal/activity-output.js";
@@ -394,3 +396,26 @@ test.each(
     expect(records).toEqual(["0: compose", "0 ends", "1 ends"]);
   },
 );
+
+test("a resume emits the values of a skipped node whose only write is untracked", async () => {
+  const checkpointer = new MemorySaver();
+  const putCheckpoint = checkpointer.put.bind(checkpointer);
+  checkpointer.put = async (config, checkpoint, metadata) => {
+    if (metadata.step === 1) failFirstAttempt();
+    return putCheckpoint(config, checkpoint, metadata);
+  };
+  const graph = new StateGraph(Annotation.Root({ ...State.spec, jumpTo: () => new UntrackedValueChannel() }))
+    .addNode({ route: () => ({ jumpTo: "answer" }), answer: () => ({ text: "Canberra" }) })
+    .addEdge(START, "route")
+    .addEdge("route", "answer")
+    .compile({ checkpointer });
+  const options = { ...CONFIG, streamMode: "values", durability: "sync" };
+  const records = await runAttempts((attempt) =>
+    writeItems(graph.stream(getInput(attempt), options), ({ text }) => text),
+  );
+  await expectFailure(
+    "A resumed TypeScript agent omits one repeated `values` item",
+    /\[ '', 'Canberra' \]/,
+    () => expect(records).toEqual(["", "", "Canberra"]),
+  );
+});

@@ -354,9 +354,10 @@ export class ChatSession<Message extends UIMessage> {
 
   async #replayActiveAnswer(): Promise<void> {
     await this.#waitForReplays();
-    const known = [...this.#activeAnswers].at(-1);
-    if (known !== undefined) {
-      this.#replayAnswer(Promise.resolve(known));
+    const answers = [...this.#activeAnswers];
+    // A new question, or another replay, may have come first.
+    if (answers.length > 0 && !answers.some(({ read }) => read?.isOpen)) {
+      this.#replayAnswer(Promise.resolve(answers.at(-1)!));
     }
   }
 
