@@ -519,3 +519,27 @@ async def test_retry_that_only_reads_a_checkpointer_of_a_later_class_is_refused(
 
     with pytest.raises(ApplicationError, match="has only read its state"):
         await run_attempts(answer_once)
+
+
+async def test_skipped_node_does_not_move_the_earlier_records_of_its_subagent():
+    class FailingSaver(InMemorySaver):
+        async def aput(self, config, checkpoint, metadata, versions):
+            if metadata["step"] == 2:
+                fail_first_attempt()
+            return await super().aput(config, checkpoint, metadata, versions)
+
+    subagent, config = build_approval_graph(), {"configurable": {"thread_id": "subagent"}}
+
+    async def draft(_state):
+        await subagent.ainvoke({}, config)
+
+    async def approve(_state):
+        await write("Approved. ")
+        await subagent.ainvoke(Command(resume="yes"), config)
+
+    graph = build_graph({"draft": draft}, {"approve": approve}, checkpointer=FailingSaver())
+
+    async def run_graph():
+        await graph.ainvoke(get_input(graph), CONFIG, durability="sync")
+
+    assert await run_attempts(run_graph) == ["Plan. ", "Approved. ", "Booked."]

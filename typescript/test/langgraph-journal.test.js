@@ -419,3 +419,27 @@ test("a resume emits the values of a skipped node whose only write is untracked"
     () => expect(records).toEqual(["", "", "Canberra"]),
   );
 });
+
+test("a skipped task does not move the earlier records of its subagent", async () => {
+  const checkpointer = new MemorySaver();
+  const putCheckpoint = checkpointer.put.bind(checkpointer);
+  checkpointer.put = async (config, checkpoint, metadata) => {
+    if (metadata.step === 2 && !config.configurable.checkpoint_ns) failFirstAttempt();
+    return putCheckpoint(config, checkpoint, metadata);
+  };
+  const subagent = buildGraph([{ plan: () => write("Plan. ") }], {}, { checkpointer: true });
+  const runRound = async ({ text }) => {
+    await (text && write("Approved."));
+    await subagent.invoke(text ? null : { text });
+    return { text: "." };
+  };
+  const graph = new StateGraph(State)
+    .addNode("runRound", runRound)
+    .addEdge(START, "runRound")
+    .addConditionalEdges("runRound", ({ text }) => (text.length < 2 ? "runRound" : []))
+    .compile({ checkpointer });
+  const records = await runAttempts((attempt) =>
+    graph.invoke(getInput(attempt), { ...CONFIG, durability: "sync" }),
+  );
+  expect(records).toEqual(["Plan. ", "Approved."]);
+});

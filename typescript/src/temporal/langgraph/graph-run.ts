@@ -249,7 +249,8 @@ export class GraphRun {
       const [visible] = listVisibleEmissions(entry);
       // To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
       if (visible && (!replayedChannels.has(entry.kind + entry.depth) || visible.parent === undefined)) {
-        scope.addEmission(visible);
+        // The try that has emitted it lists it, and may not be this graph's caller.
+        scope.addEmission(visible, visible.parent === undefined ? 1 : this.depth);
         if (entry.mode === "messages") {
           queue?.addMessage(visible);
         }

@@ -94,9 +94,11 @@ export class Scope extends Operation {
     );
   }
 
-  addEmission(emission: Emission): void {
-    this.emissions.push(emission);
-    this.outerScope?.addEmission(emission);
+  addEmission(emission: Emission, minDepth = 1): void {
+    if (this.run.depth >= minDepth) {
+      this.emissions.push(emission);
+      this.outerScope?.addEmission(emission, minDepth);
+    }
   }
 
   /** Whether the loop that reads `emission` is within this scope. */

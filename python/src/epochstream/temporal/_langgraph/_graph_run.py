@@ -221,7 +221,8 @@ class GraphRun:
             if visible := next(iter(entry.list_visible_emissions()), None):
                 # To keep the order, it follows a replayed entry, unless a heartbeat has restored it.
                 if channel not in replayed_channels or visible.parent is None:
-                    scope.add_emission(visible)
+                    # The try that has emitted it lists it, and may not be this graph's caller.
+                    scope.add_emission(visible, 1 if visible.parent is None else self.depth)
                     if queue is not None and entry.mode == "messages":
                         queue.message_ids.add_emission(visible)
                     continue

@@ -102,9 +102,9 @@ class Scope(Operation):
         self.muted_queues: list[ItemQueue] = []
         """The queues that do not get its items, because a replay has delivered them."""
 
-    def add_emission(self, emission: Emission) -> None:
+    def add_emission(self, emission: Emission, min_depth: int = 1) -> None:
         scope: Scope | None = self
-        while scope is not None:
+        while scope is not None and scope.run.depth >= min_depth:
             scope.emissions.append(emission)
             scope = scope.outer_scope
 
