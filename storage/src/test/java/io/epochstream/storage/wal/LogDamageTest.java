@@ -8,7 +8,6 @@ import io.epochstream.storage.CorruptStorageException;
 import io.epochstream.storage.Disk;
 import io.epochstream.storage.StorageOwner;
 import io.epochstream.storage.fakes.MemoryDisk;
-import io.epochstream.testsupport.KnownIssues;
 import io.epochstream.testsupport.ManualLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,25 +68,29 @@ class LogDamageTest {
     }
   }
 
-  @Test
-  void zeroedFirstSectorAndDamagedLastBlockCostTheSalvageTwoBlocks() throws Exception {
+  /** Either the last block's header or its copy identifies the segment. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void zeroedFirstSectorAndDamagedLastBlockCostTheSalvageTwoBlocks(boolean hasLastHeader) {
     WriteAheadLog log = openLog(disk);
     for (long index = 1; index <= 8; index++) {
       log.appendEntry(1, createEntry(index));
       loop.runUntilIdle();
     }
     MemoryDisk damaged = disk.copy();
-    flipBit(damaged, (int) log.getDurablePosition() - 1);
+    flipBit(damaged, (int) log.getDurablePosition() - (hasLastHeader ? 1 : Disk.MIN_BLOCK_BYTES));
+    if (hasLastHeader) {
+      BlockCopy.FILE_NAMES.forEach(damaged::deleteFileIfExists);
+    }
     damaged
         .openFile(Segment.listFileNames(damaged).get(0))
         .write(0, ByteBuffer.allocate(Segment.HEADER_BYTES + Segment.BLOCK_HEADER_BYTES));
 
-    try (ScannedLog scanned = new ScannedLog(damaged, OWNER)) {
-      assertThat(scanned.getGapCount()).isPositive();
-      KnownIssues.expectFailure(
-          "A salvage skips a log segment whose first sector and last block are damaged",
-          "could not find the following element(s)",
-          () -> assertThat(scanned.getGroup(1).getIndexes()).contains(2L, 7L));
+    try (ScannedLog own = new ScannedLog(damaged, OWNER);
+        ScannedLog foreign = new ScannedLog(damaged, StorageOwner.of("cluster", 2))) {
+      assertThat(own.getGapCount()).isPositive();
+      assertThat(own.getGroup(1).getIndexes()).contains(2L, 3L, 4L, 5L, 6L, 7L);
+      assertThat(foreign.getGroupIds()).isEmpty();
     }
   }
 
