@@ -36,11 +36,16 @@ public final class TransferSource {
   private final ReplicaLog log;
   private final StateMachineDriver driver;
   private final Map<Integer, PinnedSnapshot> snapshotsByPeer = new TreeMap<>();
+  private final StateVerifier verifier;
+
+  /** By peer, the latest transfer that asked for the log. Its replica then has a state. */
+  private final Map<Integer, Long> logNoncesByPeer = new TreeMap<>();
 
   public TransferSource(NodeContext node, ReplicaLog log, StateMachineDriver driver) {
     this.node = node;
     this.log = log;
     this.driver = driver;
+    verifier = new StateVerifier(node.loop(), driver);
   }
 
   /** A restored replica reports only the commits and the log end from before the restore. */
@@ -109,9 +114,10 @@ public final class TransferSource {
         send(peerId, answerProbe(node, probe, log, driver.hasState(), leading));
       }
     } else if (request instanceof FetchLog fetch) {
+      logNoncesByPeer.put(peerId, fetch.nonce());
       serveLog(node, log, peerId, fetch);
     } else if (request instanceof OpenSnapshot open) {
-      openSnapshot(peerId, open);
+      openSnapshot(peerId, open, leading);
     } else if (request instanceof CloseSnapshot) {
       if (snapshot != null && snapshot.nonce == request.nonce()) {
         closeSnapshot(peerId);
@@ -134,6 +140,7 @@ public final class TransferSource {
   }
 
   public void closeIdleSnapshots() {
+    verifier.closeIfIdle(!snapshotsByPeer.isEmpty());
     for (PinnedSnapshot snapshot : List.copyOf(snapshotsByPeer.values())) {
       long nowNanos = node.loop().nanoTime();
       if (node.transport().isAlive(snapshot.peerId)) {
@@ -165,6 +172,7 @@ public final class TransferSource {
 
   public void close() {
     List.copyOf(snapshotsByPeer.keySet()).forEach(this::closeSnapshot);
+    verifier.close();
   }
 
   private static void serveLog(NodeContext node, ReplicaLog log, int peerId, FetchLog fetch) {
@@ -197,7 +205,7 @@ public final class TransferSource {
     }
   }
 
-  private void openSnapshot(int peerId, OpenSnapshot request) {
+  private void openSnapshot(int peerId, OpenSnapshot request, boolean leading) {
     long nonce = request.nonce();
     closeSnapshot(peerId);
     if (!driver.hasState()) {
@@ -206,15 +214,36 @@ public final class TransferSource {
     }
     PinnedSnapshot snapshot = new PinnedSnapshot(peerId, nonce, request.idleTimeoutNanos());
     snapshotsByPeer.put(peerId, snapshot);
+    if (leading || !Long.valueOf(nonce).equals(logNoncesByPeer.get(peerId))) {
+      sendHeader(snapshot, request.position());
+      return;
+    }
+    // The header makes the peer discard its rows, which may be the last intact copies.
+    verifier.whenVerified(
+        () -> {
+          if (!snapshot.equals(snapshotsByPeer.get(peerId))) {
+            return;
+          } else if (!driver.hasState()) {
+            closeSnapshot(peerId);
+            return;
+          }
+          // The log's marker may have advanced meanwhile.
+          PinnedSnapshot current = new PinnedSnapshot(peerId, nonce, request.idleTimeoutNanos());
+          snapshotsByPeer.put(peerId, current);
+          sendHeader(current, request.position());
+        });
+  }
+
+  private void sendHeader(PinnedSnapshot snapshot, byte[] position) {
     LogPosition marker = log.getPosition(snapshot.markerIndex);
     Configuration configuration = log.getConfigurationAt(snapshot.markerIndex);
     driver.openCopy(
-        request.position(),
+        position,
         reader ->
             snapshot.sendReply(
                 reader,
                 new SnapshotHeader(
-                    nonce,
+                    snapshot.nonce,
                     reader.getIndex(),
                     driver.getRangeIndex(),
                     reader.getEstimatedDiskBytes(),
